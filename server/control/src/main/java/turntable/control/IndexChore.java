@@ -41,7 +41,7 @@ final class IndexChore {
   private final Map<Long, Optional<Member>> due = new HashMap<>();
 
   private final Setbacks setbacks = new Setbacks(System::nanoTime);
-private long definitionsAt = -1;
+  private long definitionsAt = -1;
 
   IndexChore(Transport transport, Catalog catalog, EntryCache entries) {
     this.transport = transport;
@@ -59,7 +59,7 @@ private long definitionsAt = -1;
     Map<Long, TableHead> heads = entries.heads(List.copyOf(due.keySet()));
     heads.values().removeIf(head -> head.rows() <= MIN_ROWS);
     due.keySet().retainAll(heads.keySet());
-setbacks.keepOnly(due.keySet());
+    setbacks.keepOnly(due.keySet());
     due.replaceAll((id, node) ->
         node.or(() ->
             Optional.ofNullable(
@@ -118,7 +118,7 @@ setbacks.keepOnly(due.keySet());
       long definedAt = requireNonNull(objects.get(known.getKey())).definedAt();
       if (known.setValue(definedAt) != definedAt) {
         due.putIfAbsent(known.getKey(), Optional.empty());
-setbacks.forget(known.getKey());
+        setbacks.forget(known.getKey());
       }
     }
   }

@@ -29,7 +29,10 @@ final class Setbacks {
   }
 
   void note(long tableId) {
-    byTable.merge(tableId, new Failed(1, nanos.getAsLong()), (old, now) -> new Failed(old.times + 1, now.lastNanos));
+    byTable.merge(
+        tableId,
+        new Failed(1, nanos.getAsLong()),
+        (old, now) -> new Failed(old.times + 1, now.lastNanos));
   }
 
   boolean holdBack(long tableId) {

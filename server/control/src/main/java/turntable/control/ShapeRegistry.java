@@ -1,8 +1,5 @@
 package turntable.control;
 
-import turntable.net.Codec;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,11 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
+import turntable.net.Codec;
 
 /**
  * The shapes seen on each table, with their verdicts. When full it forgets first the shapes that
@@ -79,7 +79,8 @@ final class ShapeRegistry {
     return new Verdicts(
         passCount,
         recentPasses.tailMap(seen.verdictsSeen(), false).values().stream()
-            .filter(pass -> pass.checkedUnder() == builds).mapToLong(Pass::shape)
+            .filter(pass -> pass.checkedUnder() == builds)
+            .mapToLong(Pass::shape)
             .toArray(),
         rehearse);
   }
@@ -91,7 +92,8 @@ final class ShapeRegistry {
         shape.key(),
         old != null && (old.repeated() || reported.repeated()) ? shape.seenAgain() : shape);
     weight += weightOf(shape) - weightOf(old);
-if (reported.verdict() == Verdict.PASSED) { recentPasses.put(++passCount, new Pass(reported.key(), reported.checkedUnder()));
+    if (reported.verdict() == Verdict.PASSED) {
+      recentPasses.put(++passCount, new Pass(reported.key(), reported.checkedUnder()));
     }
     changes++;
   }
@@ -117,7 +119,9 @@ if (reported.verdict() == Verdict.PASSED) { recentPasses.put(++passCount, new Pa
             .sorted(
                 Comparator.comparing(each -> each.repeated() || each.verdict() == Verdict.BLOCKED))
             .toList()) {
-      if (shapes.size() < MAX_SHAPES * 0.9 && useCount < MAX_USES * 0.9 && weight < maxWeight * 0.9) {
+      if (shapes.size() < MAX_SHAPES * 0.9
+          && useCount < MAX_USES * 0.9
+          && weight < maxWeight * 0.9) {
         return;
       }
       shapes.remove(shape.key());
@@ -164,7 +168,7 @@ if (reported.verdict() == Verdict.PASSED) { recentPasses.put(++passCount, new Pa
         put(known.shape());
       }
       known.uses().forEach(tables -> addUse(known.shape().key(), tables));
-}
-trim();
+    }
+    trim();
   }
 }

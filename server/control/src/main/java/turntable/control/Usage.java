@@ -18,9 +18,9 @@ final class Usage {
   private static final int MAX_CALLERS_PER_SHAPE = 32;
 
   /** With many shapes, each keeps fewer. */
-private static final int MAX_CALLERS = 50_000;
+  private static final int MAX_CALLERS = 50_000;
 
-/** The usage as it is saved. */
+  /** The usage as it is saved. */
   record Contents(List<Calls> calls, List<FirstUse> firstUses, List<Long> dismissed) {}
 
   record FirstUse(long tableId, long atMillis) {}

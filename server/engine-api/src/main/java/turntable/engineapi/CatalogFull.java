@@ -9,7 +9,8 @@ public final class CatalogFull {
   private CatalogFull() {}
 
   public static SqlException error() {
-    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the catalog has no room for this change")
+    return new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, "the catalog has no room for this change")
         .with(
             'D',
             "One definition may take %d MB, and those of one transaction %d MB. The nodes' heaps bound all definitions, and all tables' lists of files."

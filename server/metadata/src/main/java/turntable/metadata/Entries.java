@@ -1,6 +1,5 @@
 package turntable.metadata;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package turntable.metadata;
 
-import java.lang.ref.SoftReference;
 import static java.util.Objects.requireNonNull;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -143,7 +143,8 @@ public final class Item {
     StoredObject bare = new StoredObject.Role(false, false, null, -1, List.of(), Map.of());
     return new Item(
         new Entry(entry.name(), id(), kind(), entry.definedAt(), bare.toBytes()),
-        UnaryOperator.identity(), true);
+        UnaryOperator.identity(),
+        true);
   }
 
   /** For a schema, table, view or sequence. */

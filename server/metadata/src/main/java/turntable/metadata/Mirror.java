@@ -1,11 +1,11 @@
 package turntable.metadata;
 
-import turntable.catalog.api.Entry;
-import java.util.function.UnaryOperator;
-import java.util.concurrent.atomic.AtomicLong;
 import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Deadline;
 import turntable.net.Transport;

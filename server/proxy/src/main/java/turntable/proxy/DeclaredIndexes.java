@@ -1,6 +1,5 @@
 package turntable.proxy;
 
-import turntable.sql.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +14,7 @@ import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.session.Services;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 
 /**

@@ -197,7 +197,8 @@ public final class BlobNode implements AutoCloseable {
   }
 
   private boolean hasRoomFor(BlobProtocol.Put put) {
-    long reserve = settings.reserveBytes() / (put.name().endsWith(BlobStore.FREES_SPACE) ? RESERVE_PARTS : 1);
+    long reserve =
+        settings.reserveBytes() / (put.name().endsWith(BlobStore.FREES_SPACE) ? RESERVE_PARTS : 1);
     return directory.usableBytes() - put.contents().length >= reserve;
   }
 

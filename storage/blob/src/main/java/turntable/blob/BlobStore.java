@@ -5,7 +5,9 @@ import java.util.function.Supplier;
 
 /** Where table files live. Calls block, retry within a deadline, and then throw BlobException. */
 public interface BlobStore extends AutoCloseable {
-  /** Space is freed only after an object whose name ends so, which a full disk should still take. */
+  /**
+   * Space is freed only after an object whose name ends so, which a full disk should still take.
+   */
   String FREES_SPACE = ".history";
 
   /** Returns once the object is durable. A name is never used for two contents. */

@@ -203,6 +203,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   /** Never fails: members that do not answer are shown as down. */
+  @Override
   public CompletableFuture<CatalogStatus> status(Deadline deadline) {
     return administration().status(deadline);
   }

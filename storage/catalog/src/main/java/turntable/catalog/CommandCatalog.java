@@ -1,6 +1,5 @@
 package turntable.catalog;
 
-import turntable.catalog.api.Room;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Addition;
@@ -10,6 +9,7 @@ import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Room;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.state.Command;
@@ -26,7 +26,8 @@ abstract class CommandCatalog implements Catalog {
     if (commit.entryBytes() > Room.COMMIT_BYTES) {
       return CompletableFuture.completedFuture(new Outcome.Rejected(Outcome.Reason.NO_ROOM, 0));
     }
-    return outcomeOf(!additions.isEmpty()
+    return outcomeOf(
+        !additions.isEmpty()
             ? new Command.WriteAdding(commit, locks, additions)
             : locks.isEmpty()
                 ? new Command.Write(commit)

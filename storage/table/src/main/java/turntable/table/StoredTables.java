@@ -1,8 +1,5 @@
 package turntable.table;
 
-import turntable.table.upkeep.FlushMemory;
-import turntable.sql.memory.MemoryAccount;
-import turntable.table.format.KeyLimit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +13,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
+import turntable.sql.memory.MemoryAccount;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Definition;
 import turntable.table.cache.FileStore;
@@ -26,6 +24,7 @@ import turntable.table.cache.VersionCache;
 import turntable.table.format.Checkpoint;
 import turntable.table.format.Edit;
 import turntable.table.format.Edits;
+import turntable.table.format.KeyLimit;
 import turntable.table.format.Schema;
 import turntable.table.format.Schemas;
 import turntable.table.layer.Chunk;
@@ -40,6 +39,7 @@ import turntable.table.read.LayerReader;
 import turntable.table.read.LayeredSnapshot;
 import turntable.table.read.Projection;
 import turntable.table.upkeep.Background;
+import turntable.table.upkeep.FlushMemory;
 import turntable.table.upkeep.IndexUpkeep;
 import turntable.table.upkeep.Upkeep;
 import turntable.table.write.RunMerger;
@@ -82,7 +82,7 @@ public final class StoredTables implements Tables, AutoCloseable {
   private final Upkeep upkeep;
   private final IndexUpkeep indexes;
   private final FlushMemory flushMemory = new FlushMemory(MemoryAccount.ofHeap());
-private final Background flushes = new Background("flush", 2);
+  private final Background flushes = new Background("flush", 2);
   private final Background compactions = new Background("compaction", 1);
 
   public StoredTables(Catalog catalog, BlobStore blobs, Settings settings) {
@@ -341,7 +341,8 @@ private final Background flushes = new Background("flush", 2);
   /** Returns whether the table then needs compaction. */
   private boolean flush(long tableId, long position, boolean now) {
     Optional<TableLog> current = history.findLog(tableId, Long.MAX_VALUE, position);
-    return current.isPresent() && flushMemory.admit(current.get(), () -> flush(current.get(), position, now));
+    return current.isPresent()
+        && flushMemory.admit(current.get(), () -> flush(current.get(), position, now));
   }
 
   private boolean flush(TableLog current, long position, boolean now) {

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static turntable.table.Fixture.TABLE;
 
 import java.util.List;
-import java.util.stream.Gatherers;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,8 @@ import turntable.table.upkeep.FlushMemory;
 
 /** What an outage of the blob nodes leaves behind. */
 final class LongTailTest {
-  private final Fixture fixture = new Fixture(Fixture.table(List.of(1), SqlType.INT8, SqlType.TEXT));
+  private final Fixture fixture =
+      new Fixture(Fixture.table(List.of(1), SqlType.INT8, SqlType.TEXT));
   private final StoredTables node = fixture.node();
 
   @AfterEach
@@ -27,12 +28,17 @@ final class LongTailTest {
 
   private void putMegabytes(long first, long last) {
     for (long key = first; key <= last; key++) {
-      fixture.commit(node, new Change.Rows(List.of(new Row(key, key, false, new Object[] {key, "x".repeat(1 << 20)}))));
+      fixture.commit(
+          node,
+          new Change.Rows(
+              List.of(new Row(key, key, false, new Object[] {key, "x".repeat(1 << 20)}))));
     }
   }
 
   private List<Object> keysAt(long version) {
-    return Fixture.scan(fixture.node().at(TABLE, version, fixture.now().position(), fixture.definition), 1).stream()
+    return Fixture.scan(
+            fixture.node().at(TABLE, version, fixture.now().position(), fixture.definition), 1)
+        .stream()
         .map(List::getFirst)
         .toList();
   }
@@ -46,7 +52,8 @@ final class LongTailTest {
     assertThat(fixture.checkpoint().version()).isEqualTo(13);
     assertThat(fixture.files()).filteredOn(name -> name.endsWith(".history")).hasSize(4);
     for (long version = 0; version <= 13; version++) {
-      assertThat(keysAt(version)).isEqualTo(LongStream.rangeClosed(version < 3 ? 1 : 4, version).boxed().toList());
+      assertThat(keysAt(version))
+          .isEqualTo(LongStream.rangeClosed(version < 3 ? 1 : 4, version).boxed().toList());
     }
   }
 
@@ -60,13 +67,19 @@ final class LongTailTest {
     assertThat(
             LongStream.range(0, 8)
                 .boxed()
-                .gather(Gatherers.mapConcurrent(8, _ -> memory.admit(log, () -> {
-                  int together = running.incrementAndGet();
-                  assertThat(account.used()).isGreaterThan(log.tailBytes());
-                  LockSupport.parkNanos(5_000_000);
-                  running.decrementAndGet();
-                  return together;
-                }))))
+                .gather(
+                    Gatherers.mapConcurrent(
+                        8,
+                        _ ->
+                            memory.admit(
+                                log,
+                                () -> {
+                                  int together = running.incrementAndGet();
+                                  assertThat(account.used()).isGreaterThan(log.tailBytes());
+                                  LockSupport.parkNanos(5_000_000);
+                                  running.decrementAndGet();
+                                  return together;
+                                }))))
         .containsOnly(1);
     assertThat(account.used()).isZero();
   }

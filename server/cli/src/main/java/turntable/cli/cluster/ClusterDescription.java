@@ -1,17 +1,17 @@
 package turntable.cli.cluster;
 
-import turntable.catalog.api.Member.Role;
-import turntable.catalog.api.Room;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Member.Role;
+import turntable.catalog.api.Room;
 import turntable.net.Address;
 import turntable.s3.Bucket;
 

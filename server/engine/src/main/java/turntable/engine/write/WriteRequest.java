@@ -1,6 +1,5 @@
 package turntable.engine.write;
 
-import turntable.engineapi.CatalogFull;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -30,6 +29,7 @@ import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.lock.StagedRegion;
 import turntable.engine.write.seal.Expectations;
 import turntable.engine.write.seal.Sealing;
+import turntable.engineapi.CatalogFull;
 import turntable.engineapi.Draft;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
@@ -407,8 +407,9 @@ final class WriteRequest {
       head.settleSoon();
       return switch (ended) {
         case Outcome.Committed _ -> answer;
-        case Outcome.Rejected(var reason, var _) when reason == Outcome.Reason.NO_ROOM -> throw CatalogFull.error();
-case Outcome.Rejected _ -> new Reply.Again(Reply.Why.OVERTAKEN);
+        case Outcome.Rejected(var reason, var _) when reason == Outcome.Reason.NO_ROOM ->
+            throw CatalogFull.error();
+        case Outcome.Rejected _ -> new Reply.Again(Reply.Why.OVERTAKEN);
         case Outcome.Unknown _ -> new Reply.InDoubt(answer);
       };
     });

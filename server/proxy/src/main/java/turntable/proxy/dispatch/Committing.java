@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch;
 
-import turntable.engineapi.CatalogFull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import turntable.catalog.api.CommitId;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
+import turntable.engineapi.CatalogFull;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
@@ -134,7 +134,7 @@ final class Committing {
     switch (rejected.reason()) {
       case FENCE, ROWS, FLOOR, ORDER, TAIL_FULL, LOCKS, CANCELLED -> {}
       case DISTRUSTED -> throw distrusted();
-case NO_ROOM -> throw CatalogFull.error();
+      case NO_ROOM -> throw CatalogFull.error();
       case FILES ->
           throw RetryBudget.refusal("the transaction's files are older than clean-up allows");
       case NAME_TAKEN, NOT_EMPTY -> throw new StalePlanException();

@@ -1,6 +1,7 @@
 package turntable.catalog.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -86,6 +87,12 @@ public interface Catalog {
    * position, and returns it.
    */
   CompletableFuture<Long> advanceHorizon(long position, Deadline deadline);
+
+  /** Asks each member, so it works without a leader. In one process there are none. */
+  default CompletableFuture<CatalogStatus> status(Deadline deadline) {
+    return CompletableFuture.completedFuture(
+        new CatalogStatus(null, 0, 0, 0, 0, 0, Map.of(), List.of()));
+  }
 
   /** Starts this node's heartbeats, which carry its oldest open position, or Long.MAX_VALUE. */
   void join(Member self, LongSupplier oldestOpenPosition);

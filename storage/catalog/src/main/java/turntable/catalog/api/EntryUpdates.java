@@ -1,7 +1,7 @@
 package turntable.catalog.api;
 
-import java.util.Collection;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 
 /**

@@ -19,11 +19,11 @@ public record Room(long entryWeight, long checkpointBytes) {
 
   /** The least heaps, in MB, of the catalog's members, and of the nodes that copy every entry. */
   public static Room forHeaps(long memberMb, long mirrorMb) {
-    return new Room(Math.min(memberMb * 2 / 5, mirrorMb / 2) << 20, memberMb / 8 << 20);
+    return new Room(Math.min(memberMb * 2 / 5, mirrorMb / 2) << 20, (memberMb / 8) << 20);
   }
 
   public static long bytesOf(Entry entry) {
-    return entry.definition().length + entry.name().name().length();
+    return (long) entry.definition().length + entry.name().name().length();
   }
 
   /** The bytes count twice, since a node that catches up may hold both the old and the new. */

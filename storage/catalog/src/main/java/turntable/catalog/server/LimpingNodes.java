@@ -76,7 +76,7 @@ final class LimpingNodes {
       }
     }
     for (Beat beat : standingOut(leader, reports)) {
-troubled.put(beat.member().name(), tick);
+      troubled.put(beat.member().name(), tick);
       changed |=
           noteSlow(
               tick,
@@ -176,7 +176,8 @@ troubled.put(beat.member().name(), tick);
     String name = caller.member().name();
     Long last = present.put(name, tick);
     if ((last != null && last < tick - 1)
-        || caller.unreachable().stream().anyMatch(far -> missesMost(caller, peersOf(far, reports)))) {
+        || caller.unreachable().stream()
+            .anyMatch(far -> missesMost(caller, peersOf(far, reports)))) {
       troubled.put(name, tick);
     }
     Long trouble = troubled.get(name);

@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.Room;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,6 +28,7 @@ import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Outcome.Rejected;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.Room;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.TableHead;
@@ -43,8 +43,6 @@ import turntable.catalog.state.Command.Result;
 public final class CatalogState {
   /** Sizes at which sending a snapshot's chunk does not hold up the leader for long. */
   private static final int CHUNK_ELEMENTS = RunQueue.RUN_LENGTH;
-
-  
 
   /** Totals for operators. {@code rejections} counts since the cluster was made. */
   public record Totals(
@@ -61,8 +59,8 @@ public final class CatalogState {
   private long horizon;
   private StateChunk.@Nullable LongMemory longMemory;
 
-/** Null in a log that has not set one yet, where nothing is bounded. */
-private @Nullable Room room;
+  /** Null in a log that has not set one yet, where nothing is bounded. */
+  private @Nullable Room room;
 
   public CatalogState(Limits limits) {
     this(limits, List.of(new StateChunk.Header(0, 0, 0, Map.of(), Map.of())));
@@ -80,7 +78,7 @@ private @Nullable Room room;
     for (StateChunk chunk : snapshot) {
       switch (chunk) {
         case StateChunk.Header _ -> {}
-case StateChunk.Bounds bounds -> room = bounds.room();
+        case StateChunk.Bounds bounds -> room = bounds.room();
         case StateChunk.LongMemory memory -> lengthenMemory(memory);
         case StateChunk.EntryRun run -> run.entries().forEach(entries::add);
         case StateChunk.TableRun run -> run.tables().forEach(tables::put);
@@ -398,9 +396,9 @@ case StateChunk.Bounds bounds -> room = bounds.room();
       chunks.add(longMemory);
     }
     if (room != null) {
- chunks.add(new StateChunk.Bounds(room));
-}
-split(entries.all(), run -> chunks.addAll(new StateChunk.EntryRun(run).cut()));
+      chunks.add(new StateChunk.Bounds(room));
+    }
+    split(entries.all(), run -> chunks.addAll(new StateChunk.EntryRun(run).cut()));
     split(tables.totals().all(), run -> chunks.add(new StateChunk.TotalRun(run)));
     split(locks.all(), run -> chunks.add(new StateChunk.LockRun(run)));
     tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));

@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.Room;
 import java.util.List;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
@@ -8,6 +7,7 @@ import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Room;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 

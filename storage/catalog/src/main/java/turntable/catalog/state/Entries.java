@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.Room;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -20,6 +19,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Outcome.Rejected;
+import turntable.catalog.api.Room;
 
 /** The named things in the catalog, and which of them changed lately. */
 final class Entries {
@@ -102,11 +102,14 @@ final class Entries {
       }
     }
     boolean full =
-        definitionGrew ? weight > room.entryWeight() : recordsGrew && recordBytes > room.recordBytes();
+        definitionGrew
+            ? weight > room.entryWeight()
+            : recordsGrew && recordBytes > room.recordBytes();
     return grew && full ? new Rejected(Reason.NO_ROOM, 0) : null;
   }
 
-  private @Nullable Rejected apply( EntryChange change, long position, Map<Long, Optional<Entry>> before) {
+  private @Nullable Rejected apply(
+      EntryChange change, long position, Map<Long, Optional<Entry>> before) {
     return switch (change) {
       case EntryChange.Create(Entry entry, var _) ->
           entry.id() == 0 || byId.containsKey(entry.id()) || before.containsKey(entry.id())
@@ -178,7 +181,7 @@ final class Entries {
 
   void add(Entry entry) {
     count(entry, 1);
-byId.put(entry.id(), entry);
+    byId.put(entry.id(), entry);
     byName.put(entry.name(), entry.id());
     childCounts.addTo(entry.name().parent(), 1);
   }
@@ -187,7 +190,7 @@ byId.put(entry.id(), entry);
     Entry entry = byId.remove(id);
     if (entry != null) {
       count(entry, -1);
-byName.remove(entry.name());
+      byName.remove(entry.name());
       if (childCounts.addTo(entry.name().parent(), -1) == 1) {
         childCounts.remove(entry.name().parent());
       }

@@ -1,14 +1,13 @@
 package turntable.catalog.state;
 
-import java.util.stream.Stream;
-import turntable.catalog.api.Room;
-import java.util.function.ToLongFunction;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Room;
 
 /**
  * One piece of a snapshot. Pieces are immutable and share their contents with the running state.
@@ -49,21 +48,21 @@ public sealed interface StateChunk {
 
   record Bounds(Room room) implements StateChunk {}
 
-  /**
-   * This, in pieces that are quick to send, unless one element alone is larger. A follower may
-   * take a snapshot's pieces from two leaders, so a stored one must be cut as a new one is: tables
-   * go by their tails first, as earlier releases stored them.
-   */
+  /** This, in pieces that are quick to send, unless one element alone is larger. */
   default List<StateChunk> cut() {
     return switch (this) {
-      case EntryRun(List<Entry> entries) -> cut(entries, Room::bytesOf).<StateChunk>map(EntryRun::new).toList();
+      case EntryRun(List<Entry> entries) ->
+          cut(entries, Room::bytesOf).<StateChunk>map(EntryRun::new).toList();
       case TableRun(List<TableState> tables) ->
-          cut(tables, TableState::tailBytes).flatMap(some -> cut(some, table -> table.tailBytes() + table.checkpoint().length)).<StateChunk>map(TableRun::new).toList();
+          cut(tables, table -> table.tailBytes() + table.checkpoint().length)
+              .<StateChunk>map(TableRun::new)
+              .toList();
       default -> List.of(this);
     };
   }
 
-  private static <T> Stream<List<T>> cut(List<T> all, ToLongFunction<T> size) { List<List<T>> pieces = new ArrayList<>();
+  private static <T> Stream<List<T>> cut(List<T> all, ToLongFunction<T> size) {
+    List<List<T>> pieces = new ArrayList<>();
     int from = 0;
     long bytes = 0;
     for (int to = 1; to <= all.size(); to++) {

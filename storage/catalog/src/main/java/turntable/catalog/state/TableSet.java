@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.Room;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import turntable.catalog.api.Addition;
 import turntable.catalog.api.Corrected;
 import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Part;
+import turntable.catalog.api.Room;
 import turntable.catalog.api.TableHead;
 
 /** Every table's state, and the checks that a part must pass. */
@@ -25,7 +25,7 @@ final class TableSet {
   private final KeyWindow recentKeys;
   private long keysKept;
   private long tailBytes;
-private long checkpointBytes;
+  private long checkpointBytes;
 
   TableSet(Limits limits) {
     this.limits = limits;
@@ -64,7 +64,7 @@ private long checkpointBytes;
   void put(TableState table) {
     TableState old = byId.put(table.head().id(), table);
     count(old, -1);
-count(table, 1);
+    count(table, 1);
   }
 
   void updateIfPresent(long id, UnaryOperator<TableState> change) {
@@ -86,7 +86,8 @@ count(table, 1);
   }
 
   /** Why the part may not commit to the table, or null if it may. */
-  @Nullable Reason check(Part part, List<Addition> additions, TableState table, long horizon, @Nullable Room room) {
+  @Nullable Reason check(
+      Part part, List<Addition> additions, TableState table, long horizon, @Nullable Room room) {
     TableHead head = table.head();
     long[] keys = part.keys();
     if (part.engine() != head.route().engine() || part.epoch() != head.route().epoch()) {

@@ -19,7 +19,7 @@ class LimpingNodesTest {
   private final LimpingNodes limping = new LimpingNodes();
   private long tick;
   private Set<Integer> busy = Set.of();
-private Set<Integer> away = Set.of();
+  private Set<Integer> away = Set.of();
   private List<Member> missedByProxy = List.of();
 
   /** Four engine nodes, and eight proxies of which the last four are behind the fourth. */
@@ -37,7 +37,8 @@ private Set<Integer> away = Set.of();
       limping.judge(
           ++tick,
           member(LEADER).address(),
-          IntStream.range(0, 12).filter(number -> !away.contains(number))
+          IntStream.range(0, 12)
+              .filter(number -> !away.contains(number))
               .mapToObj(number ->
                   new LimpingNodes.Report(
                       new Request.Beat(

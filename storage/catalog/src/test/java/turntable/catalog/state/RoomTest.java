@@ -31,14 +31,17 @@ final class RoomTest {
   private CatalogState state = new CatalogState(LIMITS);
 
   private String commit(List<Part> parts, EntryChange... changes) {
-    Commit commit = new Commit(new CommitId(state.position(), state.position() + 1), parts, List.of(changes));
-    return ((Command.Result.Ended) state.apply(new Command.Write(commit), 0)).outcome() instanceof Outcome.Rejected rejected
+    Commit commit =
+        new Commit(new CommitId(state.position(), state.position() + 1), parts, List.of(changes));
+    return ((Command.Result.Ended) state.apply(new Command.Write(commit), 0)).outcome()
+            instanceof Outcome.Rejected rejected
         ? rejected.reason().name()
         : COMMITTED;
   }
 
   private static Entry entry(long id, Entry.Kind kind, int bytes) {
-    return new Entry(new Entry.Name(Entry.Space.RELATION, 0, "e" + id), id, kind, 0, new byte[bytes]);
+    return new Entry(
+        new Entry.Name(Entry.Space.RELATION, 0, "e" + id), id, kind, 0, new byte[bytes]);
   }
 
   private String create(long id, Entry.Kind kind, int bytes) {
@@ -46,7 +49,9 @@ final class RoomTest {
   }
 
   private String resize(long id, int bytes) {
-    return commit(List.of(), new EntryChange.Replace(entry(id, Entry.Kind.TABLE, bytes), head(id).definedAt()));
+    return commit(
+        List.of(),
+        new EntryChange.Replace(entry(id, Entry.Kind.TABLE, bytes), head(id).definedAt()));
   }
 
   private String drop(long id) {
@@ -59,7 +64,23 @@ final class RoomTest {
 
   private String truncate(long id) {
     TableHead head = head(id);
-    return commit(List.of(new Part(id, Engine.A, 1, 1, head.definedAt(), head.version(), 0, 0, null, Long.MAX_VALUE, 0, "truncate", 0, new byte[20])));
+    return commit(
+        List.of(
+            new Part(
+                id,
+                Engine.A,
+                1,
+                1,
+                head.definedAt(),
+                head.version(),
+                0,
+                0,
+                null,
+                Long.MAX_VALUE,
+                0,
+                "truncate",
+                0,
+                new byte[20])));
   }
 
   private TableHead head(long id) {
@@ -78,11 +99,20 @@ final class RoomTest {
 
   @Test
   void aCatalogPastItsRoomCanOnlyShrink() {
-    LongStream.rangeClosed(1, 3).forEach(id -> assertThat(create(id, Entry.Kind.TABLE, 10 * MB)).isEqualTo(COMMITTED));
+    LongStream.rangeClosed(1, 3)
+        .forEach(id -> assertThat(create(id, Entry.Kind.TABLE, 10 * MB)).isEqualTo(COMMITTED));
     setRoom(MB, MB);
     assertThat(create(4, Entry.Kind.VIEW, 1)).isEqualTo(Reason.NO_ROOM.name());
     assertThat(resize(1, 11 * MB)).isEqualTo(Reason.NO_ROOM.name());
-    assertThat(List.of(resize(1, 9 * MB), insert(1), create(5, Entry.Kind.RECORD, 1000), drop(1), drop(2), drop(3), create(4, Entry.Kind.VIEW, 1)))
+    assertThat(
+            List.of(
+                resize(1, 9 * MB),
+                insert(1),
+                create(5, Entry.Kind.RECORD, 1000),
+                drop(1),
+                drop(2),
+                drop(3),
+                create(4, Entry.Kind.VIEW, 1)))
         .containsOnly(COMMITTED);
     assertThat(create(6, Entry.Kind.RECORD, MB / 8)).isEqualTo(Reason.NO_ROOM.name());
   }
@@ -92,7 +122,8 @@ final class RoomTest {
     setRoom(40L * MB, MB);
     assertThat(create(1, Entry.Kind.TABLE, Room.ENTRY_BYTES)).isEqualTo(Reason.NO_ROOM.name());
     for (long id = 1; id <= 30; id++) {
-      assertThat(create(id, Entry.Kind.TABLE, MB)).isEqualTo(id < 20 ? COMMITTED : Reason.NO_ROOM.name());
+      assertThat(create(id, Entry.Kind.TABLE, MB))
+          .isEqualTo(id < 20 ? COMMITTED : Reason.NO_ROOM.name());
     }
     assertThat(List.of(drop(1), create(31, Entry.Kind.TABLE, MB))).containsOnly(COMMITTED);
   }
@@ -123,13 +154,16 @@ final class RoomTest {
       create(id, Entry.Kind.TABLE, MB / 2);
       checkpoint(id, MB / 2);
     }
-    List<StateChunk> old = List.of(state.snapshot().getFirst(), new StateChunk.EntryRun(state.entriesSince(0).put()));
+    List<StateChunk> old =
+        List.of(state.snapshot().getFirst(), new StateChunk.EntryRun(state.entriesSince(0).put()));
     SimulatedDisk disk = new SimulatedDisk();
-    new SnapshotFiles(disk).write(new Snapshot(new Snapshot.Header(1, 1, 0, List.of(), old.size()), old));
+    new SnapshotFiles(disk)
+        .write(new Snapshot(new Snapshot.Header(1, 1, 0, List.of(), old.size()), old));
     Snapshot read = new StoredState(disk).snapshot();
     assertThat(read.chunks()).hasSize(read.header().chunkCount());
     for (List<StateChunk> chunks : List.of(state.snapshot(), read.chunks())) {
-      assertThat(chunks.stream().map(chunk -> Codec.of(StateChunk.class).toBytes(chunk).length)).allMatch(bytes -> bytes < 2 * MB);
+      assertThat(chunks.stream().map(chunk -> Codec.of(StateChunk.class).toBytes(chunk).length))
+          .allMatch(bytes -> bytes < 2 * MB);
       assertThat(new CatalogState(LIMITS, chunks).entriesSince(0).put()).hasSize(12);
     }
   }

@@ -56,8 +56,11 @@ public final class KeyLimit {
     long heapBytes = 0;
     for (Object value : key) {
       // The sizes of these two are only guessed.
-      heapBytes += value instanceof List || value instanceof BigDecimal number && number.precision() > Values.LONG_DIGITS
-          ? COMPRESSED_BYTES : Vectors.valueBytes(value);
+      heapBytes +=
+          value instanceof List
+                  || (value instanceof BigDecimal number && number.precision() > Values.LONG_DIGITS)
+              ? COMPRESSED_BYTES
+              : Vectors.valueBytes(value);
     }
     if (heapBytes * MOST_GROWTH <= COMPRESSED_BYTES) {
       return;
@@ -67,8 +70,12 @@ public final class KeyLimit {
       Definition.Key primaryKey = schema.definition().primaryKey();
       throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "index row requires %d bytes, maximum size is %d".formatted(bytes.length, COMPRESSED_BYTES))
-          .with('D', "The key of \"%s\" is too long.".formatted(primaryKey == null ? "" : primaryKey.name()));
+              "index row requires %d bytes, maximum size is %d"
+                  .formatted(bytes.length, COMPRESSED_BYTES))
+          .with(
+              'D',
+              "The key of \"%s\" is too long."
+                  .formatted(primaryKey == null ? "" : primaryKey.name()));
     }
   }
 

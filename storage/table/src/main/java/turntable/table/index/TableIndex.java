@@ -1,8 +1,5 @@
 package turntable.table.index;
 
-import turntable.kernel.runtime.ValueMeter;
-import turntable.sql.memory.MemoryAccount;
-import turntable.sql.memory.WorkMemory;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -26,12 +23,15 @@ import turntable.kernel.eval.Evaluator;
 import turntable.kernel.eval.Scope;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
+import turntable.kernel.runtime.ValueMeter;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.MemoryAccount;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -229,18 +229,29 @@ public final class TableIndex {
     entries(rows, false, sink);
   }
 
-  /** An entry keeps only the start of a value, so long ones are computed for a few rows at a time. */
+  /**
+   * An entry keeps only the start of a value, so long ones are computed for a few rows at a time.
+   */
   private void entries(Batch rows, boolean withValues, Sink sink) {
     for (int start = 0, step = rows.size(); start < rows.size(); ) {
-      Batch some = step == rows.size() ? rows : Batches.slice(rows, start, Math.min(step, rows.size() - start));
+      Batch some =
+          step == rows.size()
+              ? rows
+              : Batches.slice(rows, start, Math.min(step, rows.size() - start));
       Batch read = new Batch(Arrays.copyOf(some.columns(), fieldsRead.length), some.size());
       BitSet excluded = new BitSet(0);
-      Vector[] keys = computes && step > 1 ? computeIfSmall(read, excluded) : compute(read, excluded, true);
+      Vector[] keys =
+          computes && step > 1 ? computeIfSmall(read, excluded) : compute(read, excluded, true);
       if (keys == null) {
         step = Math.max(1, step / FEWER_ROWS);
       } else {
         int first = start;
-        entries(some, keys, excluded, withValues, (row, entry, exact) -> sink.accept(first + row, entry, exact));
+        entries(
+            some,
+            keys,
+            excluded,
+            withValues,
+            (row, entry, exact) -> sink.accept(first + row, entry, exact));
         start += some.size();
       }
     }

@@ -70,7 +70,8 @@ public record Contents(List<Layer> layers, boolean truncated, long tailBytes) {
                   ? memory.tree().bytes()
                       + 80 * memory.rows()
                       + memory.indexes().weight()
-                      + memory.keys().weight() : ((Run) layer).keyBytes());
+                      + memory.keys().weight()
+                  : ((Run) layer).keyBytes());
     }
     return bytes;
   }

@@ -46,7 +46,7 @@ public record Run(List<Integer> keyIds, Segment root, @Since(2) List<Index> inde
   }
 
   long keyBytes() {
-    return root.firstKey().length + root.lastKey().length;
+    return (long) root.firstKey().length + root.lastKey().length;
   }
 
   public Run withoutGuides() {

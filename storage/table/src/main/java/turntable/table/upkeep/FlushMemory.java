@@ -16,7 +16,9 @@ public final class FlushMemory {
   private static final Duration MAX_WAIT = Duration.ofSeconds(8);
   private static final int KB = 1 << 10;
 
-  /** A tail is held as it arrived and decoded, and one part also as a tree and as a history file. */
+  /**
+   * A tail is held as it arrived and decoded, and one part also as a tree and as a history file.
+   */
   private static final int COPIES_OF_A_TAIL = 2;
 
   private static final int COPIES_OF_A_PART = 4;

@@ -47,6 +47,7 @@ public final class TableCleanUp {
 
   private final BlobStore blobs;
   private final TableHistory history;
+  private final AbsentMembers absent = new AbsentMembers();
 
   // Both are forgotten at a restart, which only delays clean-up.
   private final Deque<Sample> samples = new ArrayDeque<>();
@@ -139,8 +140,11 @@ public final class TableCleanUp {
       }
     }
 
-    /** The leases must be listed after the files were found to be garbage. */
+    /** The members are asked, and the leases listed, after the files were found to be garbage. */
     void deleteGarbage() {
+      long kept =
+          absent.keptThrough(Transport.await(history.catalog().status(TableHistory.deadline())));
+      garbage.removeIf(file -> file.position() <= kept);
       Map<Long, List<FileName>> leases = Lease.inForce(blobs, horizon);
       garbage.stream()
           .collect(Collectors.groupingBy(FileName::tableId))

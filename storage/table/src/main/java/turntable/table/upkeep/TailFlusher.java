@@ -1,6 +1,5 @@
 package turntable.table.upkeep;
 
-import turntable.sql.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +19,7 @@ import turntable.catalog.api.TableHead;
 import turntable.catalog.api.Tails;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
+import turntable.sql.memory.MemoryAccount;
 import turntable.table.TableHistory;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.SharedCache;
@@ -67,7 +67,7 @@ public final class TailFlusher implements AutoCloseable {
 
   private final Semaphore ownPlaces = new Semaphore(MOST_OWN_FLUSHES);
   private final FlushMemory memory = new FlushMemory(MemoryAccount.ofHeap());
-private final Writers writers;
+  private final Writers writers;
 
   public TailFlusher(Catalog catalog, BlobStore blobs, long totalBytes) {
     this(catalog, blobs, totalBytes, (_, _) -> false);
@@ -153,8 +153,12 @@ private final Writers writers;
   private boolean flush(long tableId, long position) {
     ownPlaces.acquireUninterruptibly();
     try {
-      Optional<Checkpoint> flushed = history.findLog(tableId, Long.MAX_VALUE, position)
-              .flatMap(size -> memory.admit(size, () -> history.findLog(tableId, 0, position).flatMap(upkeep::flush)));
+      Optional<Checkpoint> flushed =
+          history
+              .findLog(tableId, Long.MAX_VALUE, position)
+              .flatMap(size ->
+                  memory.admit(
+                      size, () -> history.findLog(tableId, 0, position).flatMap(upkeep::flush)));
       if (flushed.isPresent() && Upkeep.needsCompaction(flushed.get().runs())) {
         compactions.request(tableId, () -> upkeep.compact(tableId, position));
       }

@@ -1,6 +1,5 @@
 package turntable.table.upkeep;
 
-import turntable.table.layer.Contents;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +20,7 @@ import turntable.table.format.History;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
 import turntable.table.index.IndexGuides;
+import turntable.table.layer.Contents;
 import turntable.table.layer.Layer;
 import turntable.table.layer.MemoryLayer;
 import turntable.table.layer.Run;
@@ -92,13 +92,10 @@ public record Upkeep(TableHistory history, FileStore store) {
     }
     FileName name = store.newName(log.head().id(), log.position(), FileName.Kind.HISTORY);
     History commits =
-        History.write(
-            store, name, new History.Link(previous, Edits.runsAddedBy(part)), part);
- TableLog.Version last = part.getLast();
- return
-        new Checkpoint(
-            last.version(), last.position(), guides(log).renew(runs, guideBytes(log)), commits);
-    
+        History.write(store, name, new History.Link(previous, Edits.runsAddedBy(part)), part);
+    TableLog.Version last = part.getLast();
+    return new Checkpoint(
+        last.version(), last.position(), guides(log).renew(runs, guideBytes(log)), commits);
   }
 
   /**
@@ -199,7 +196,10 @@ public record Upkeep(TableHistory history, FileStore store) {
       runs.subList(index, index + inputs.size()).clear();
       runs.addAll(index, merged.stream().map(Run::withoutGuides).toList());
       // Writing guides takes time, in which a flush may get in again and again.
-      if (swap(log, log.checkpoint(), new Checkpoint(
+      if (swap(
+          log,
+          log.checkpoint(),
+          new Checkpoint(
               current.version(),
               current.position(),
               attempt < MAX_SWAP_ATTEMPTS / 2 ? guides(log).renew(runs, MAX_GUIDE_BYTES) : runs,
@@ -230,12 +230,14 @@ public record Upkeep(TableHistory history, FileStore store) {
     return new Schema(StoredObject.tableDefinition(log.definition()));
   }
 
-  private boolean swap(TableLog log, byte[] expected, Checkpoint checkpoint, long oldestFilePosition) {
+  private boolean swap(
+      TableLog log, byte[] expected, Checkpoint checkpoint, long oldestFilePosition) {
     return Transport.await(
         history
             .catalog()
             .swapCheckpoint(
-                log.head().id(), expected,
+                log.head().id(),
+                expected,
                 checkpoint.version(),
                 checkpoint.toBytes(),
                 oldestFilePosition,

@@ -4,7 +4,9 @@ import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
 import turntable.table.layer.Chunk;
 
-/** Charges for rows on their way into files. When the node is short of memory, files are smaller. */
+/**
+ * Charges for rows on their way into files. When the node is short of memory, files are smaller.
+ */
 final class LotMemory implements AutoCloseable {
   /** A lot may always grow to this size. */
   private static final long MIN_LOT_BYTES = 512 << 10;

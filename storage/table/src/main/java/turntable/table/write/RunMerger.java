@@ -1,10 +1,10 @@
 package turntable.table.write;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.memory.MemoryAccount;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
@@ -76,7 +76,8 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
     }
     return merged == null
         ? List.of()
-        : List.of(new IndexBuilder(store, tableId, position, schema).completeMerged(merged, layers));
+        : List.of(
+            new IndexBuilder(store, tableId, position, schema).completeMerged(merged, layers));
   }
 
   private @Nullable Run mergeRows(List<? extends Layer> layers, boolean oldest, LotMemory lots) {

@@ -1,6 +1,5 @@
 package turntable.table.write;
 
-import turntable.table.format.KeyLimit;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -30,6 +29,7 @@ import turntable.table.ChangeWriter;
 import turntable.table.Failures;
 import turntable.table.StoredTables;
 import turntable.table.cache.FileStore;
+import turntable.table.format.KeyLimit;
 import turntable.table.format.KeyOrder;
 import turntable.table.format.Schema;
 import turntable.table.index.IndexBuilder;
@@ -50,8 +50,6 @@ public final class SortingWriter implements ChangeWriter {
   private static final int MAX_MERGE_WIDTH = 32;
   private static final int MIN_MERGE_WIDTH = 4;
   private static final long BYTES_PER_MERGED_RUN = 2 << 20;
-
-  
 
   private final FileStore store;
   private final long tableId;
@@ -83,9 +81,9 @@ public final class SortingWriter implements ChangeWriter {
   @Override
   public void add(Batch rows, boolean deleted) {
     if (!deleted) {
- KeyLimit.check(rows, projection.schema());
-}
-Failures.run(() -> collect(deleted ? asDeletes(rows) : rows, deleted));
+      KeyLimit.check(rows, projection.schema());
+    }
+    Failures.run(() -> collect(deleted ? asDeletes(rows) : rows, deleted));
   }
 
   /** A delete is only ever asked which keys it freed, so its other values would be dead weight. */
@@ -128,8 +126,6 @@ Failures.run(() -> collect(deleted ? asDeletes(rows) : rows, deleted));
       }
     }
   }
-
-  
 
   private void spill() {
     if (buffer.size() == 0) {
@@ -247,9 +243,7 @@ Failures.run(() -> collect(deleted ? asDeletes(rows) : rows, deleted));
           && (pages.addOrSpill(BYTES_PER_MERGED_RUN) || cursors.size() < MIN_MERGE_WIDTH)) {
         cursors.add(reader.merge(List.of(finished.remove()), KeyRange.all(order)));
       }
-      reader
-          .overlay(cursors, this::secondWins)
-          .forEach(chunk -> lots.add(run, chunk));
+      reader.overlay(cursors, this::secondWins).forEach(chunk -> lots.add(run, chunk));
       endRun();
     }
   }

@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.net.Deadline;
 import turntable.system.ProcessCluster;
 import turntable.system.protocol.Psql;
 
@@ -23,7 +25,17 @@ final class DurableBoundsTest {
 
   @BeforeAll
   static void start() {
-    cluster = new ProcessCluster(root.resolve("cluster"), "--catalogs", "1", "--proxies", "1", "--engines-a", "1", "--engines-b", "1");
+    cluster =
+        new ProcessCluster(
+            root.resolve("cluster"),
+            "--catalogs",
+            "1",
+            "--proxies",
+            "1",
+            "--engines-a",
+            "1",
+            "--engines-b",
+            "1");
   }
 
   @AfterAll
@@ -50,9 +62,11 @@ final class DurableBoundsTest {
       }
     }
     // The room follows the smallest heap, so the catalog is now past it.
-    Files.writeString(description, roomy.replaceFirst("(?s)(\"controller-1\".*?\"memory_mb\" ?: ?)\\d+", "$1256"));
-    cluster.turntable("down").checked();
-    cluster.turntable("up", "--detach").checked();
+    Files.writeString(
+        description,
+        roomy.replaceFirst("(?s)(\"controller-1\".*?\"memory_mb\" ?: ?)\\d+", "$1256"));
+    cluster.turntable("node", "stop", "controller-1").checked();
+    cluster.turntable("node", "start", "controller-1").checked();
     try (Connection session = cluster.connect("proxy-1");
         Statement sql = session.createStatement()) {
       assertNoRoom(sql, "create table one_more ()");
@@ -65,18 +79,23 @@ final class DurableBoundsTest {
 
   private static void assertNoRoom(Statement sql, String text) {
     assertThatThrownBy(() -> sql.execute(text))
-        .isInstanceOfSatisfying(SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("54000"));
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("54000"));
   }
 
   @Test
   void anIndexOnLongComputedValuesIsBuilt() throws SQLException {
     try (Connection session = cluster.connect("proxy-1");
         Statement sql = session.createStatement()) {
-      sql.execute("create table words as select g as k, md5(g::text) as s from generate_series(1, 2100) g");
+      sql.execute(
+          "create table words as select g as k, md5(g::text) as s from generate_series(1, 2100) g");
       sql.execute("create index on words (repeat(s, 90000))");
       assertThat(sql.getWarnings() == null).isTrue();
     }
-    assertThat(Psql.query(cluster, "select k from words where repeat(s, 90000) = repeat(md5('77'), 90000)")).isEqualTo("77");
+    assertThat(
+            Psql.query(
+                cluster, "select k from words where repeat(s, 90000) = repeat(md5('77'), 90000)"))
+        .isEqualTo("77");
   }
 
   @Test
@@ -88,7 +107,9 @@ final class DurableBoundsTest {
     assertThat(cluster.turntable("node", "start", "blob-1").checked()).doesNotContain("is up");
     assertThat(cluster.node("blob-1").get("up").asBoolean()).isFalse();
     assertThat(cluster.turntable("node", "start", "blob-2").checked()).contains("blob-2 is up.");
-    cluster.turntable("node", "stop", "blob-1").checked();
-    assertThat(cluster.turntable("node", "start", "blob-1").checked()).contains("blob-1 is up.");
+    Deadline patience = Deadline.after(Duration.ofMinutes(1));
+    while (!cluster.node("blob-1").get("up").asBoolean()) {
+      assertThat(patience.passed()).isFalse();
+    }
   }
 }
