@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import turntable.blob.BlobException;
 import turntable.blob.BlobRepair;
 import turntable.catalog.api.Member;
 import turntable.controlapi.Retention;
+import turntable.net.RpcException;
 
 @Command(name = "blob", description = "Change the blob nodes, and how long they keep old versions.")
 final class BlobCommand {
   private static final Duration ROUND_PAUSE = Duration.ofMillis(500);
+  private static final int MAX_ATTEMPTS = 6;
 
   @Command(
       name = "add",
@@ -65,20 +68,40 @@ final class BlobCommand {
         .cluster()
         .withCatalog((transport, catalog) -> {
           BlobRepair repair = new BlobRepair(transport, catalog);
-          change.accept(repair);
-          repair.finishMoving(
-              name,
-              report -> {
-                System.out.println(
-                    report.movingGroups()
-                        + " groups are moving, and "
-                        + report.shortGroups()
-                        + " lack a copy"
-                        + (report.nodesDown().isEmpty() ? "" : "; down: " + report.nodesDown()));
-                LockSupport.parkNanos(ROUND_PAUSE.toNanos());
-              });
+          patiently(() -> change.accept(repair));
+          patiently(() ->
+              repair.finishMoving(
+                  name,
+                  report -> {
+                    System.out.println(
+                        report.movingGroups()
+                            + " groups are moving, and "
+                            + report.shortGroups()
+                            + " lack a copy"
+                            + (report.nodesDown().isEmpty()
+                                ? ""
+                                : "; down: " + report.nodesDown()));
+                    LockSupport.parkNanos(ROUND_PAUSE.toNanos());
+                  }));
           System.out.println(done);
           return 0;
         });
+  }
+
+  /**
+   * A move may take hours, and should outlast a pause of the catalog. Each step is safe to repeat.
+   */
+  private static void patiently(Runnable step) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        step.run();
+        return;
+      } catch (RpcException | BlobException e) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+        System.out.println("Trying again: " + e.getMessage());
+      }
+    }
   }
 }

@@ -82,8 +82,8 @@ public final class StoredTables implements Tables, AutoCloseable {
   private final Upkeep upkeep;
   private final IndexUpkeep indexes;
   private final FlushMemory flushMemory = new FlushMemory(MemoryAccount.ofHeap());
-  private final Background flushes = new Background("flush", 2);
-  private final Background compactions = new Background("compaction", 1);
+  private final Background flushes = new Background("flush", 2, true);
+  private final Background compactions = new Background("compaction", 1, false);
 
   public StoredTables(Catalog catalog, BlobStore blobs, Settings settings) {
     this.settings = settings;
@@ -98,7 +98,7 @@ public final class StoredTables implements Tables, AutoCloseable {
   public Snapshot at(long tableId, long version, long position, Definition.Table definition) {
     RecentVersions recent = versions.recent(tableId);
     Contents contents = Failures.translate(() -> versions.at(tableId, recent, version, position));
-    Schema schema = recent.schema(definition, schemas);
+    Schema schema = schemaOf(tableId, recent, definition);
     // Building an index takes no version, so nothing else would tell this node of it.
     if (!schema.indexes().areBuilt(contents.layers()) && recent.isDueForRecheck()) {
       Failures.run(() -> versions.refresh(tableId, position));
@@ -332,6 +332,17 @@ public final class StoredTables implements Tables, AutoCloseable {
   @Override
   public List<IndexUpkeep.Progress> indexBuilds() {
     return indexes.progress();
+  }
+
+  /** A table that is only read keeps its definition alive too. */
+  @SuppressWarnings("ReferenceEquality")
+  private Schema schemaOf(long tableId, RecentVersions recent, Definition.Table definition) {
+    Schema before = recent.lastSchema();
+    Schema schema = recent.schema(definition, schemas);
+    if (schema != before) {
+      versions.reweigh(tableId, recent);
+    }
+    return schema;
   }
 
   private boolean needsFlush(Contents contents) {

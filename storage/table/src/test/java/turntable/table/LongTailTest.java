@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static turntable.table.Fixture.TABLE;
 
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import turntable.blob.BlobException;
+import turntable.blob.MemoryStore;
 import turntable.catalog.api.TableLog;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.type.SqlType;
@@ -36,11 +40,11 @@ final class LongTailTest {
   }
 
   private List<Object> keysAt(long version) {
-    return Fixture.scan(
-            fixture.node().at(TABLE, version, fixture.now().position(), fixture.definition), 1)
-        .stream()
-        .map(List::getFirst)
-        .toList();
+    return keysOf(fixture.node().at(TABLE, version, fixture.now().position(), fixture.definition));
+  }
+
+  private static List<Object> keysOf(Snapshot snapshot) {
+    return Fixture.scan(snapshot, 1).stream().map(List::getFirst).toList();
   }
 
   @Test
@@ -82,5 +86,34 @@ final class LongTailTest {
                                 }))))
         .containsOnly(1);
     assertThat(account.used()).isZero();
+  }
+
+  @Test
+  @Timeout(60)
+  void theWriterFlushesOnceTheStoreIsBackThoughNoCommitAsks() throws InterruptedException {
+    CountDownLatch refused = new CountDownLatch(1);
+    MemoryStore store =
+        new MemoryStore() {
+          @Override
+          public void put(String name, byte[] contents) {
+            if (refused.getCount() > 0) {
+              refused.countDown();
+              throw new BlobException(BlobException.Reason.UNAVAILABLE, "too few nodes");
+            }
+            super.put(name, contents);
+          }
+        };
+    try (StoredTables writer =
+        new StoredTables(
+            fixture.catalog, store, new StoredTables.Settings(1 << 20, 128, 1 << 20, 1))) {
+      fixture.latest(writer);
+      fixture.commit(
+          writer, new Change.Rows(List.of(new Row(1, 1, false, new Object[] {1L, "x"}))));
+      refused.await();
+      while (fixture.checkpoint().version() == 0) {
+        Thread.sleep(10);
+      }
+      assertThat(keysOf(fixture.latest(writer))).containsExactly(1L);
+    }
   }
 }

@@ -136,6 +136,8 @@ public final class CatalogService {
       long size =
           reply instanceof Reply.Log(TableLog log) && log != null
               ? log.tail().stream().mapToLong(version -> version.change().length).sum()
+                  + log.definition().length
+                  + log.checkpoint().length
               : 0;
       boolean fits = bytes + size <= MAX_MERGED_TAIL_BYTES;
       bytes += fits ? size : 0;

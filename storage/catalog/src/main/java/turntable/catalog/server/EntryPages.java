@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.Room;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
@@ -23,11 +24,15 @@ final class EntryPages {
   /** A copy holds only references. There can be one for each proxy. */
   private static final int MAX_COPIES = 256;
 
+  /** Copies keep entries alive that have since been replaced. */
+  private static final long MAX_KEPT_BYTES = 2L * Room.COMMIT_BYTES;
+
   private static final Duration KEPT = Duration.ofSeconds(30);
 
   private record Source(long since, long definitionsAt) {}
 
-  private record Kept(Request.Copy name, List<EntryUpdates> pages) {}
+  /** {@code bytes} is 0 for a copy of all entries, most of which the state still holds. */
+  private record Kept(Request.Copy name, List<EntryUpdates> pages, long bytes) {}
 
   private final Scheduler scheduler;
   private final long incarnation;
@@ -59,9 +64,20 @@ final class EntryPages {
   private synchronized Reply keep(Source source, List<EntryUpdates> pages) {
     Kept kept = copies.get(source);
     if (kept == null) {
-      Kept made = new Kept(new Request.Copy(incarnation, ++copiesMade), pages);
+      Kept made =
+          new Kept(
+              new Request.Copy(incarnation, ++copiesMade),
+              pages,
+              source.since() == 0
+                  ? 0
+                  : pages.stream()
+                      .flatMap(page -> page.put().stream())
+                      .mapToLong(Room::bytesOf)
+                      .sum());
       copies.put(source, made);
-      if (copies.size() > MAX_COPIES) {
+      while (copies.size() > MAX_COPIES
+          || (copies.size() > 1
+              && copies.values().stream().mapToLong(Kept::bytes).sum() > MAX_KEPT_BYTES)) {
         copies.pollFirstEntry();
       }
       scheduler.schedule(() -> drop(made.name()), KEPT);

@@ -46,6 +46,7 @@ public final class RecentVersions implements Weighed {
 
   private volatile @Nullable Version newest;
   private volatile @Nullable Schema schema;
+  private volatile int schemaBytes;
   private volatile @Nullable Seen seen;
   private byte @Nullable [] checkpoint;
   private long logPosition;
@@ -56,6 +57,10 @@ public final class RecentVersions implements Weighed {
   public long head() {
     Version head = newest;
     return head == null ? -1 : head.number();
+  }
+
+  public @Nullable Schema lastSchema() {
+    return schema;
   }
 
   public @Nullable Seen seen() {
@@ -97,6 +102,7 @@ public final class RecentVersions implements Weighed {
         || (known.definition() != definition && !known.definition().equals(definition))) {
       known = schemas.of(definition);
       schema = known;
+      schemaBytes = known.weight();
     }
     return known;
   }
@@ -192,7 +198,8 @@ public final class RecentVersions implements Weighed {
   @Override
   public synchronized long weight() {
     Version head = newest;
-    return 1500
+    return 1500L
+        + schemaBytes
         + (long) VERSION_BYTES * versions.size()
         + (head == null ? 0 : head.contents().weight());
   }

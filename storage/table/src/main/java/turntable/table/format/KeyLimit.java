@@ -1,14 +1,13 @@
 package turntable.table.format;
 
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Vector;
-import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.schema.Definition;
 import turntable.table.Row;
 
@@ -55,12 +54,8 @@ public final class KeyLimit {
   private static void check(@Nullable Object[] key, Schema schema) {
     long heapBytes = 0;
     for (Object value : key) {
-      // The sizes of these two are only guessed.
-      heapBytes +=
-          value instanceof List
-                  || (value instanceof BigDecimal number && number.precision() > Values.LONG_DIGITS)
-              ? COMPRESSED_BYTES
-              : Vectors.valueBytes(value);
+      // An array's size is only guessed, from a sample.
+      heapBytes += value instanceof List ? COMPRESSED_BYTES : ValueSizes.of(value);
     }
     if (heapBytes * MOST_GROWTH <= COMPRESSED_BYTES) {
       return;

@@ -10,7 +10,10 @@ import turntable.sql.schema.Definition;
  * cache.
  */
 public final class Schemas {
-  private static final int MAX_KEPT = 1_000;
+  private static final int MAX_BYTES = 16 << 20;
+
+  /** So that a thousand are kept at most. */
+  private static final int LEAST_BYTES = 16 << 10;
 
   /** All that storage takes from a definition. */
   private record Likeness(
@@ -20,7 +23,11 @@ public final class Schemas {
       List<Definition.Index> indexes) {}
 
   private final Cache<Likeness, Schema> shared =
-      Caffeine.newBuilder().maximumSize(MAX_KEPT).executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_BYTES)
+          .weigher((Likeness _, Schema schema) -> Math.max(LEAST_BYTES, schema.weight()))
+          .executor(Runnable::run)
+          .build();
 
   public Schema of(Definition.Table definition) {
     Definition.Key key = definition.primaryKey();

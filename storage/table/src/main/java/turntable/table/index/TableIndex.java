@@ -30,6 +30,7 @@ import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Column;
@@ -258,8 +259,13 @@ public final class TableIndex {
   }
 
   private Vector @Nullable [] computeIfSmall(Batch rows, BitSet excluded) {
+    WorkMemory small = WorkMemory.confinedTo(BATCH_BYTES);
+    WorkMemory statement = WorkMemory.current();
+    if (statement != null) {
+      small.pauseBy(() -> statement.during(Effort::pause));
+    }
     try {
-      return WorkMemory.confinedTo(BATCH_BYTES).computing(() -> compute(rows, excluded, true));
+      return small.computing(() -> compute(rows, excluded, true));
     } catch (SqlException e) {
       if (e.state() != SqlState.OUT_OF_MEMORY && e.state() != SqlState.SERIALIZATION_FAILURE) {
         throw e;

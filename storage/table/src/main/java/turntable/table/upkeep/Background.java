@@ -11,6 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.blob.BlobException;
 
 /** Runs one kind of upkeep on a few threads of its own, with each table queued at most once. */
 public final class Background implements AutoCloseable {
@@ -20,14 +21,22 @@ public final class Background implements AutoCloseable {
   private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final String job;
+
+  /**
+   * Whether work goes on unasked until the store takes it. A full tail takes no commit that would
+   * ask.
+   */
+  private final boolean outlastsOutages;
+
   private final ScheduledExecutorService threads;
 
   /** The latest request for each table that is queued, under way or resting. */
   private final Map<Long, Runnable> requests = new ConcurrentHashMap<>();
 
   @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
-  public Background(String job, int threadCount) {
+  public Background(String job, int threadCount, boolean outlastsOutages) {
     this.job = job;
+    this.outlastsOutages = outlastsOutages;
     threads =
         Executors.newScheduledThreadPool(
             threadCount,
@@ -57,7 +66,13 @@ public final class Background implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.warn(
           "The {} of table {} failed, and will be tried again: {}", job, tableId, e.toString());
-      schedule(() -> requests.remove(tableId), REST_AFTER_FAILURE);
+      if (outlastsOutages
+          && e instanceof BlobException blob
+          && blob.reason() != BlobException.Reason.MISSING) {
+        schedule(() -> run(tableId), REST_AFTER_FAILURE);
+      } else {
+        schedule(() -> requests.remove(tableId), REST_AFTER_FAILURE);
+      }
     }
   }
 

@@ -63,7 +63,7 @@ public final class TailFlusher implements AutoCloseable {
   private final TableHistory history;
   private final Upkeep upkeep;
   private final long totalBytes;
-  private final Background compactions = new Background("compaction", 1);
+  private final Background compactions = new Background("compaction", 1, false);
 
   private final Semaphore ownPlaces = new Semaphore(MOST_OWN_FLUSHES);
   private final FlushMemory memory = new FlushMemory(MemoryAccount.ofHeap());
