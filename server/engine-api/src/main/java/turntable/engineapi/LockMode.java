@@ -7,6 +7,9 @@ import java.util.Arrays;
  * conflicts are PostgreSQL's.
  */
 public enum LockMode {
+  /** As ACCESS SHARE, but it agrees with DEFINE. It is for what a writing transaction reads. */
+  READ,
+
   ACCESS_SHARE,
   ROW_SHARE,
   ROW_EXCLUSIVE,
@@ -14,6 +17,13 @@ public enum LockMode {
   SHARE,
   SHARE_ROW_EXCLUSIVE,
   EXCLUSIVE,
+
+  /**
+   * For a new definition that PostgreSQL makes beside readers, such as an index. Every lock that is
+   * tied to the old definition must go, so it agrees only with READ.
+   */
+  DEFINE,
+
   ACCESS_EXCLUSIVE,
 
   FOR_KEY_SHARE,
@@ -53,14 +63,16 @@ public enum LockMode {
 
   private int blockedModes() {
     return switch (this) {
-      case ACCESS_SHARE -> bits(ACCESS_EXCLUSIVE);
+      case READ -> bits(ACCESS_EXCLUSIVE);
+      case ACCESS_SHARE -> range(DEFINE, ACCESS_EXCLUSIVE);
       case ROW_SHARE -> range(EXCLUSIVE, ACCESS_EXCLUSIVE);
       case ROW_EXCLUSIVE -> range(SHARE, ACCESS_EXCLUSIVE);
       case SHARE_UPDATE_EXCLUSIVE -> range(SHARE_UPDATE_EXCLUSIVE, ACCESS_EXCLUSIVE);
       case SHARE -> range(ROW_EXCLUSIVE, ACCESS_EXCLUSIVE) & ~bit();
       case SHARE_ROW_EXCLUSIVE -> range(ROW_EXCLUSIVE, ACCESS_EXCLUSIVE);
       case EXCLUSIVE -> range(ROW_SHARE, ACCESS_EXCLUSIVE);
-      case ACCESS_EXCLUSIVE -> range(ACCESS_SHARE, ACCESS_EXCLUSIVE);
+      case DEFINE -> range(ACCESS_SHARE, ACCESS_EXCLUSIVE);
+      case ACCESS_EXCLUSIVE -> range(READ, ACCESS_EXCLUSIVE);
       case FOR_KEY_SHARE -> bits(FOR_UPDATE, CHANGE_KEY);
       case FOR_SHARE -> range(FOR_NO_KEY_UPDATE, APPLY);
       case FOR_NO_KEY_UPDATE -> range(FOR_SHARE, APPLY);

@@ -51,7 +51,14 @@ public sealed interface Reply {
   /** The writer's commit has no known outcome. If it did commit, this is the answer. */
   record InDoubt(Written answer) implements Reply {}
 
+  /** The write keeps its lock on the table. */
   record Drafted(Draft draft) implements Reply {}
+
+  /**
+   * Another transaction kept a write off its table until after it was planned. It had no effect but
+   * this lock, which keeps that from happening again.
+   */
+  record TableWasLocked(StagedPart lock) implements Reply {}
 
   /** {@code id} names it to the writer that made it. */
   record Sealed(long id, Part part, List<Addition> additions) implements Reply {}
@@ -82,6 +89,7 @@ public sealed interface Reply {
       case Early early -> early.rows().summary() + ", early";
       case InDoubt _ -> "commit in doubt";
       case Drafted _ -> "drafted";
+      case TableWasLocked _ -> "the table was locked";
       case Sealed _ -> "sealed";
       case Reclaimed _ -> "reclaimed";
       case Waited waited -> waited.reply().summary();
@@ -120,12 +128,10 @@ public sealed interface Reply {
     /** To a write that may only be staged as an increment: it cannot be. */
     NOT_MERGED,
 
-    /**
-     * To a write: another transaction had locked the table until after the read point. The write
-     * keeps its lock on the table, so that this does not happen again.
-     */
-    TABLE_WAS_LOCKED,
-    /** To a write: it can run only if the transaction first locks the whole table. */
+    /** To a write under SKIP LOCKED: others have taken every row that its snapshot has. */
+    ROWS_TAKEN,
+
+    /** To a fold: its parts have too many locks that it would have to list. */
     TOO_MANY_LOCKS,
     /** The catalog or the blob store did not answer. */
     UNAVAILABLE

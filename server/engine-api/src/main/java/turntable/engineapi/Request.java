@@ -69,6 +69,7 @@ public record Request(
   /**
    * Runs a write or a locking read.
    *
+   * @param plannedAt the read point at which its plan and its rights were checked
    * @param step counts the owner's attempts, from one; locks are freed by step
    * @param commitId set if the writer may commit the change itself
    * @param draft what an earlier attempt computed at the call's position
@@ -76,6 +77,7 @@ public record Request(
   public record Write(
       Call call,
       Target target,
+      long plannedAt,
       int step,
       Mode mode,
       @Nullable CommitId commitId,
@@ -152,7 +154,21 @@ public record Request(
       LockMode mode,
       boolean nowait,
       List<Long> key)
-      implements Work {}
+      implements Work {
+    /** No advisory lock's key starts with it. */
+    private static final long SPACE_OF_VIEWS = 0;
+
+    public static List<Long> keyOfView(long viewId) {
+      return List.of(SPACE_OF_VIEWS, viewId);
+    }
+
+    /** The table or the view that a wait is listed under. */
+    public long relationId() {
+      return !key.isEmpty() && key.getFirst() == SPACE_OF_VIEWS
+          ? key.getLast()
+          : target.head().id();
+    }
+  }
 
   /**
    * Grants the locks of these parts again, and shows that no conflicting holder has committed.

@@ -89,6 +89,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
               new Request.Write(
                   edit(write.call()),
                   write.target(),
+                  write.plannedAt(),
                   write.step(),
                   write.mode(),
                   write.commitId(),

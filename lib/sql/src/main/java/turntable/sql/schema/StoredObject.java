@@ -101,6 +101,10 @@ public sealed interface StoredObject {
               .toList());
     }
 
+    public boolean isRegrouped() {
+      return options.stream().anyMatch(option -> option.startsWith(REGROUPED));
+    }
+
     public boolean regroupedSince(Rel earlier) {
       return options.stream()
           .anyMatch(option -> option.startsWith(REGROUPED) && !earlier.options.contains(option));

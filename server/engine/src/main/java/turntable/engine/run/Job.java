@@ -63,7 +63,6 @@ public final class Job {
   private final boolean reads;
   private final boolean early;
   private final AtomicLong worked = new AtomicLong();
-  private volatile boolean snapshotPending;
 
   /**
    * The last value of each sequence since the last reply. Guarded by this; null if there is none.
@@ -204,7 +203,6 @@ public final class Job {
 
   /** Also takes in what the probe tells. */
   public synchronized EngineProtocol.Progress progress(EngineProtocol.Probe probe) {
-    snapshotPending = false;
     overdue = probe.overdue();
     long position = probe.position();
     if (position != 0 && !committing) {
@@ -350,14 +348,5 @@ public final class Job {
 
   public boolean hasMoreRows() {
     return rest.get() != null;
-  }
-
-  /** An early write has no snapshot of its own. Its proxy asks for one before the first probe. */
-  public void noteSnapshotPending() {
-    snapshotPending = true;
-  }
-
-  public boolean hasSnapshot() {
-    return !snapshotPending;
   }
 }

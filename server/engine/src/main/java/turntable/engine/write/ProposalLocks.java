@@ -14,6 +14,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.RowKey;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.Reply;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
@@ -176,9 +177,9 @@ final class ProposalLocks {
             .forEach(each -> hidden.add(each.oldKey()));
       }
       if (hidden.isEmpty()) {
-        if (skips && revised.size() < atReadPoint.size() && rows.fellBehind()) {
+        if (skips && revised.isEmpty() && run.request().draft() == null && rows.fellBehind()) {
           // Other workers used up the rows of this snapshot. A newer one may have more.
-          throw AgainException.overtaken();
+          throw new AgainException(Reply.Why.ROWS_TAKEN);
         }
         return revised;
       }

@@ -215,11 +215,32 @@ public final class Transactions {
                     Services.catalogDeadline()));
     followers.stream()
         .filter(writer -> !writer.locks().retired())
-        .forEach(writer -> writer.follow(point));
+        .forEach(writer -> {
+          writer.follow(point);
+          writer.locks().noteLockedUntil(point.position());
+        });
+  }
+
+  /** For a write that commits itself. Its lock on the table may have passed to another writer. */
+  void endLone(OpenTransaction transaction) {
+    end(transaction, 0);
+    forwardEnd(transaction);
+  }
+
+  void endLoneWithoutBlocking(OpenTransaction transaction) {
+    end(transaction, 0);
+    if (transaction.holders().keySet().stream().anyMatch(writer -> writer.successor() != null)) {
+      Thread.startVirtualThread(() -> forwardEnd(transaction));
+    }
+  }
+
+  private void forwardEnd(OpenTransaction transaction) {
+    forward(
+        new EngineProtocol.Finish(transaction.id(), 0, Map.of()), transaction.holders().keySet());
   }
 
   /** {@code position} is that of its commit, or 0. */
-  void end(OpenTransaction transaction, long position) {
+  private void end(OpenTransaction transaction, long position) {
     close(transaction, true, (locks, holder) -> locks.end(holder, position));
   }
 

@@ -1,5 +1,6 @@
 package turntable.engine.write;
 
+import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.Services;
 import turntable.engine.write.bulk.Folding;
-import turntable.engine.write.chain.Head;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Locking;
@@ -73,7 +73,6 @@ public final class Writer {
     Request.Early early = request.early();
     if (early != null) {
       requireNewest(early);
-      job.noteSnapshotPending();
     }
     TableWriter writer =
         early == null
@@ -81,11 +80,23 @@ public final class Writer {
             : transactions.writers().ifOpen(request.target());
     Locking locking = locking(job, request.step(), tableMode, writer);
     boolean keepLocks = false;
+    boolean goesOn = false;
     try {
       boolean waited = !locking.lockTable(false) && locking.lockTable(true);
-      if (missesLockedWork(request, locking, waited)) {
-        keepLocks = early == null;
-        throw new AgainException(keepLocks ? Reply.Why.TABLE_WAS_LOCKED : Reply.Why.OVERTAKEN);
+      if (early != null && !waited && request.plannedAt() < writer.locks().lockedUntil()) {
+        throw AgainException.overtaken();
+      }
+      boolean held = early == null && locking.holdsTable();
+      if (waited || (early == null && missesLockedWork(request, locking, held))) {
+        Reply again = new Reply.TableWasLocked(keepTable(locking, services.ids().next()));
+        keepLocks = true;
+        return CompletableFuture.completedFuture(again);
+      }
+      if (early == null && !held) {
+        // So that the lock passes on at a flip, and outlasts a request that only drafts.
+        Locking keeper = request.commitId() == null ? locking : locking.beforeFirstStep();
+        keeper.lockTable(true);
+        keepTable(keeper, Locking.UNSTAGED);
       }
       if (early != null) {
         execution.readInstead(writer.head().snapshot());
@@ -93,17 +104,49 @@ public final class Writer {
       WriteRun run = start(job, request, execution, locking.writer().changes());
       CompletableFuture<Reply> reply = new WriteRequest(run, locking).reply();
       Reply known = reply.getNow(null);
+      if (request.commitId() != null && early == null && !isFinal(known)) {
+        // Its rows are free for the next, but its table stays locked in case it must run again.
+        goesOn = true;
+        reply = reply.thenApply(ended -> endIfFinal(ended, locking));
+      }
       keepLocks =
           known instanceof Reply.PartlyWritten
+              || known instanceof Reply.Drafted
               || (known instanceof Reply.Written written && written.staged() != null);
       return reply;
+    } catch (AgainException again) {
+      goesOn = early == null;
+      throw again;
     } finally {
-      if (!keepLocks && request.commitId() != null) {
-        transactions.end(locking.transaction(), 0);
+      if (!keepLocks && !goesOn && request.commitId() != null) {
+        transactions.endLone(locking.transaction());
       } else if (!keepLocks) {
         locking.releaseStep();
+        writer.gate().leave(job.owner());
       }
     }
+  }
+
+  /** Whether a write that commits itself is over with this reply. */
+  private static boolean isFinal(@Nullable Reply reply) {
+    return reply instanceof Reply.InDoubt
+        || (reply instanceof Reply.Written written && written.staged() == null);
+  }
+
+  private Reply endIfFinal(Reply reply, Locking locking) {
+    if (isFinal(reply)) {
+      transactions.endLoneWithoutBlocking(locking.transaction());
+    }
+    return reply;
+  }
+
+  private static StagedPart keepTable(Locking locking, long partId) {
+    return locking.keep(lockPart(locking.writer(), partId), Map.of(), false, false);
+  }
+
+  private static StagedPart lockPart(TableWriter writer, long id) {
+    Version base = writer.head().version();
+    return StagedPart.ofLocks(id, writer.epoch(), base.number(), base.position());
   }
 
   /** The catalog would reject its commit, and with it the rest of the table's chain. */
@@ -118,15 +161,27 @@ public final class Writer {
   }
 
   /**
-   * In PostgreSQL a statement takes its snapshot once it has its table. Even if the holder rolled
-   * back, other tables may have changed during the wait. An early write reads none of those.
+   * In PostgreSQL a statement is planned, and takes its snapshot, once it has its table. After a
+   * failure the writer knows only how late a lock may have been held, so the catalog is asked.
    */
-  private static boolean missesLockedWork(Request.Write request, Locking locking, boolean waited) {
-    return ((waited && request.early() == null)
-            || request.call().position() < locking.writer().locks().lockedUntil())
-        && request.mode() == Request.Mode.READ_COMMITTED
-        && request.draft() == null
-        && request.supply() == null;
+  private boolean missesLockedWork(Request.Write request, Locking locking, boolean held) {
+    TableWriter writer = locking.writer();
+    // Locks that keep only writers off come and go while a locking read has the table.
+    if (request.plannedAt() >= writer.locks().lockedUntil()
+        || (held && request.draft() != null && locking.tableMode() == LockMode.ROW_SHARE)) {
+      return false;
+    }
+    ReadPoint point = readPointWithLocks(writer);
+    return !point.tables().containsKey(writer.tableId())
+        || point.locksOf(writer.tableId()).beyondRows().position() > request.plannedAt();
+  }
+
+  private ReadPoint readPointWithLocks(TableWriter writer) {
+    return Transport.await(
+        services
+            .catalog()
+            .readPoint(
+                new long[] {ReadPoint.withLocks(writer.tableId())}, Services.catalogDeadline()));
   }
 
   private WriteRun start(Job job, Request.Write request, Execution execution, Changes changes) {
@@ -171,8 +226,8 @@ public final class Writer {
             job,
             request.step(),
             whole ? request.mode() : LockMode.ROW_SHARE,
-            request.target(),
-            request.definition());
+            transactions.writers().of(request.target(), request.definition()),
+            request.relationId());
     Map<RowKey, LockMode> keys =
         whole
             ? Map.of()
@@ -186,17 +241,14 @@ public final class Writer {
         locking.releaseStep();
         return new Reply.Again(Reply.Why.WOULD_WAIT);
       }
-      Head head = locking.writer().head();
-      head.drain();
-      Version base = head.version();
-      StagedPart part =
-          StagedPart.ofLocks(
-              services.ids().next(), locking.writer().epoch(), base.number(), base.position());
+      if (request.mode() != LockMode.READ) {
+        locking.writer().head().drain();
+      }
+      StagedPart part = lockPart(locking.writer(), services.ids().next());
       return new Reply.Written(
           0,
           Reply.Rows.NONE,
-          locking.keep(
-              part, keys, !whole || !LockMode.ROW_EXCLUSIVE.covers(request.mode()), false));
+          locking.keep(part, keys, !LockMode.ROW_EXCLUSIVE.covers(request.mode()), false));
     } catch (RuntimeException failure) {
       locking.releaseStep();
       throw failure;
@@ -217,13 +269,7 @@ public final class Writer {
     }
     // A lone write frees its locks before it commits.
     writer.head().drain();
-    ReadPoint point =
-        Transport.await(
-            services
-                .catalog()
-                .readPoint(
-                    new long[] {ReadPoint.withLocks(writer.tableId())},
-                    Services.catalogDeadline()));
+    ReadPoint point = readPointWithLocks(writer);
     TableHead table = point.tables().get(writer.tableId());
     if (table == null
         || table.definedAt() != writer.definedAt()
@@ -327,6 +373,11 @@ public final class Writer {
   }
 
   private Locking locking(Job job, int step, LockMode tableMode, TableWriter writer) {
+    return locking(job, step, tableMode, writer, writer.tableId());
+  }
+
+  private Locking locking(
+      Job job, int step, LockMode tableMode, TableWriter writer, long listedAs) {
     OpenTransaction transaction = transactions.of(job.owner(), job.caller());
     return new Locking(
         transaction,
@@ -334,7 +385,7 @@ public final class Writer {
         transaction.holderIn(writer),
         step,
         tableMode,
-        waits.of(job, writer.tableId()));
+        waits.of(job, listedAs));
   }
 
   public EngineProtocol.LockWaits lockWaits() {

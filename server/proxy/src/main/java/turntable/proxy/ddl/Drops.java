@@ -65,6 +65,9 @@ public final class Drops {
 
   /** The tables that stay are changed first, while all that their texts name is still there. */
   private static void remove(DropSet set, Editor editor) {
+    Stream.of(Entry.Kind.TABLE, Entry.Kind.VIEW)
+        .flatMap(kind -> set.entries(kind).stream())
+        .forEach(editor.workspace()::lock);
     set.entries(Entry.Kind.CONSTRAINT).forEach(new ForeignKeys(editor)::drop);
     Entries before = editor.entries();
     List<Item> emptied =

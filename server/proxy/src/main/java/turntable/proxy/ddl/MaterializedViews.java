@@ -81,7 +81,6 @@ final class MaterializedViews {
     }
     editor.workspace().requireNoCursorOn(view, "REFRESH MATERIALIZED VIEW");
     editor.workspace().lock(view);
-    editor.workspace().noteRefresh(view, refresh.concurrently());
     if (populated != refresh.withData()) {
       view = editor.replace(view, view.rel().marked(StoredObject.Rel.UNPOPULATED, populated));
     }

@@ -292,6 +292,7 @@ final class Partitions {
             Entry.Kind.TABLE,
             partition
                 .rel()
+                .regrouped(editor.workspace().newId())
                 .with(
                     new Definition.Table(
                         Editor.columns(partition).stream()

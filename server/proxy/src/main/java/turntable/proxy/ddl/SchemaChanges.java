@@ -100,6 +100,7 @@ public final class SchemaChanges {
         yield "COMMENT";
       }
       case Alter alter -> {
+        TableLocks.lockIfView(alter, editor);
         new Alterations(editor).alter(alter);
         yield "ALTER " + alter.kind();
       }

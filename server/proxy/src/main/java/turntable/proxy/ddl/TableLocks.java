@@ -1,33 +1,64 @@
 package turntable.proxy.ddl;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import turntable.catalog.api.Entry;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.metadata.Rights;
 import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.Definition;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Statement;
 
-/** LOCK TABLE. Plain reads have snapshots and take no lock, so no mode keeps them off. */
+/** LOCK TABLE, and the mode in which other statements lock what they redefine. */
 public final class TableLocks {
-  private TableLocks() {}
+  private final Editor editor;
+  private final LockMode mode;
+  private final boolean nowait;
+  private final Set<Long> expanded = new HashSet<>();
+
+  private TableLocks(Editor editor, LockMode mode, boolean nowait) {
+    this.editor = editor;
+    this.mode = mode;
+    this.nowait = nowait;
+  }
 
   public static void lock(Statement.LockTable lock, Editor editor) {
     LockMode mode = LockMode.valueOf(lock.mode().toUpperCase(Locale.ROOT).replace(' ', '_'));
+    TableLocks locks = new TableLocks(editor, mode, lock.nowait());
     for (QualifiedName name : lock.tables()) {
       Item named = editor.relation(name);
-      Item table = named.partition() == null ? editor.table(name) : named;
-      List<Privilege> enough = privilegesFor(mode);
-      if (enough.stream().noneMatch(privilege -> editor.rights().allows(table, privilege))) {
-        editor.rights().require(table, enough.getFirst());
-      }
-      editor
-          .workspace()
-          .lock(
-              table.partition() == null ? table : PartitionTree.of(table, editor.entries()).table(),
-              mode,
-              lock.nowait());
+      locks.lock(named.kind() == Entry.Kind.VIEW ? named : editor.table(name), editor.rights());
+    }
+  }
+
+  /** A view is locked with all that it reads, under its owner's rights. */
+  private void lock(Item item, Rights rights) {
+    List<Privilege> enough = privilegesFor(mode);
+    if (enough.stream().noneMatch(privilege -> rights.allows(item, privilege))) {
+      rights.require(item, enough.getFirst());
+    }
+    if (item.partition() != null) {
+      editor.workspace().lock(PartitionTree.of(item, editor.entries()).table(), mode, nowait);
+      return;
+    }
+    editor.workspace().lock(item, mode, nowait);
+    if (item.rel().definition() instanceof Definition.View view && expanded.add(item.id())) {
+      Rights owners = new Rights(editor.entries(), item.rel().access().owner());
+      view.dependencies().stream()
+          .map(read -> editor.entries().byId(read.id()))
+          .forEach(read -> {
+            if (read != null
+                && (read.kind() == Entry.Kind.VIEW
+                    || (read.kind() == Entry.Kind.TABLE && !read.isMaterialized()))) {
+              lock(read, owners);
+            }
+          });
     }
   }
 
@@ -39,5 +70,42 @@ public final class TableLocks {
     return mode == LockMode.ROW_EXCLUSIVE
         ? List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
         : List.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
+  }
+
+  static void lockIfView(SchemaChange.Alter alter, Editor editor) {
+    Item item =
+        alter.kind() == SchemaChange.ObjectKind.VIEW
+                || alter.kind() == SchemaChange.ObjectKind.TABLE
+            ? editor.findRelation(alter.name())
+            : null;
+    if (item != null && item.kind() == Entry.Kind.VIEW && item.partition() == null) {
+      editor.rights().requireOwner(item);
+      editor.workspace().lock(item);
+    }
+  }
+
+  /** ACCESS EXCLUSIVE where PostgreSQL takes it. Any other change leaves readers alone. */
+  public static LockMode modeFor(SchemaChange change) {
+    boolean excludesReaders =
+        switch (change) {
+          case SchemaChange.Truncate _, SchemaChange.CreatePartition _, SchemaChange.Drop _ -> true;
+          case SchemaChange.Refresh refresh -> !refresh.concurrently();
+          case SchemaChange.Alter alter ->
+              switch (alter.kind()) {
+                case TABLE, VIEW, MATERIALIZED_VIEW ->
+                    !alter.alterations().stream().allMatch(TableLocks::admitsReaders);
+                default -> false;
+              };
+          default -> false;
+        };
+    return excludesReaders ? LockMode.ACCESS_EXCLUSIVE : LockMode.DEFINE;
+  }
+
+  private static boolean admitsReaders(SchemaChange.Alteration alteration) {
+    return alteration instanceof SchemaChange.AddConstraint(SchemaChange.ForeignKeyConstraint _)
+        || alteration instanceof SchemaChange.ValidateConstraint
+        || alteration instanceof SchemaChange.ChangeStorage
+        || alteration instanceof SchemaChange.SetAllTriggers
+        || alteration instanceof SchemaChange.NoEffect;
   }
 }

@@ -210,6 +210,7 @@ final class Views {
 
   private void replace(Item old, Definition.View view, BoundStatement query) {
     editor.rights().requireOwner(old);
+    editor.workspace().lock(old);
     if (query.dependencies().stream().anyMatch(read -> read.id() == old.id())) {
       throw SqlException.unsupported("a view that reads itself");
     }

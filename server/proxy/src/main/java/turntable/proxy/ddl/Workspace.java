@@ -40,15 +40,12 @@ public interface Workspace {
 
   void dropAtCommit(Item table);
 
-  /** Keeps all other lockers off a table until the transaction ends. */
+  /** Keeps all other lockers off a table or a view until the transaction ends. */
   void lock(Item table);
 
   void lock(Item table, LockMode mode, boolean nowait);
 
   void truncate(Item table);
-
-  /** Says how a materialized view is about to be refreshed. */
-  void noteRefresh(Item view, boolean concurrently);
 
   /** After a wait. Throws StalePlanException if another session has changed the entry. */
   void requireUnchanged(Item item);

@@ -1,15 +1,18 @@
 package turntable.proxy.dispatch;
 
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
+import turntable.net.RpcException;
+import turntable.net.Transport;
 
 /**
- * A keyed write that goes to its writer without waiting for a read point. The writer's lock shows
+ * A keyed write that goes to its writer without waiting for its read point. The writer's lock shows
  * that it has the newest row. That the plan and the rights still hold is checked by the catalog at
- * the commit, or in a transaction by a read point taken meanwhile. If anything is in doubt the
- * write has no effect, and {@link #run} throws StalePlanException.
+ * the commit, or in a transaction by that read point. If anything is in doubt the write has no
+ * effect, and {@link #run} throws RerunException.
  */
 public final class EarlyWrite implements Runner {
   interface Sender {
@@ -18,10 +21,9 @@ public final class EarlyWrite implements Runner {
 
   private final ReadPoint assumed;
   private final Sender sender;
-  private boolean confirmed;
   private boolean sent;
   private boolean followed;
-  private boolean tookReadPoint;
+  private @Nullable CompletableFuture<ReadPoint> ownPoint;
 
   private EarlyWrite(ReadPoint assumed, Sender sender) {
     this.assumed = assumed;
@@ -50,11 +52,6 @@ public final class EarlyWrite implements Runner {
     return assumed;
   }
 
-  /** Says that a read point taken after the statement arrived has shown those entries. */
-  public void noteConfirmed() {
-    confirmed = true;
-  }
-
   /** Says that the client has sent more, and need not hear this answer before that has run. */
   public void noteFollowed() {
     followed = true;
@@ -64,17 +61,20 @@ public final class EarlyWrite implements Runner {
     return followed;
   }
 
-  boolean isConfirmed() {
-    return confirmed;
+  void noteOwnPoint(CompletableFuture<ReadPoint> point) {
+    ownPoint = point;
   }
 
-  void noteReadPoint() {
-    tookReadPoint = true;
-  }
-
-  /** Whether a read point of its own has shown the entries to be as assumed. */
-  public boolean tookReadPoint() {
-    return tookReadPoint;
+  /**
+   * The read point that was asked for as the write was sent; null if there is none. It is the
+   * statement's snapshot, since a later one could show a row put in the place of one it waited for.
+   */
+  public @Nullable ReadPoint ownPoint() {
+    try {
+      return ownPoint == null ? null : Transport.await(ownPoint);
+    } catch (RpcException _) {
+      return null;
+    }
   }
 
   /** Whether an error is the write's own, and not one that newer entries might not give. */
@@ -94,7 +94,7 @@ public final class EarlyWrite implements Runner {
       Result result = sender.send(statement, invocation, this);
       statement.earlyOdds().used();
       return result;
-    } catch (StalePlanException doubt) {
+    } catch (RerunException doubt) {
       statement.earlyOdds().wasted();
       throw doubt;
     }

@@ -7,7 +7,7 @@ public interface EngineGuard {
   EngineGuard NONE = _ -> true;
 
   /**
-   * Whether a read may run on B. For a write that may not, this throws: StalePlanException once the
+   * Whether a read may run on B. For a write that may not, this throws: RerunException once the
    * table is back on A, or else the client's error.
    */
   boolean admitsB(ReadPoint point);

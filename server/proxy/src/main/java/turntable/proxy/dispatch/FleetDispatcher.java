@@ -109,6 +109,7 @@ public final class FleetDispatcher implements Dispatcher {
   private Result writeAlone(
       Statement statement, Invocation invocation, ReadPoint point, @Nullable EarlyWrite early) {
     LockOwner owner = new LockOwner(links);
+    StagedTransaction holder = null;
     try (RetryBudget budget = RetryBudget.resume()) {
       return new Writing(
               links,
@@ -120,23 +121,14 @@ public final class FleetDispatcher implements Dispatcher {
               budget)
           .run(early)
           .result();
-    } catch (TooManyLocksException _) {
-      owner.abort();
-      return writeUnderTableLock(statement, invocation, point);
+    } catch (TableGrantedException late) {
+      holder = new StagedTransaction(links, Transaction.Isolation.READ_COMMITTED, owner);
+      holder.keepOnly(late.granted, statement, 0);
+      throw new RerunException.TableWasLocked(holder);
     } finally {
-      owner.abort();
-    }
-  }
-
-  private Result writeUnderTableLock(Statement statement, Invocation invocation, ReadPoint point) {
-    StagedTransaction transaction =
-        new StagedTransaction(links, Transaction.Isolation.READ_COMMITTED);
-    try {
-      Result result = transaction.writeUnderTableLock(statement, invocation, point);
-      transaction.commit();
-      return result;
-    } finally {
-      transaction.rollback();
+      if (holder == null) {
+        owner.abort();
+      }
     }
   }
 

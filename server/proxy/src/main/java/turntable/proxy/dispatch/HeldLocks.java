@@ -7,6 +7,7 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.Grant;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.net.Deadline;
 
 /**
  * What a transaction knows of its locks on one table: who granted them, and since when they may be
@@ -22,6 +23,9 @@ final class HeldLocks {
 
   /** Null while they must be reclaimed, wherever the writer is. */
   private @Nullable Member writer;
+
+  /** Until when the writer's last word on them holds. Null if it has only granted them. */
+  private @Nullable Deadline lease;
 
   HeldLocks(Grant first, Member writer, Request.Target target) {
     this.tenure = first.tenure();
@@ -63,6 +67,11 @@ final class HeldLocks {
     return writer != null && writer.equals(present);
   }
 
+  /** Whether the writer may have freed them since, as this proxy did not answer it. */
+  boolean mayHaveLapsed(LockOwner owner) {
+    return (lease != null ? lease : owner.firstLease()).passed();
+  }
+
   /** Whether no rival can have committed before the read point. If so, that is remembered. */
   boolean keptThrough(ReadPoint point, TableHead table) {
     if (point.locksOf(table.id()).any().otherAfter(tenure, since)) {
@@ -75,7 +84,8 @@ final class HeldLocks {
     return true;
   }
 
-  void reclaimed(Reply.Reclaimed reply, Member grantor) {
+  void reclaimed(Reply.Reclaimed reply, Member grantor, Deadline renewed) {
+    lease = renewed;
     tenure = reply.tenure();
     since = reply.position();
     version = reply.version();

@@ -8,10 +8,12 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.net.Deadline;
 
 /**
- * Gives a transaction read points at which it still has all its locks. That costs no message unless
- * a table's writer has changed, or a commit shows that another has granted locks on it.
+ * Gives a transaction read points at which it still has all its locks. A table's writer is asked
+ * only if it has changed, has not been asked lately, or a commit shows that another has granted
+ * locks.
  */
 record LockCheck(Links links, LockOwner owner, StagedWork work) {
   /** Throws LockLostException if a lock is gone for good. */
@@ -56,7 +58,7 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
     HeldLocks locks = table.locks();
     Member writer = links.writerOf(table);
     boolean kept = locks.keptThrough(point, requireNonNull(point.tables().get(table.id())));
-    if (kept && locks.areAt(writer)) {
+    if (kept && locks.areAt(writer) && !locks.mayHaveLapsed(owner)) {
       return true;
     }
     locks.doubt();
@@ -72,8 +74,9 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
             table.locks().version(),
             rivalled,
             table.lockingParts());
+    Deadline lease = LockOwner.newLease();
     if (owner.ask(writer, request, budget) instanceof Reply.Reclaimed reclaimed) {
-      table.locks().reclaimed(reclaimed, writer);
+      table.locks().reclaimed(reclaimed, writer, lease);
       return true;
     }
     return false;

@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,10 +20,13 @@ import turntable.net.TimeLimits;
 
 /** One transaction, or one lone write, as the engines know it: an id that locks are held under. */
 final class LockOwner {
+  /** A writer frees the locks of a silent proxy, and cannot tell it. This is well short of that. */
+  private static final Duration LEASE = TimeLimits.SILENCE.dividedBy(2);
 
   private final Links links;
   private final Set<Member> contacted = new HashSet<>(4);
   private volatile long id;
+  private Deadline firstLease = newLease();
   private int step;
   private Terms terms = Terms.NONE;
 
@@ -34,8 +38,19 @@ final class LockOwner {
   void open(long position) {
     if (id == 0) {
       id = links.newId();
+      firstLease = newLease();
     }
     links.open().open(id, position, RetryBudget.current());
+  }
+
+  /** For how long a writer's answer to a request sent now shows that locks are held. */
+  static Deadline newLease() {
+    return Deadline.after(LEASE);
+  }
+
+  /** A lease from before its first request. */
+  Deadline firstLease() {
+    return firstLease;
   }
 
   /** Zero unless it is open. */
@@ -93,12 +108,16 @@ final class LockOwner {
   }
 
   void release(int only) {
-    tellAndWait(EngineProtocol.RELEASE, new EngineProtocol.Release(id, only, only));
+    release(only, only);
   }
 
   void releaseAfter(int kept) {
-    if (kept < step) {
-      tellAndWait(EngineProtocol.RELEASE, new EngineProtocol.Release(id, kept + 1, step));
+    release(kept + 1, step);
+  }
+
+  void release(int first, int last) {
+    if (first <= last) {
+      tellAndWait(EngineProtocol.RELEASE, new EngineProtocol.Release(id, first, last));
     }
   }
 

@@ -38,9 +38,13 @@ final class StagedTransaction implements Transaction {
   private int lastSavepoint;
 
   StagedTransaction(Links links, Isolation isolation) {
+    this(links, isolation, new LockOwner(links));
+  }
+
+  StagedTransaction(Links links, Isolation isolation, LockOwner owner) {
     this.links = links;
     this.repeatable = isolation == Isolation.REPEATABLE_READ;
-    this.owner = new LockOwner(links);
+    this.owner = owner;
   }
 
   @Override
@@ -72,7 +76,7 @@ final class StagedTransaction implements Transaction {
   public Result run(Statement statement, Invocation invocation, ReadPoint point) {
     if (work.hasTurns() || !tellingOfIncrements(statement).isEmpty()) {
       // It was given its read point before an earlier statement ran.
-      throw new StalePlanException();
+      throw new RerunException.IncrementsAdded();
     }
     Relation target = statement.target();
     Result result;
@@ -219,9 +223,10 @@ final class StagedTransaction implements Transaction {
     } catch (NotMergedException _) {
       undoAfter(before);
       settle(work.incremented(), invocation.cancellation());
-      throw new StalePlanException();
-    } catch (TooManyLocksException _) {
-      return writeUnderTableLock(statement, invocation, point);
+      throw new RerunException.IncrementsAdded();
+    } catch (TableGrantedException late) {
+      keepOnly(late.granted, statement, before.step());
+      throw new RerunException.TableWasLocked(null);
     } catch (RuntimeException failure) {
       undoAfter(before);
       if (failure instanceof SqlException error && tellsOfRows(error) && holdsLocks()) {
@@ -254,29 +259,15 @@ final class StagedTransaction implements Transaction {
     return grant.sawNewer() || grant.scannedAt() > (confirmed == null ? 0 : confirmed.position());
   }
 
-  /** The write gets a new read point, which shows all that was committed before the lock. */
-  Result writeUnderTableLock(Statement statement, Invocation invocation, ReadPoint bound) {
-    Savepoint before = new Savepoint(owner.step());
-    try {
-      Relation target = requireNonNull(statement.target());
-      lockTable(
-          target,
-          scopeAt(bound).head(target.id()).definedAt(),
-          LockMode.EXCLUSIVE,
-          false,
-          invocation.cancellation());
-      ReadPoint point = readPoint(statement.tableIds());
-      if (!Scope.sameDefinitions(statement, bound, point)) {
-        throw new StalePlanException();
-      }
-      if (scopeAt(point).rechecks(target.id())) {
-        throw RetryBudget.refusal("could not serialize access due to concurrent update");
-      }
-      return write(statement, invocation, point, Request.Mode.ALONE, null);
-    } catch (RuntimeException failure) {
-      undoAfter(before);
-      throw failure;
-    }
+  /** Of what a write has taken since that step, keeps only the lock on its table. */
+  void keepOnly(LockRequest.Granted granted, Statement write, int step) {
+    owner.release(step + 1, owner.step() - 1);
+    work.add(
+        owner.step(),
+        granted.target(),
+        definitionOf(requireNonNull(write.target())),
+        granted.lock(),
+        granted.writer());
   }
 
   static Definition.Table definitionOf(Relation table) {
@@ -299,60 +290,52 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public void lockTable(
-      Relation table, long definedAt, LockMode mode, boolean nowait, Cancellation cancellation) {
+  public boolean lock(Lockable what, LockMode mode, boolean nowait, Cancellation cancellation) {
+    if (work.holds(what.relation().id(), mode)) {
+      return false;
+    }
+    LockRequest.Granted granted = request(what, mode, nowait, cancellation);
+    if (granted != null) {
+      stage(granted.target(), what.table(), granted.lock(), granted.writer());
+    }
+    if (what.view() != null) {
+      work.noteView(owner.step(), what.relation().id(), mode);
+    }
+    return true;
+  }
+
+  @Override
+  public void lockSource(Lockable what, boolean nowait, Cancellation cancellation) {
+    if (what.view() != null) {
+      lock(what, LockMode.READ, nowait, cancellation);
+    } else {
+      request(what, LockMode.READ, nowait, cancellation);
+      work.noteSource(owner.nextStep(), what.table().id());
+    }
+  }
+
+  private LockRequest.@Nullable Granted request(
+      Lockable what, LockMode mode, boolean nowait, Cancellation cancellation) {
     try (RetryBudget budget = RetryBudget.resume()) {
-      while (!work.holds(table.id(), mode)) {
-        cancellation.throwIfCancelled();
-        if (!tryLockTable(table, definedAt, mode, nowait, cancellation, budget)) {
-          budget.backOff("the table's writer is not available");
-        }
-      }
+      return new LockRequest(links, owner, what, mode, nowait).send(cancellation, budget);
     } catch (SqlException error) {
       throw error.state() == SqlState.TABLE_DROPPED ? new StalePlanException() : error;
     }
   }
 
-  private boolean tryLockTable(
-      Relation table,
-      long definedAt,
-      LockMode mode,
-      boolean nowait,
-      Cancellation cancellation,
-      RetryBudget budget) {
-    // The statement has confirmed its other locks. One that drops a schema may take thousands more.
-    ReadPoint point = links.readPoint(new long[] {table.id()}, budget);
-    TableHead head = point.tables().get(table.id());
-    if ((head == null ? 0 : head.definedAt()) != definedAt) {
-      throw new StalePlanException();
-    }
-    Request.Target target =
-        new Request.Target(new Scope(point, point, false, work).head(table.id()), point.position());
-    Member node = links.nodes().writer(target.head().route().engine(), table.id());
-    if (node == null) {
-      return false;
-    }
-    owner.open(point.position());
-    owner.accept(cancellation.terms());
-    Request.LockTable request =
-        new Request.LockTable(
-            target, definitionOf(table), owner.nextStep(), mode, nowait, List.of());
-    Reply reply =
-        LockOwner.answer(owner.send(node, links.newId(), request, budget), cancellation, budget);
-    if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.WOULD_WAIT) {
-      throw new SqlException(
-          SqlState.LOCK_NOT_AVAILABLE,
-          "could not obtain lock on relation \"" + table.name() + "\"");
-    }
-    if (reply instanceof Reply.Written written) {
-      stage(target, table, requireNonNull(written.staged()), node);
-    }
-    return reply instanceof Reply.Written;
+  @Override
+  public boolean holds(long id, LockMode mode) {
+    return work.holds(id, mode);
+  }
+
+  @Override
+  public boolean hasTaken(long id, LockMode mode) {
+    return work.hasTaken(id, mode);
   }
 
   @Override
   public void truncate(Relation table, long definedAt, Cancellation cancellation) {
-    lockTable(table, definedAt, LockMode.ACCESS_EXCLUSIVE, false, cancellation);
+    lock(new Lockable(table, definedAt, null), LockMode.ACCESS_EXCLUSIVE, false, cancellation);
     StagedTable staged = work.table(table.id());
     if (staged != null) {
       work.add(
@@ -387,13 +370,13 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public List<Long> emptiedTables() {
-    return work.emptied();
+  public List<Long> heldExclusively() {
+    return work.heldExclusively();
   }
 
   @Override
-  public @Nullable ReadPoint lastWritePoint() {
-    return work.lastWritePoint();
+  public boolean hasChanges() {
+    return !work.changes().isEmpty() || !work.written().isEmpty();
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
@@ -50,6 +51,12 @@ final class StagedWork {
 
   /** The tables that it has locked more strongly than by ACCESS SHARE, or once had. */
   private final Set<Long> watched = new LinkedHashSet<>(4);
+
+  /** By view, the modes that it holds. Their parts are those of another table. */
+  private final Map<Long, List<LockMode>> views = new HashMap<>(0);
+
+  /** The tables on which it has taken a READ lock that no part shows, and that may be lost. */
+  private final Map<Long, LockMode> sources = new HashMap<>(0);
 
   private final List<Undo> undo = new ArrayList<>();
 
@@ -179,7 +186,25 @@ final class StagedWork {
   }
 
   boolean holds(long id, LockMode mode) {
-    return created.containsKey(id) || (tables.containsKey(id) && tables.get(id).holds(mode));
+    return created.containsKey(id)
+        || (tables.containsKey(id) && tables.get(id).holds(mode))
+        || views.getOrDefault(id, List.of()).stream().anyMatch(held -> held.covers(mode));
+  }
+
+  boolean hasTaken(long id, LockMode mode) {
+    return holds(id, mode) || sources.get(id) == mode;
+  }
+
+  void noteSource(int step, long tableId) {
+    remember(step, sources, tableId, LockMode.READ);
+  }
+
+  void noteView(int step, long id, LockMode mode) {
+    remember(
+        step,
+        views,
+        id,
+        Stream.concat(views.getOrDefault(id, List.of()).stream(), Stream.of(mode)).toList());
   }
 
   /** Adds a part that this writer has just answered with. */
@@ -195,7 +220,7 @@ final class StagedWork {
     Grant grant = part.grant();
     if (grant != null) {
       table.noteGrant(grant, writer, target);
-      if (grant.table() != LockMode.ACCESS_SHARE) {
+      if (!LockMode.ACCESS_SHARE.covers(grant.table())) {
         watched.add(table.id());
       }
     }
@@ -222,16 +247,13 @@ final class StagedWork {
         && !latest.containsKey(id);
   }
 
-  List<Long> emptied() {
-    List<Long> ids = new ArrayList<>(0);
-    for (StagedTable table : tables.values()) {
-      if (table.isEmptied()
-          && !created.containsKey(table.id())
-          && !(latest.get(table.id()) instanceof EntryChange.Drop)) {
-        ids.add(table.id());
-      }
-    }
-    return ids;
+  List<Long> heldExclusively() {
+    return Stream.concat(tables.keySet().stream(), views.keySet().stream())
+        .filter(id ->
+            holds(id, LockMode.ACCESS_EXCLUSIVE)
+                && !created.containsKey(id)
+                && !(latest.get(id) instanceof EntryChange.Drop))
+        .toList();
   }
 
   Definition.Table definitionAtCommit(StagedTable table) {

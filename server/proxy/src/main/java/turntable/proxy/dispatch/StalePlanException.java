@@ -1,10 +1,8 @@
 package turntable.proxy.dispatch;
 
-/**
- * A definition changed under the statement, which had no effect. Bind it again and run it again.
- */
-public final class StalePlanException extends RuntimeException {
+/** A definition changed under the statement, so it must be bound again. */
+public final class StalePlanException extends RerunException {
   public StalePlanException() {
-    super("a definition changed", null, false, false);
+    super("a definition changed");
   }
 }

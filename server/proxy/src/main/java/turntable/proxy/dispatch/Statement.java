@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
@@ -122,6 +123,13 @@ public final class Statement {
     return bound.program() instanceof Program.Write<Plan> write
         ? bound.relations().get(write.target())
         : null;
+  }
+
+  /** How it locks its target. */
+  public LockMode tableMode() {
+    return bound.program() instanceof Program.Write<Plan> write && write.command().locksOnly()
+        ? LockMode.ROW_SHARE
+        : LockMode.ROW_EXCLUSIVE;
   }
 
   /** The same for statements that differ only in their tables, if those have the same columns. */

@@ -32,12 +32,23 @@ public interface Transaction extends Runner {
   void require(List<EntryChange> requirements);
 
   /**
-   * Locks a table until the end. Take ACCESS_EXCLUSIVE, with the table as it was, before staging a
-   * Replace or Drop of it or checking its rows. StalePlanException says that it is no longer as
-   * committed at {@code definedAt}.
+   * Locks a table or a view until the end, and returns whether the lock is new. Take DEFINE or
+   * ACCESS_EXCLUSIVE, with the table as it was, before staging a Replace or Drop of a table or
+   * checking its rows. StalePlanException says that the table has been redefined.
    */
-  void lockTable(
-      Relation table, long definedAt, LockMode mode, boolean nowait, Cancellation cancellation);
+  boolean lock(Lockable what, LockMode mode, boolean nowait, Cancellation cancellation);
+
+  /**
+   * Takes READ for a write that reads it. A table may yet be redefined under that lock, which then
+   * ends unnoticed, so the commit must take it again.
+   */
+  void lockSource(Lockable what, boolean nowait, Cancellation cancellation);
+
+  /** Whether it has such a lock on a table or a view, and will not commit without it. */
+  boolean holds(long id, LockMode mode);
+
+  /** As {@link #holds}, or {@link #lockSource} has taken it. */
+  boolean hasTaken(long id, LockMode mode);
 
   /** Locks the table and empties it. */
   void truncate(Relation table, long definedAt, Cancellation cancellation);
@@ -57,14 +68,11 @@ public interface Transaction extends Runner {
   /** Whether a table that it has locked surely has no rows that are newer than its snapshot. */
   boolean isAsAtSnapshot(long tableId);
 
-  /** The committed tables that it has truncated or rewritten. */
-  List<Long> emptiedTables();
+  /** The committed tables and views that it holds in ACCESS EXCLUSIVE mode, and does not drop. */
+  List<Long> heldExclusively();
 
-  /**
-   * Where its last write ran. After a wait, that may be later than the read point that it was
-   * given.
-   */
-  @Nullable ReadPoint lastWritePoint();
+  /** Whether its commit would change any rows or entries. */
+  boolean hasChanges();
 
   /** Whether this is the error of a transaction that a failure has cost a lock. */
   static boolean lostLock(RuntimeException failure) {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
@@ -20,7 +19,6 @@ import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
-import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
@@ -28,12 +26,13 @@ import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Relation;
 
-/** Gets one write run by its table's writer, following the table through flips and failures. */
+/**
+ * Gets one write run by its table's writer, following the table through flips and failures. Every
+ * attempt has the same snapshot.
+ */
 final class Writing {
   /** Their rows ride in the log entry. With more in one table, they are added at once. */
   private static final int MAX_INCREMENTS = 100;
-
-  private static final Duration SLOW_EARLY_WRITE = Duration.ofMillis(10);
 
   private final Links links;
   private final Statement statement;
@@ -43,6 +42,10 @@ final class Writing {
   private final LockOwner owner;
   private final RetryBudget budget;
   private final @Nullable Supplies supplies;
+
+  /** Where its plan and its rights were checked. */
+  private final ReadPoint planned;
+
   private Scope scope;
   private @Nullable Draft draft;
   private @Nullable EarlyWrite early;
@@ -75,6 +78,7 @@ final class Writing {
     this.statement = statement;
     this.invocation = invocation;
     this.scope = scope;
+    this.planned = scope.point();
     this.mode = mode;
     this.table = requireNonNull(statement.target());
     this.supplies = invocation.supplied();
@@ -130,8 +134,12 @@ final class Writing {
     }
   }
 
+  private Request.Target target() {
+    return new Request.Target(scope.head(table.id()), scope.point().position());
+  }
+
   private @Nullable Done attempt(boolean lone) {
-    Request.Target target = new Request.Target(scope.head(table.id()), scope.point().position());
+    Request.Target target = target();
     if (draft != null && draft.epoch() < target.head().route().trustedSince()) {
       throw Committing.distrusted();
     }
@@ -164,6 +172,7 @@ final class Writing {
         new Request.Write(
             scope.call(statement, shipment, invocation, node, resend),
             target,
+            planned.position(),
             step,
             mode,
             commitId,
@@ -176,14 +185,15 @@ final class Writing {
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
+    if (lone && early != null) {
+      early.noteOwnPoint(links.catalog().readPoint(statement.tableIds(), budget.deadline()));
+    }
     Exchange exchange =
         statement.start(
             invocation.draws(), node, id, owner.id(), () -> owner.send(node, id, write, budget));
-    ReadPoint meanwhile =
-        lone || early == null || early.isConfirmed() ? null : confirmEarly(exchange);
-    CompletableFuture<ReadPoint> duringWait = early == null ? null : readPointIfSlow(exchange);
+    ReadPoint meanwhile = lone || early == null ? null : confirmEarly(exchange);
     Reply reply = await(exchange, id, commitId);
-    if (mayCommit && !exchange.reply().isCompletedExceptionally() && !leavesLocks(reply)) {
+    if (mayCommit && step == 1 && !exchange.reply().isCompletedExceptionally() && endsAll(reply)) {
       owner.forget(node);
     }
     switch (reply) {
@@ -199,7 +209,7 @@ final class Writing {
             .report(soFar == null ? written.keyReports() : soFar.keyReportsWith(written));
         scope.noteCached(statement, shipment, node);
         if (early == null && scope.work() != null) {
-          scope.work().noteWritePoint(scope.pinned() ? scope.point() : scope.snapshot());
+          scope.work().noteWritePoint(planned);
         }
         if (early == null && target.head().definedAt() != 0) {
           links.written().note(target);
@@ -230,55 +240,34 @@ final class Writing {
         refresh();
       }
       case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_CACHED && !resend -> resend = true;
-      case Reply.Again(Reply.Why why) when why == Reply.Why.TOO_MANY_LOCKS && supplies == null ->
-          throw new TooManyLocksException();
       case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_MERGED ->
           throw new NotMergedException();
       // The error may not hold of the row with the earlier increments.
       case Reply.Failed failed
           when merge != null && merge.orNothing() && !endsAnyAttempt(failed.state()) ->
           throw new NotMergedException();
-      case Reply.Again(Reply.Why why)
-          when why == Reply.Why.OVERTAKEN && confirmsPlan(duringWait) -> {
-        early = null;
+      case Reply.TableWasLocked(StagedPart lock) -> {
         refresh();
-        scope = new Scope(scope.point(), requireNonNull(duringWait).join(), false, scope.work());
+        throw new TableGrantedException(new LockRequest.Granted(target(), lock, node));
+      }
+      case Reply.Again(Reply.Why why) when why == Reply.Why.ROWS_TAKEN && early == null -> {
+        budget.backOff("other transactions kept taking the rows");
+        throw new RerunException.RowsTaken();
       }
       case Reply.Again(Reply.Why why) -> {
         prepareToResume(why);
-        Scope before = scope;
         retry("the table's writer could not commit in time");
         if (why == Reply.Why.OVERTAKEN
-            && scope.head(table.id()).route().epoch() > target.head().route().epoch()) {
-          // A flip changes nothing for a write that was waiting, so it keeps its snapshot.
-          scope = new Scope(scope.point(), before.snapshot(), scope.pinned(), scope.work());
-          if (draft instanceof Draft.Spooled || draft instanceof Draft.Bulk) {
-            budget.noteProgress();
-          }
+            && scope.head(table.id()).route().epoch() > target.head().route().epoch()
+            && (draft instanceof Draft.Spooled || draft instanceof Draft.Bulk)) {
+          budget.noteProgress();
         }
       }
       case Reply.Failed failed when early != null && !endsAnyAttempt(failed.state()) ->
-          throw new StalePlanException();
+          throw new RerunException.NeedsReadPoint();
       default -> throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
-  }
-
-  /**
-   * An early write that waits for a row may have to run again. It must not then meet a row that the
-   * holder put in that one's place, so it needs a snapshot from before the holder's commit.
-   */
-  private @Nullable CompletableFuture<ReadPoint> readPointIfSlow(Exchange exchange) {
-    EagerThreads.awaitBriefly(exchange.reply());
-    return Futures.awaitFor(exchange.reply(), SLOW_EARLY_WRITE.toNanos())
-        ? null
-        : links.catalog().readPoint(statement.tableIds(), budget.deadline());
-  }
-
-  private boolean confirmsPlan(@Nullable CompletableFuture<ReadPoint> point) {
-    return point != null
-        && point.state() == Future.State.SUCCESS
-        && point.join().definitionsAt() == scope.point().definitionsAt();
   }
 
   /** Only an attempt that was overtaken is known to have left earlier chunks as they were. */
@@ -302,10 +291,10 @@ final class Writing {
       ReadPoint point =
           new LockCheck(links, owner, requireNonNull(scope.work()))
               .readPoint(new long[] {ReadPoint.withLocks(table.id())}, budget);
+      requireNonNull(early).noteOwnPoint(CompletableFuture.completedFuture(point));
       if (point.definitionsAt() != scope.point().definitionsAt()) {
-        throw new StalePlanException();
+        throw new RerunException.NeedsReadPoint();
       }
-      requireNonNull(early).noteReadPoint();
       return point;
     } catch (RuntimeException failure) {
       // Its locks can be freed only once it has stopped taking them.
@@ -329,7 +318,7 @@ final class Writing {
                 .locksOf(table.id())
                 .any()
                 .otherAfter(requireNonNull(part.grant()).tenure(), part.basePosition()))) {
-      throw new StalePlanException();
+      throw new RerunException.NeedsReadPoint();
     }
     return new Request.Target(
         new TableHead(head.id(), part.baseVersion(), head.definedAt(), head.route(), head.rows()),
@@ -370,9 +359,13 @@ final class Writing {
     return null;
   }
 
-  private static boolean leavesLocks(Reply reply) {
-    return (reply instanceof Reply.Written written && written.staged() != null)
-        || (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.TABLE_WAS_LOCKED);
+  /** Whether the writer holds nothing more for a lone write whose first request ended so. */
+  private boolean endsAll(Reply reply) {
+    return switch (reply) {
+      case Reply.Written written -> written.staged() == null;
+      case Reply.Again _ -> early != null;
+      default -> reply instanceof Reply.Failed;
+    };
   }
 
   /** Waits for a reply that leaves no doubt about a commit. */
@@ -485,7 +478,7 @@ final class Writing {
             ? links.shipments().forB(statement, invocation.zone()).blocker()
             : null;
     if (blocker != null && early != null) {
-      throw new StalePlanException();
+      throw new RerunException.NeedsReadPoint();
     }
     if (blocker == null) {
       if (head.route().engine() == Engine.B) {
@@ -507,9 +500,9 @@ final class Writing {
   private void requireAdmitted() {
     try {
       invocation.guard().admitsB(scope.point());
-    } catch (StalePlanException stale) {
+    } catch (RerunException moved) {
       throw supplies == null
-          ? stale
+          ? moved
           : RetryBudget.refusal("the table moved while it was being loaded");
     }
   }
@@ -517,13 +510,13 @@ final class Writing {
   /** Prepares for another attempt, after one that had no effect. */
   private void retry(String trouble) {
     if (early != null) {
-      throw new StalePlanException();
+      throw new RerunException.NeedsReadPoint();
     }
     budget.backOff(trouble);
     refresh();
   }
 
-  /** Takes a new read point. A draft stays at the snapshot that it was computed on. */
+  /** Learns the present routes. */
   private void refresh() {
     StagedWork work = scope.work();
     ReadPoint point =
@@ -535,11 +528,6 @@ final class Writing {
           ? new StalePlanException()
           : RetryBudget.refusal("the table's definition changed while it was being loaded");
     }
-    scope =
-        new Scope(
-            point,
-            draft != null || scope.pinned() ? scope.snapshot() : point,
-            scope.pinned(),
-            scope.work());
+    scope = new Scope(point, scope.snapshot(), scope.pinned(), scope.work());
   }
 }

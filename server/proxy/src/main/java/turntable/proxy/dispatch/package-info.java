@@ -1,8 +1,7 @@
 /**
  * Gets statements run by engines. It chooses the node, tries again when that is safe, holds what
  * transactions have staged, and commits. Every call blocks, and fails with SqlException or
- * StalePlanException. Work is sent again only once its first attempt is known to have had no
- * effect.
+ * RerunException. Work is sent again only once its first attempt is known to have had no effect.
  */
 @NullMarked
 package turntable.proxy.dispatch;

@@ -34,10 +34,10 @@ import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.EngineGuard;
 import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.Runner;
-import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -98,7 +98,7 @@ public final class DriftGuard implements AutoCloseable {
             () -> {
               try {
                 chore.run();
-              } catch (RpcException | SqlException | StalePlanException e) {
+              } catch (RpcException | SqlException | RerunException e) {
                 LOG.debug("a drift check was skipped: {}", e.getMessage());
               } catch (RuntimeException e) {
                 LOG.error("a drift check failed", e);
@@ -219,7 +219,7 @@ public final class DriftGuard implements AutoCloseable {
         // It had no effect, and is now a blocker. Only rows that a client streamed cannot be sent
         // again.
         witnesses.block(watch, e);
-        throw toB && invocation.supplied() == null ? new StalePlanException() : e;
+        throw toB && invocation.supplied() == null ? new RerunException.TableMoved() : e;
       }
       meter.failed(toB ? Engine.B : Engine.A, e);
       // An error is an answer too, and may be one that only engine B gives.
@@ -332,7 +332,7 @@ public final class DriftGuard implements AutoCloseable {
     if (target != null) {
       noteMoveBack(statement, String.valueOf(refusal.getMessage()));
       dispatcher.flip(new long[] {target.id()}, Engine.A, false);
-      throw new StalePlanException();
+      throw new RerunException.TableMoved();
     }
     return false;
   }

@@ -12,8 +12,8 @@ import turntable.net.RpcException;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
-import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
 
@@ -75,7 +75,7 @@ final class Rehearsal {
       meter.rehearsed();
     } catch (SqlException e) {
       meter.failed(Engine.B, e);
-    } catch (RpcException | StalePlanException _) {
+    } catch (RpcException | RerunException _) {
       // No client waits for it.
     } finally {
       places.release();

@@ -182,6 +182,21 @@ public final class CachedPlan {
     return lookups;
   }
 
+  /** Whether it is a write that names no other table or view than its target. */
+  public boolean usesOnlyItsTarget() {
+    Relation target = statement.target();
+    for (Names.Lookup lookup : lookups) {
+      Item item = lookup.found();
+      if (item != null
+          && (item.kind() == Entry.Kind.TABLE
+              || (item.kind() == Entry.Kind.VIEW && item.partition() == null))
+          && (target == null || item.id() != target.id())) {
+        return false;
+      }
+    }
+    return target != null;
+  }
+
   public boolean writes() {
     return bound().program() instanceof Program.Write;
   }

@@ -20,7 +20,8 @@ import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
 
 /**
- * The table whose keys are the advisory locks. It never has a row, and is made when first needed.
+ * The table whose keys are the advisory locks, and the locks of views. It never has a row, and is
+ * made when first needed.
  */
 final class AdvisoryTable {
   private static final String SCHEMA = SystemCatalog.ADVISORY_SCHEMA;
@@ -46,6 +47,11 @@ final class AdvisoryTable {
   }
 
   static Relation obtain(Services services) {
+    Item table = item(services);
+    return services.mirror().current().asRelation(table);
+  }
+
+  static Item item(Services services) {
     Entries entries = services.mirror().current();
     if (entries.relation(SCHEMA, NAME) == null) {
       create(services, RetryBudget.waitFor(services.mirror()::confirmed));
@@ -55,7 +61,7 @@ final class AdvisoryTable {
     if (table == null) {
       throw Errors.definitionChanged();
     }
-    return entries.asRelation(table);
+    return table;
   }
 
   private static void create(Services services, Entries entries) {

@@ -8,6 +8,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.net.RpcException;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.sql.SqlException;
@@ -27,6 +28,9 @@ final class Errors {
       case SqlException error -> error;
       case ConnectionEnded ended -> throw ended;
       case StalePlanException _ -> definitionChanged();
+      case RerunException rerun ->
+          new SqlException(
+              SqlState.SERIALIZATION_FAILURE, "could not serialize access: " + rerun.getMessage());
       case RpcException outage ->
           new SqlException(
               SqlState.SERIALIZATION_FAILURE,
@@ -62,6 +66,14 @@ final class Errors {
             || (table != null && table.kind() == Entry.Kind.TABLE && rights.readsAllOf(table))
         ? error
         : error.without('D');
+  }
+
+  static SqlException readOvertaken() {
+    return new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access due to a concurrent schema change or exclusive lock")
+        .with(
+            'D', "Another transaction took ACCESS EXCLUSIVE on a relation that this one has read.");
   }
 
   static SqlException definitionChanged() {

@@ -7,6 +7,7 @@ import turntable.metadata.Item;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.NamedConstraints;
 import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
@@ -27,18 +28,12 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
    * if a failure costs it a lock.
    */
   Result write(Confirmed confirmed, Invocation invocation, boolean last) {
-    Result result = writeChecked(confirmed, invocation, last);
-    session.transaction().noteWritten(confirmed.plan());
-    return result;
-  }
-
-  private Result writeChecked(Confirmed confirmed, Invocation invocation, boolean last) {
     List<JoinedRows> joined = JoinedRows.of(confirmed.plan().bound());
     if (!joined.isEmpty()) {
       return new JoinedLocks(session, planning, queries).run(confirmed, invocation, joined);
     }
     List<KeySides.Side> sides = KeySides.of(confirmed.plan(), confirmed.entries());
-    if (sides.isEmpty()) {
+    if (sides.isEmpty() && !(confirmed.runner() instanceof Transaction && isAlone(last))) {
       return queries.dispatch(confirmed, confirmed.plan().statement(), invocation);
     }
     return enforced(
@@ -48,13 +43,12 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
   }
 
   /**
-   * Runs a statement that has several writes. If its plan proves stale, none of them is left
-   * staged.
+   * Runs a statement that has several writes. If it must run again, none of them is left staged.
    */
   Result writeSteps(Confirmed confirmed, List<@Nullable Object> arguments, Call call) {
     Runnable undo =
-        call.last() && session.transaction().untouched()
-            ? () -> {}
+        isAlone(call.last())
+            ? session.transaction()::discardWork
             : session.transaction().undoPoint();
     try {
       return enforced(
@@ -62,15 +56,20 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
           true,
           enforcer ->
               new StepRunner(session, queries, confirmed, arguments).run(enforcer, call.binary()));
-    } catch (StalePlanException stale) {
+    } catch (RerunException rerun) {
       undo.run();
-      throw stale;
+      throw rerun;
     }
+  }
+
+  private boolean isAlone(boolean last) {
+    return last && session.transaction().untouched();
   }
 
   private Result enforced(boolean last, boolean repeatable, Function<KeyEnforcer, Result> writes) {
     TransactionState transaction = session.transaction();
-    boolean alone = last && transaction.untouched();
+    boolean alone = isAlone(last);
+    transaction.workForLocks(last);
     KeyEnforcer enforcer = new KeyEnforcer(session, planning, queries);
     try {
       Result result = writes.apply(enforcer);
@@ -80,8 +79,8 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
         transaction.commitWork();
       }
       return result;
-    } catch (StalePlanException | SqlException failure) {
-      if (!alone) {
+    } catch (RerunException | SqlException failure) {
+      if (!alone || failure instanceof RerunException.TableWasLocked) {
         throw failure;
       }
       transaction.discardWork();

@@ -21,6 +21,8 @@ import turntable.proxy.ddl.SchemaChanges;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Effect;
 import turntable.proxy.dispatch.IndexBuilding;
+import turntable.proxy.dispatch.Lockable;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.rows.RowSource;
@@ -189,7 +191,7 @@ final class IndexCommand {
               queries.invocation(List.of(), List.of(), null))) {
         return RowSource.of(result).next() != null;
       }
-    } catch (StalePlanException _) {
+    } catch (RerunException _) {
       throw new Overtaken();
     } finally {
       transaction.discardWork();
@@ -221,10 +223,9 @@ final class IndexCommand {
         brief.limitLockWaits(WITHDRAW_WAIT_MILLIS);
         transaction
             .work()
-            .lockTable(
-                editor.entries().asRelation(table),
-                table.entry().definedAt(),
-                LockMode.ACCESS_EXCLUSIVE,
+            .lock(
+                new Lockable(editor.entries().asRelation(table), table.entry().definedAt(), null),
+                LockMode.DEFINE,
                 false,
                 brief);
         candidate.withdraw(editor);

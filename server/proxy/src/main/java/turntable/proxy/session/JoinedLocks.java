@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.HeldResult;
 import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.dispatch.StalePlanException;
@@ -136,7 +137,7 @@ record JoinedLocks(Session session, Planning planning, Queries queries) {
       }
     }
     if (!read.isEmpty()) {
-      throw new StalePlanException();
+      throw new RerunException.JoinedRowChanged();
     }
   }
 

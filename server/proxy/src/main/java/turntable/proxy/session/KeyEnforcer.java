@@ -16,8 +16,8 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
 import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
-import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.WatchedKeys;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.KeyList.Sql;
@@ -294,14 +294,15 @@ final class KeyEnforcer {
       try {
         Confirmed confirmed =
             planning.confirm(planning.plan(Planned.Recipe.of(sql.text(), sql.types())), false);
-        if (sameNames(link, link(keys, confirmed.entries()))) {
+        if (sameNames(link, link(keys, confirmed.entries()))
+            && !queries.takesLocks(confirmed, false)) {
           return changesRows(confirmed)
               ? session
                   .roles()
                   .asOwnerOf(link.child().table(), confirmed.entries(), () -> act(confirmed, sql))
               : count(confirmed, sql);
         }
-      } catch (StalePlanException _) {
+      } catch (RerunException _) {
         // The statement had no effect.
       } catch (SqlException error) {
         if (!error.state().code().startsWith("42")

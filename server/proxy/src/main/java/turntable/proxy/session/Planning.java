@@ -49,8 +49,6 @@ final class Planning {
   private final PlanCache cache;
   private final TransactionState transaction;
   private @Nullable Reusable reusable;
-  private long confirmedMessages;
-  private long confirmedDefinitions;
 
   Planning(Session session) {
     this.session = session;
@@ -184,7 +182,13 @@ final class Planning {
 
   /** {@code meanwhile} is given the likely plan just before a read point is asked for. */
   Confirmed confirm(Planned statement, boolean last, Consumer<CachedPlan> meanwhile) {
-    Confirmed confirmed = agree(statement, last, meanwhile);
+    return confirm(statement, last, meanwhile, null);
+  }
+
+  /** {@code taken} is a read point that was asked for after the statement arrived, or null. */
+  Confirmed confirm(
+      Planned statement, boolean last, Consumer<CachedPlan> meanwhile, @Nullable ReadPoint taken) {
+    Confirmed confirmed = agree(statement, last, meanwhile, taken);
     ReadPoint point = confirmed.point();
     if (point != null && !confirmed.plan().writes() && (transaction.inBlock() || !last)) {
       transaction.reads().note(confirmed.plan(), point.position(), confirmed.entries());
@@ -192,7 +196,8 @@ final class Planning {
     return confirmed;
   }
 
-  private Confirmed agree(Planned statement, boolean last, Consumer<CachedPlan> meanwhile) {
+  private Confirmed agree(
+      Planned statement, boolean last, Consumer<CachedPlan> meanwhile, @Nullable ReadPoint taken) {
     Reusable earlier = reusable;
     reusable = null;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
@@ -216,9 +221,10 @@ final class Planning {
           // It is reported if it still holds at the read point.
         }
       }
-      long messages = session.connection().received();
-      ReadPoint point = runner.readPoint(plan.statement().tableIds());
-      noteConfirmed(messages, point.definitionsAt());
+      ReadPoint point =
+          attempt == 0 && taken != null && !settled
+              ? taken
+              : runner.readPoint(plan.statement().tableIds());
       Entries entries = transaction.entriesAt(point);
       if (plan.agreesWith(entries) && plan.agreesWith(point)) {
         transaction.pin(point);
@@ -258,19 +264,7 @@ final class Planning {
     if (!last) {
       early.noteFollowed();
     }
-    // A write that returns no rows tells its client too little to need a read point of its own.
-    if (plan.fields().isEmpty()
-        && session.connection().taken() <= confirmedMessages
-        && entries.definitionsAt() == confirmedDefinitions) {
-      early.noteConfirmed();
-    }
     return new Confirmed(plan, early, early.assumed(), entries);
-  }
-
-  /** Notes that a read point showed these entries after so many messages had arrived. */
-  void noteConfirmed(long messages, long definitionsAt) {
-    confirmedMessages = messages;
-    confirmedDefinitions = definitionsAt;
   }
 
   private boolean hasReusable() {

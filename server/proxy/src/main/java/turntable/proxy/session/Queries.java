@@ -12,6 +12,7 @@ import turntable.controlapi.Caller;
 import turntable.proxy.dispatch.EarlyWrite;
 import turntable.proxy.dispatch.EngineGuard;
 import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Statement;
@@ -48,9 +49,11 @@ final class Queries {
   private final Supplier<Caller> caller;
   private final Planning planning;
   private final EarlyReads early;
+  private final RelationLocks locks;
 
   Queries(Session session, Planning planning, EarlyReads early) {
     this.early = early;
+    this.locks = new RelationLocks(session.services(), session.transaction());
     this.session = session;
     caller =
         () ->
@@ -63,61 +66,66 @@ final class Queries {
   Answer run(Planned statement, Call call) {
     planning.fit(statement, call.parameters());
     Confirmed assumed = planning.assume(statement, call.last());
-    Answer answer = assumed == null ? null : writeEarly(statement, assumed, call);
-    return answer != null ? answer : runConfirmed(statement, call);
-  }
-
-  /** Null if the write had no effect, and needs a read point. */
-  private @Nullable Answer writeEarly(Planned statement, Confirmed assumed, Call call) {
-    if (session
-        .services()
-        .drift()
-        .quarantine()
-        .verified()
-        .contains(assumed.plan().statement().tableIds()[0])) {
-      return null;
-    }
-    try {
-      session.roles().rights(assumed.entries()).requireAll(assumed.plan().bound().uses());
-      long messages = session.connection().received();
-      Answer answer = run(statement, assumed, call);
-      if (((EarlyWrite) assumed.runner()).tookReadPoint()) {
-        planning.noteConfirmed(messages, assumed.entries().definitionsAt());
-      }
-      statement.releasePlan();
-      return answer;
-    } catch (StalePlanException _) {
-      return null;
-    } catch (SqlException error) {
-      if (((EarlyWrite) assumed.runner()).wasSent()) {
-        throw error;
-      }
-      return null;
-    }
-  }
-
-  private Answer runConfirmed(Planned statement, Call call) {
-    for (int attempt = 1; ; attempt++) {
-      Confirmed confirmed =
-          authorize(
-              statement,
-              call.last(),
-              plan -> early.start(plan, statement.arguments(call.parameters()), call.binary()));
+    ReadPoint taken = null;
+    if (assumed != null && mayWriteEarly(assumed)) {
+      EarlyWrite write = (EarlyWrite) assumed.runner();
       try {
-        return run(statement, confirmed, call);
-      } catch (StalePlanException stale) {
-        if (attempt == MAX_ATTEMPTS) {
-          throw stale;
+        session.roles().rights(assumed.entries()).requireAll(assumed.plan().bound().uses());
+        Answer answer = run(statement, assumed, call);
+        statement.releasePlan();
+        return answer;
+      } catch (RerunException rerun) {
+        taken = rerun instanceof RerunException.NeedsReadPoint ? write.ownPoint() : null;
+      } catch (SqlException error) {
+        if (write.wasSent()) {
+          throw error;
         }
-      } finally {
-        early.end();
       }
+    }
+    return runConfirmed(statement, call, taken);
+  }
+
+  private boolean mayWriteEarly(Confirmed assumed) {
+    return locks.areHeldFor(assumed.plan(), assumed.entries())
+        && !session
+            .services()
+            .drift()
+            .quarantine()
+            .verified()
+            .contains(assumed.plan().statement().tableIds()[0]);
+  }
+
+  private Answer runConfirmed(Planned statement, Call call, @Nullable ReadPoint taken) {
+    try {
+      for (int failures = 0; ; taken = null) {
+        Confirmed confirmed =
+            authorize(
+                statement,
+                call.last(),
+                plan -> early.start(plan, statement.arguments(call.parameters()), call.binary()),
+                taken);
+        try {
+          if (!confirmed.plan().writes() || !takesLocks(confirmed, call.last())) {
+            return run(statement, confirmed, call);
+          }
+        } catch (RerunException.RowsTaken _) {
+          // The deadline limits these.
+        } catch (RerunException rerun) {
+          if (++failures == MAX_ATTEMPTS) {
+            throw rerun;
+          }
+        } finally {
+          early.end();
+        }
+      }
+    } finally {
+      session.transaction().endLoneStatement();
     }
   }
 
   /**
-   * Runs a write once, and returns how many rows it affected. With {@code replacing}, they replace
-   * all that the table held.
+   * Runs a write whose target was named directly, and returns how many rows it affected. With
+   * {@code replacing}, they replace all that the table held.
    */
   long write(
       Planned statement,
@@ -132,6 +140,30 @@ final class Queries {
       planning.forgetReadPoint();
       confirmed = authorize(statement, call.last());
     }
+    try {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          if (!takesLocks(confirmed, call.last())) {
+            return write(statement, confirmed, call, supplies, replacing);
+          }
+        } catch (RerunException.TableWasLocked rerun) {
+          if (attempt >= MAX_ATTEMPTS) {
+            throw rerun;
+          }
+        }
+        confirmed = authorize(statement, call.last());
+      }
+    } finally {
+      session.transaction().endLoneStatement();
+    }
+  }
+
+  private long write(
+      Planned statement,
+      Confirmed confirmed,
+      Call call,
+      @Nullable Supplies supplies,
+      boolean replacing) {
     Invocation invocation =
         invocation(arguments(statement, confirmed, call.parameters()), List.of(), supplies);
     ReadPoint point = requireNonNull(confirmed.point());
@@ -143,13 +175,19 @@ final class Queries {
     }
   }
 
-  /** Confirms the plan, and checks that the current role may run it. */
-  Confirmed authorize(Planned statement, boolean last) {
-    return authorize(statement, last, _ -> {});
+  /** Whether the plan needed more locks, and must now be confirmed again. */
+  boolean takesLocks(Confirmed confirmed, boolean last) {
+    return locks.takeFor(confirmed.plan(), confirmed.entries(), last, session.cancellation());
   }
 
-  private Confirmed authorize(Planned statement, boolean last, Consumer<CachedPlan> meanwhile) {
-    Confirmed confirmed = planning.confirm(statement, last, meanwhile);
+  /** Confirms the plan, and checks that the current role may run it. */
+  Confirmed authorize(Planned statement, boolean last) {
+    return authorize(statement, last, _ -> {}, null);
+  }
+
+  private Confirmed authorize(
+      Planned statement, boolean last, Consumer<CachedPlan> meanwhile, @Nullable ReadPoint taken) {
+    Confirmed confirmed = planning.confirm(statement, last, meanwhile, taken);
     statement.releasePlan();
     session.roles().rights(confirmed.entries()).requireAll(confirmed.plan().bound().uses());
     return confirmed;
@@ -255,16 +293,33 @@ final class Queries {
   /** The one way from a session to an engine. */
   Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
     try {
-      return session
-          .services()
-          .drift()
-          .run(
-              early.inPlaceOf(confirmed.runner()),
-              statement,
-              invocation,
-              requireNonNull(confirmed.point()),
-              !session.transaction().changesSchema(),
-              caller);
+      Result result =
+          session
+              .services()
+              .drift()
+              .run(
+                  early.inPlaceOf(confirmed.runner()),
+                  statement,
+                  invocation,
+                  requireNonNull(confirmed.point()),
+                  !session.transaction().changesSchema(),
+                  caller);
+      if (statement.target() != null && confirmed.runner() instanceof Transaction) {
+        session
+            .transaction()
+            .reads()
+            .note(
+                confirmed.plan(),
+                requireNonNull(confirmed.point()).position(),
+                confirmed.entries());
+      }
+      return result;
+    } catch (RerunException.TableWasLocked locked) {
+      Transaction holder = locked.holder();
+      if (holder != null) {
+        session.transaction().adopt(holder);
+      }
+      throw locked;
     } catch (SqlException error) {
       // Rows that a client streamed cannot be sent again.
       throw error.state() == SqlState.TABLE_DROPPED && invocation.supplied() == null

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
@@ -15,16 +16,16 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
 
 /**
- * The tables and views that a transaction has read. PostgreSQL would keep others from emptying,
- * replacing or redefining them until it ends. Reads take no lock here, so a later statement that
- * could see such a change is refused instead.
+ * The tables and views that a transaction has read. PostgreSQL would keep others from taking ACCESS
+ * EXCLUSIVE on them until it ends. Plain reads take no lock here, so once another has committed
+ * under that lock, the transaction is refused instead.
  */
 final class RelationsRead {
   private record Read(Item item, long position, Entries entries) {}
 
   private final SequencedMap<Long, Read> reads = new LinkedHashMap<>();
 
-  /** Up to this position, none has been emptied, renamed or dropped since it was read. */
+  /** Up to this position, no commit has held one exclusively since it was read. */
   private long intactThrough;
 
   /** A write's target is left out, as it is locked. */
@@ -43,6 +44,14 @@ final class RelationsRead {
     }
   }
 
+  boolean has(long id) {
+    return reads.containsKey(id);
+  }
+
+  Set<Long> ids() {
+    return reads.keySet();
+  }
+
   int count() {
     return reads.size();
   }
@@ -54,8 +63,8 @@ final class RelationsRead {
   }
 
   /**
-   * Whether each is still there, with its rows. Any table may show what became of one that is not,
-   * as when its rows were moved to an archive.
+   * Whether no commit has held one exclusively. Any table may show that commit's work, as when rows
+   * were moved to an archive.
    */
   boolean areIntact(Entries committed) {
     if (committed.definitionsAt() > intactThrough) {
@@ -74,7 +83,7 @@ final class RelationsRead {
     return now != null
         && (!isRedefined(read, committed) || now.entry().name().equals(read.item().entry().name()))
         && !now.rel().regroupedSince(read.item().rel())
-        && !Truncations.anyAfter(read.position(), now.id(), committed);
+        && !ExclusiveCommits.anyAfter(read.position(), now.id(), committed);
   }
 
   /** Whether the plan does to those that it uses what it would have done when they were read. */

@@ -3,6 +3,7 @@ package turntable.proxy.session;
 import java.util.List;
 import java.util.function.Function;
 import turntable.catalog.api.Engine;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.AccessChanges;
 import turntable.proxy.ddl.ClusterSettings;
@@ -11,6 +12,7 @@ import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.SchemaChanges;
 import turntable.proxy.ddl.TableLocks;
 import turntable.proxy.ddl.Vacuums;
+import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -41,7 +43,8 @@ final class SchemaCommands {
         || change instanceof SchemaChange.DropDatabase) {
       transaction.requireAlone("CREATE or DROP DATABASE");
     }
-    return stage(types, call, editor -> SchemaChanges.apply(change, editor));
+    return stage(
+        types, call, TableLocks.modeFor(change), editor -> SchemaChanges.apply(change, editor));
   }
 
   Answer change(AccessChange change, Call call) {
@@ -150,16 +153,27 @@ final class SchemaCommands {
   }
 
   Editor editor(List<SqlType> types, Call call) {
+    return editor(types, call, LockMode.DEFINE);
+  }
+
+  private Editor editor(List<SqlType> types, Call call, LockMode tableMode) {
     transaction.confirmLocks(session.cancellation());
     transaction.confirmedEntries();
-    return new Editor(new SessionWorkspace(session, planning, queries, types, call.parameters()));
+    return new Editor(
+        new SessionWorkspace(session, planning, queries, types, call.parameters())
+            .locking(tableMode));
+  }
+
+  private Answer stage(List<SqlType> types, Call call, Function<Editor, String> change) {
+    return stage(types, call, LockMode.DEFINE, change);
   }
 
   /**
    * A statement on its own commits here, so that losing a race runs it again and gives the true
    * error.
    */
-  private Answer stage(List<SqlType> types, Call call, Function<Editor, String> change) {
+  private Answer stage(
+      List<SqlType> types, Call call, LockMode tableMode, Function<Editor, String> change) {
     boolean alone = (call.last() || transaction.endsWithStatement()) && transaction.untouched();
     for (int attempt = 1; ; attempt++) {
       Runnable undo = alone ? transaction::discardWork : transaction.undoPoint();
@@ -169,7 +183,7 @@ final class SchemaCommands {
           transaction.pinNow();
         }
         transaction.requireReadsIntact();
-        String tag = change.apply(editor(types, call));
+        String tag = change.apply(editor(types, call, tableMode));
         // It may have waited for a lock.
         transaction.requireReadsIntact();
         if (alone && transaction.atCommit().isEmpty()) {
@@ -178,9 +192,9 @@ final class SchemaCommands {
           awaitIndexes(indexed);
         }
         return Answer.done(tag);
-      } catch (StalePlanException stale) {
+      } catch (RerunException rerun) {
         if (attempt == MAX_ATTEMPTS) {
-          throw stale;
+          throw rerun;
         }
         undo.run();
       }

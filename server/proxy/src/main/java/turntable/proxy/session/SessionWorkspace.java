@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StatementText;
@@ -16,6 +17,7 @@ import turntable.metadata.Item;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.Lockable;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.dispatch.RetryBudget;
@@ -56,6 +58,8 @@ final class SessionWorkspace implements Workspace {
 
   /** Held still during the statement, so that all its decisions rest on one view. */
   private Entries entries;
+
+  private LockMode tableMode = LockMode.DEFINE;
 
   SessionWorkspace(
       Session session,
@@ -139,29 +143,40 @@ final class SessionWorkspace implements Workspace {
   @Override
   public void lock(Item table) {
     transaction.requireWritable("a schema change");
-    lock(table, LockMode.ACCESS_EXCLUSIVE, false);
+    lock(table, table.kind() == Entry.Kind.VIEW ? LockMode.ACCESS_EXCLUSIVE : tableMode, false);
   }
 
   @Override
-  public void lock(Item table, LockMode mode, boolean nowait) {
-    transaction
-        .work()
-        .lockTable(
-            entries.asRelation(table),
-            table.entry().definedAt(),
-            mode,
-            nowait,
-            session.cancellation());
+  public void lock(Item item, LockMode mode, boolean nowait) {
+    if (item.kind() == Entry.Kind.VIEW && !RelationLocks.isShared(item, entries)) {
+      return;
+    }
+    Lockable lockable = new RelationLocks(session.services(), transaction).lockable(item, entries);
+    if (transaction.work().lock(lockable, mode, nowait, session.cancellation())) {
+      // After a wait, its name may mean another.
+      Entries now = RetryBudget.waitFor(session.services().mirror()::confirmed);
+      requireUnchanged(item, now);
+      requireUnchanged(requireNonNull(entries.byId(item.parent())), now);
+    }
+  }
+
+  /** Sets how it locks the tables that it changes. */
+  SessionWorkspace locking(LockMode mode) {
+    tableMode = mode;
+    return this;
   }
 
   @Override
   public void requireUnchanged(Item item) {
-    long definedAt = item.entry().definedAt();
-    if (definedAt != 0) {
-      Item now = RetryBudget.waitFor(session.services().mirror()::confirmed).byId(item.id());
-      if (now == null || now.entry().definedAt() != definedAt) {
-        throw new StalePlanException();
-      }
+    if (item.entry().definedAt() != 0) {
+      requireUnchanged(item, RetryBudget.waitFor(session.services().mirror()::confirmed));
+    }
+  }
+
+  private static void requireUnchanged(Item item, Entries committed) {
+    Item now = committed.byId(item.id());
+    if (item.entry().definedAt() != (now == null ? 0 : now.entry().definedAt())) {
+      throw new StalePlanException();
     }
   }
 
@@ -184,13 +199,9 @@ final class SessionWorkspace implements Workspace {
   }
 
   @Override
-  public void noteRefresh(Item view, boolean concurrently) {
-    transaction.noteRefresh(view.id(), concurrently);
-  }
-
-  @Override
   public void truncate(Item table) {
     transaction.requireWritable("TRUNCATE TABLE");
+    lock(table, LockMode.ACCESS_EXCLUSIVE, false);
     transaction
         .work()
         .truncate(entries.asRelation(table), table.entry().definedAt(), session.cancellation());

@@ -14,6 +14,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.StoredObject;
 
 /**
  * The definitions at a REPEATABLE READ transaction's snapshot. Statements are bound to the newest
@@ -49,9 +50,11 @@ record SnapshotDefinitions(long position, Entries entries) {
     return true;
   }
 
-  /** Whether it was made after the snapshot, and so has no rows there. */
+  /** Whether it was made after the snapshot, and so has no rows there. A detached one had some. */
   private boolean isNew(Item item) {
-    return entries.definitionsAt() <= position && entries.byId(item.id()) == null;
+    return entries.definitionsAt() <= position
+        && entries.byId(item.id()) == null
+        && !item.rel().isRegrouped();
   }
 
   private boolean same(@Nullable Item then, @Nullable Item now, CachedPlan plan) {
@@ -60,11 +63,16 @@ record SnapshotDefinitions(long position, Entries entries) {
         || then.id() != now.id()
         || then.entry().definedAt() > position
         || now.rel().regroupedSince(then.rel())
+        || isUnpopulated(then) != isUnpopulated(now)
         || requireNonNull(entries.byId(then.parent())).entry().definedAt() > position) {
       return false;
     }
     return then.rel().definition().equals(now.rel().definition())
         || (then.kind() == Entry.Kind.TABLE && rowsFit(then.table(), now, plan.bound()));
+  }
+
+  private static boolean isUnpopulated(Item view) {
+    return view.rel().options().contains(StoredObject.Rel.UNPOPULATED);
   }
 
   /** Whether old rows keep all that the statement relies on: the keys, and the columns it uses. */

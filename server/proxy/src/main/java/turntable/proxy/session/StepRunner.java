@@ -84,9 +84,7 @@ final class StepRunner {
     if (!plan.writes()) {
       return queries.dispatch(step, plan.statement(), invocation);
     }
-    Result result = enforcer.write(step, invocation, KeySides.of(plan, confirmed.entries()));
-    session.transaction().noteWritten(plan);
-    return result;
+    return enforcer.write(step, invocation, KeySides.of(plan, confirmed.entries()));
   }
 
   private void charge(Result.Chunk chunk) {

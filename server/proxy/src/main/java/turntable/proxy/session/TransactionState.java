@@ -1,11 +1,11 @@
 package turntable.proxy.session;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -17,6 +17,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.RoleUse;
@@ -66,7 +67,6 @@ final class TransactionState {
       int advisory) {}
 
   private final Services services;
-  private final Set<Long> refreshedInPlace = new HashSet<>();
   private final Settings settings;
   private final Portals portals;
   private final List<Savepoint> savepoints = new ArrayList<>();
@@ -116,6 +116,9 @@ final class TransactionState {
 
   /** Begun only when needed, so that a lone statement commits in one round. */
   private volatile @Nullable Transaction work;
+
+  /** Whether the work was begun only for the locks of a statement that commits by itself. */
+  private boolean loneStatement;
 
   /** The staged changes laid over {@code overlayBase}. */
   private Entries overlay = Entries.EMPTY;
@@ -193,7 +196,7 @@ final class TransactionState {
 
   /** Whether a statement that is the last before a Sync has the transaction to itself. */
   boolean untouched() {
-    return block == Block.NONE && work == null;
+    return block == Block.NONE && (work == null || loneStatement);
   }
 
   boolean mayHoldLocks() {
@@ -364,18 +367,44 @@ final class TransactionState {
   Runner runner(boolean writes, boolean last) {
     queried = true;
     boolean alone = last && block == Block.NONE;
-    boolean needsWork = repeatable() ? writes || !alone : writes && !alone;
+    boolean needsWork = repeatable() ? writes || !alone : writes && (!alone || reads.count() > 0);
     return mayHoldLocks() || needsWork ? work() : services.dispatcher();
   }
 
   Transaction work() {
     if (work == null) {
-      work = services.dispatcher().begin(isolationOfWork());
-      if (advisory != null) {
-        work.guardWith(advisory.locks());
-      }
+      return use(services.dispatcher().begin(isolationOfWork()));
     }
     return work;
+  }
+
+  private Transaction use(Transaction begun) {
+    work = begun;
+    if (advisory != null) {
+      begun.guardWith(advisory.locks());
+    }
+    return begun;
+  }
+
+  /** For the locks that a statement takes before it runs. */
+  Transaction workForLocks(boolean last) {
+    loneStatement |= last && untouched();
+    return work();
+  }
+
+  /** Takes over the lock that a statement without a transaction has waited for. */
+  void adopt(Transaction holder) {
+    use(holder);
+    loneStatement = true;
+  }
+
+  /** Whatever it has left uncommitted is now an ordinary implicit transaction. */
+  void endLoneStatement() {
+    loneStatement = false;
+  }
+
+  boolean hasTaken(long relationId, LockMode mode) {
+    return work != null && work.hasTaken(relationId, mode);
   }
 
   private Transaction.Isolation isolationOfWork() {
@@ -447,8 +476,10 @@ final class TransactionState {
     if (onNewestRows) {
       return;
     }
-    if (!readsSuit(plan)
-        || (snapshot != null && !snapshot.suit(plan, services.mirror().current()))) {
+    if (!readsSuit(plan)) {
+      throw Errors.readOvertaken();
+    }
+    if (snapshot != null && !snapshot.suit(plan, services.mirror().current())) {
       throw Errors.definitionChanged();
     }
     if (!pastSnapshot.isEmpty()
@@ -470,19 +501,7 @@ final class TransactionState {
     if (!repeatable()
         && reads.count() > 0
         && !reads.areIntact(RetryBudget.waitFor(services.mirror()::confirmed))) {
-      throw Errors.definitionChanged();
-    }
-  }
-
-  /** A write may have waited for a table that was then emptied, and gone on at a later point. */
-  void noteWritten(CachedPlan plan) {
-    ReadPoint point = work == null ? null : work.lastWritePoint();
-    if (point != null) {
-      Entries entries = entriesAt(point);
-      if (!onNewestRows && !readsSuit(plan)) {
-        throw Errors.definitionChanged();
-      }
-      reads.note(plan, point.position(), entries);
+      throw Errors.readOvertaken();
     }
   }
 
@@ -705,22 +724,13 @@ final class TransactionState {
     }
   }
 
-  /**
-   * Before a refresh. One that is concurrent may be seen by transactions that have read the view.
-   */
-  void noteRefresh(long viewId, boolean concurrently) {
-    if (!concurrently) {
-      refreshedInPlace.remove(viewId);
-    } else if (!work().emptiedTables().contains(viewId)) {
-      refreshedInPlace.add(viewId);
-    }
-  }
-
   private void completeChanges() {
-    List<Long> emptied =
-        work().emptiedTables().stream().filter(id -> !refreshedInPlace.contains(id)).toList();
-    if (!emptied.isEmpty() || !staged.isEmpty()) {
-      Truncations.recording(emptied, staged, services).forEach(work()::stage);
+    if (reads.count() > 0 && work().hasChanges()) {
+      new RelationLocks(services, this).protectReads(work());
+    }
+    List<Long> locked = work().heldExclusively();
+    if (!locked.isEmpty() || !staged.isEmpty()) {
+      ExclusiveCommits.recording(locked, staged, services).forEach(work()::stage);
     }
     if (!staged.isEmpty()) {
       RoleUse.atCommit(staged, services.mirror()).forEach(work()::stage);
@@ -731,7 +741,7 @@ final class TransactionState {
     checks = DeferredChecks.NONE;
     timingBefore.clear();
     reads.forgetAfter(0);
-    refreshedInPlace.clear();
+    loneStatement = false;
     pastSnapshot.clear();
     if (work != null) {
       work.rollback();

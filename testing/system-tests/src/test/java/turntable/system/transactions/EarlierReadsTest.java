@@ -2,11 +2,14 @@ package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.system.EmbeddedCluster;
 
 /** A transaction never sees a change that PostgreSQL's lock on a table it has read would stop. */
 class EarlierReadsTest extends TwoClients {
@@ -36,7 +39,9 @@ class EarlierReadsTest extends TwoClients {
         "ALTER TABLE t ALTER v TYPE numeric(9,2)",
         "ALTER TABLE t DROP v",
         "ALTER TABLE t RENAME v TO w",
-        "ALTER TABLE t ADD w int"
+        "ALTER TABLE t ADD w int",
+        "BEGIN; LOCK t; UPDATE t SET v = v + 1; COMMIT",
+        "ALTER TABLE t ALTER v SET DEFAULT 1; UPDATE t SET v = v + 1"
       })
   void aChangeThatWouldShowIsRefused(String change) {
     other.must(change);
@@ -46,7 +51,8 @@ class EarlierReadsTest extends TwoClients {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE t ADD w int",
+        "BEGIN; LOCK t IN EXCLUSIVE MODE; CREATE TABLE child (id int REFERENCES t); COMMIT",
+        "BEGIN; SAVEPOINT s; LOCK t; ROLLBACK TO s; COMMIT",
         "CREATE INDEX ON t (v); COMMENT ON TABLE t IS 'x'; GRANT SELECT ON t TO PUBLIC",
         "ALTER TABLE t SET ENGINE b",
         "BEGIN; TRUNCATE t; ROLLBACK",
@@ -55,6 +61,51 @@ class EarlierReadsTest extends TwoClients {
   void anyOtherIsNot(String change) {
     other.must(change);
     assertThat(one.run("SELECT id, v FROM t ORDER BY id")).isEqualTo(ROWS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "READ COMMITTED, TABLE t, LOCK t; COMMIT",
+    "READ COMMITTED, TABLE t, LOCK t",
+    "READ COMMITTED, TABLE t, ALTER TABLE t ADD w int",
+    "READ COMMITTED, TABLE w, CREATE OR REPLACE VIEW w AS TABLE archive",
+    "READ COMMITTED, TABLE t, LOCK w; COMMIT",
+    "REPEATABLE READ, TABLE t, LOCK t; COMMIT",
+    "REPEATABLE READ, TABLE t, TRUNCATE t"
+  })
+  void whatWasWrittenOnTheStrengthOfAReadIsNotCommitted(String level, String read, String change) {
+    other.must("CREATE VIEW w AS TABLE t");
+    one.must(
+        "ROLLBACK", "BEGIN ISOLATION LEVEL " + level, read, "INSERT INTO archive VALUES (1, 1)");
+    other.must("BEGIN", change);
+    assertThat(one.run("COMMIT")).isEqualTo(REFUSED);
+    assertThat(one.must("SELECT count(*) FROM archive")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX ON t (v)",
+        "GRANT SELECT ON t TO PUBLIC",
+        "LOCK t IN EXCLUSIVE MODE"
+      })
+  void aWeakerLockHoldsNoCommitUp(String change) {
+    one.must("INSERT INTO archive VALUES (1, 1)");
+    other.must("BEGIN", change);
+    assertThat(one.must("COMMIT", "SELECT count(*) FROM archive")).isEqualTo("1");
+  }
+
+  @Test
+  void norDoesOneWhoOnlyWaitsForTheLock() throws SQLException {
+    one.must("INSERT INTO archive VALUES (1, 1)");
+    other.must("BEGIN", "INSERT INTO t VALUES (3, 3)");
+    try (Client third = new Client(EmbeddedCluster.shared().connect(), schema)) {
+      CompletableFuture<String> emptied = third.start("TRUNCATE t");
+      other.awaitLockWaitOf(emptied);
+      assertThat(one.run("COMMIT")).isEqualTo("0 rows");
+      other.must("COMMIT");
+      assertThat(emptied.join()).isEqualTo("0 rows");
+    }
   }
 
   @Test
@@ -81,13 +132,13 @@ class EarlierReadsTest extends TwoClients {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DROP INDEX i", "CREATE INDEX ON t ((v + 1))"})
-  void aWriteMayWaitForAnIndex(String change) {
+  @CsvSource({"DROP INDEX i, error 40001", "CREATE INDEX ON t ((v + 1)), 1 rows"})
+  void aWriteMayWaitForANewIndex(String change, String answer) {
     other.must("CREATE INDEX i ON t (v)", "BEGIN", change);
     CompletableFuture<String> written = one.start("UPDATE t SET v = v + 1 WHERE id = 1");
     other.awaitLockWaitOf(written);
     other.must("COMMIT");
-    assertThat(written.join()).isEqualTo("1 rows");
+    assertThat(written.join()).isEqualTo(answer);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package turntable.system.transactions;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -262,40 +264,48 @@ class FailuresTest {
         && write.early() != null;
   }
 
-  /** Repeats a write until one goes without a read point, and returns with that one held back. */
-  private CompletableFuture<String> holdEarlyWrite(Tap.Trap trap, String sql) {
-    for (Deadline giveUp = Deadline.after(Duration.ofSeconds(20)); !giveUp.passed(); ) {
-      CompletableFuture<String> write = one.start(sql);
-      CompletableFuture.anyOf(write, trap.sprung()).join();
-      if (trap.sprung().isDone()) {
-        return write;
-      }
+  /**
+   * Repeats a round until its last write goes without waiting for a read point. The round gets its
+   * number, and an action to take just before that write.
+   */
+  private void untilEarly(BiConsumer<Integer, Runnable> round) {
+    Deadline giveUp = Deadline.after(Duration.ofSeconds(20));
+    AtomicInteger sent = tap("proxy-1").count(FailuresTest::isEarly);
+    for (int number = 10; sent.get() == 0; number++) {
+      assertThat(giveUp.passed()).as("every write took a read point").isFalse();
+      round.accept(number, () -> sent.set(0));
     }
-    throw new AssertionError("every write took a read point");
   }
 
   @Test
   void aWriteWithoutAReadPointCommitsNothingUnderDefinitionsThatHaveChanged() {
-    Tap.Trap held = tap("proxy-1").holdRequest(FailuresTest::isEarly);
-    CompletableFuture<String> write = holdEarlyWrite(held, "UPDATE t SET v = v + 1 WHERE id = 1");
-    String before = two.must("SELECT sum(v) FROM t");
-    two.must("ALTER SCHEMA " + schema + " RENAME TO " + schema + "_gone");
-    held.open();
+    String write = "UPDATE t SET v = v + 1 WHERE id = 1";
+    untilEarly((_, watch) -> {
+      untilEarly((_, warm) -> {
+        warm.run();
+        one.must(write);
+      });
+      String before = two.must("SELECT sum(v) FROM t");
+      two.must("ALTER SCHEMA " + schema + " RENAME TO " + schema + "_gone");
+      watch.run();
 
-    assertThat(write.join()).isEqualTo("error 42P01");
-    assertThat(two.must("SELECT sum(v) FROM " + schema + "_gone.t")).isEqualTo(before);
+      assertThat(one.run(write)).isEqualTo("error 42P01");
+      two.must("ALTER SCHEMA " + schema + "_gone RENAME TO " + schema);
+      assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo(before);
+    });
   }
 
   @Test
   void aWriteWithoutAReadPointFindsARowThatItsWriterHasNotHeardOf() {
-    Tap.Trap held = tap("proxy-1").holdRequest(FailuresTest::isEarly);
-    CompletableFuture<String> write = holdEarlyWrite(held, "UPDATE t SET v = v + 1 WHERE id = 3");
-    Tap.Trap unheard = tap("proxy-2").holdRequest(EngineProtocol.Finish.class::isInstance);
-    two.must("BEGIN", "INSERT INTO t VALUES (3, 0)", "COMMIT");
-    held.open();
+    untilEarly((id, watch) -> {
+      one.must("UPDATE t SET v = v + 1 WHERE id = 1");
+      Tap.Trap unheard = tap("proxy-2").holdRequest(EngineProtocol.Finish.class::isInstance);
+      two.must("BEGIN", "INSERT INTO t VALUES (" + id + ", 0)", "COMMIT");
+      watch.run();
 
-    assertThat(write.join()).isEqualTo("1 rows");
-    unheard.open();
+      assertThat(one.run("UPDATE t SET v = v + 1 WHERE id = " + id)).isEqualTo("1 rows");
+      unheard.open();
+    });
   }
 
   @ParameterizedTest

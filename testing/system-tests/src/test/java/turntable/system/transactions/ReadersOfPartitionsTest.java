@@ -23,7 +23,7 @@ final class ReadersOfPartitionsTest {
           READ COMMITTED  | t  | DROP TABLE t1                                       | 40001
           READ COMMITTED  | t  | ALTER TABLE t DETACH PARTITION t1                   | 40001
           REPEATABLE READ | t  | ALTER TABLE t ATTACH PARTITION loose FOR VALUES IN (2) | 40001
-          READ COMMITTED  | t  | CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3)    | 1
+          READ COMMITTED  | t  | CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3)    | 40001
           READ COMMITTED  | m  | REFRESH MATERIALIZED VIEW m                         | 40001
           READ COMMITTED  | m  | REFRESH MATERIALIZED VIEW CONCURRENTLY m            | 2
           """)

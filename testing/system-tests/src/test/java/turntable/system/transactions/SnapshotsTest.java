@@ -45,6 +45,22 @@ class SnapshotsTest extends TwoClients {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "REFRESH MATERIALIZED VIEW unfilled, unfilled",
+    "ALTER TABLE whole DETACH PARTITION part; ALTER TABLE part RENAME TO archive, archive"
+  })
+  void aRelationThatNeverWasEmptyDoesNotLookSo(String change, String relation) {
+    other.must(
+        "CREATE MATERIALIZED VIEW unfilled AS TABLE t WITH NO DATA",
+        "CREATE TABLE whole (k int) PARTITION BY LIST (k)",
+        "CREATE TABLE part PARTITION OF whole FOR VALUES IN (1)",
+        "INSERT INTO whole VALUES (1)");
+    one.must("ROLLBACK", "BEGIN ISOLATION LEVEL REPEATABLE READ", READ);
+    other.must(change);
+    assertThat(one.run("TABLE " + relation)).isEqualTo(REFUSED);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "TRUNCATE t",

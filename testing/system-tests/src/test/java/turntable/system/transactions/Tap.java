@@ -1,5 +1,6 @@
 package turntable.system.transactions;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,6 +38,18 @@ final class Tap implements Transport {
 
   Trap holdRequest(Predicate<Object> matches) {
     return set(requestTraps, matches);
+  }
+
+  /** Counts the requests that match from now on, and holds none back. */
+  AtomicInteger count(Predicate<Object> matches) {
+    AtomicInteger count = new AtomicInteger();
+    holdRequest(message -> {
+      if (matches.test(message)) {
+        count.incrementAndGet();
+      }
+      return false;
+    });
+    return count;
   }
 
   Trap holdReply(Predicate<Object> matches) {

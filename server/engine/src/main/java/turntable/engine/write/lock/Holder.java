@@ -102,7 +102,7 @@ public final class Holder {
       holdsKeys = true;
     } else if (hold.mode.blocks(LockMode.ROW_EXCLUSIVE)) {
       keepsWritersOff = true;
-      if (hold.mode == LockMode.ACCESS_EXCLUSIVE) {
+      if (hold.mode.covers(LockMode.DEFINE)) {
         mayRedefine = true;
       }
     }

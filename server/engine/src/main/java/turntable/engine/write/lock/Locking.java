@@ -19,10 +19,18 @@ public record Locking(
     int step,
     LockMode tableMode,
     Waiting waiting) {
+  /** The id of a part that holds the table for a write under way, and that no proxy stages. */
+  public static final long UNSTAGED = 0;
+
   private static final byte[] NO_ROWS = {};
 
   public boolean lockTable(boolean patient) {
     return writer.locks().acquire(holder, null, tableMode, step, patient, waiting);
+  }
+
+  /** For a lock that lasts until its owner ends. */
+  public Locking beforeFirstStep() {
+    return new Locking(transaction, writer, holder, 0, tableMode, waiting);
   }
 
   public boolean acquire(RowKey key, LockMode mode, boolean patient) {
@@ -55,7 +63,12 @@ public record Locking(
 
   /** Whether an earlier statement has locked the table as this one does. */
   public boolean hadTable() {
-    return writer.locks().keepsTable(holder, tableMode);
+    return writer.locks().keepsTable(holder, tableMode, part -> part.id() != UNSTAGED);
+  }
+
+  /** As {@link #hadTable}, or an earlier request of this statement has. */
+  public boolean holdsTable() {
+    return writer.locks().keepsTable(holder, tableMode, _ -> true);
   }
 
   /**

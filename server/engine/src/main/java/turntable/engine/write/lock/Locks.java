@@ -168,7 +168,7 @@ public final class Locks {
       Waiting waiting) {
     // Increments take turns, or a busy row would never be free of them.
     boolean inTurn = key == null || mode == LockMode.INCREMENT || mode == LockMode.TURN;
-    return acquire(holder, key, mode, step, patient, inTurn, waiting);
+    return acquire(holder, key, mode, step, patient, inTurn && !hasRead(mode, patient), waiting);
   }
 
   /**
@@ -177,8 +177,14 @@ public final class Locks {
    */
   boolean acquireAdvisory(
       Holder holder, RowKey key, LockMode mode, int step, boolean patient, Waiting waiting) {
-    return (patient || !isWantedAgainst(holder, key, mode))
-        && acquire(holder, key, mode, step, patient, true, waiting);
+    boolean inTurn = !hasRead(mode, patient);
+    return (patient || !inTurn || !isWantedAgainst(holder, key, mode))
+        && acquire(holder, key, mode, step, patient, inTurn, waiting);
+  }
+
+  /** One who has read already would hold the lock in PostgreSQL, and so passes the queue. */
+  private static boolean hasRead(LockMode mode, boolean patient) {
+    return mode == LockMode.READ && !patient;
   }
 
   private synchronized boolean isWantedAgainst(Holder holder, RowKey key, LockMode mode) {
@@ -612,8 +618,9 @@ public final class Locks {
   }
 
   /** Whether a step that has ended well locked the table at least so. */
-  synchronized boolean keepsTable(Holder holder, LockMode mode) {
+  synchronized boolean keepsTable(Holder holder, LockMode mode, Predicate<StagedPart> counts) {
     return holder.kept.reversed().stream()
+        .filter(counts)
         .anyMatch(part -> requireNonNull(part.grant()).table().covers(mode));
   }
 

@@ -76,6 +76,12 @@ public final class Regrant {
     return handedOver || !writer.locks().isIncrementedByOthers(holder, increment.key());
   }
 
+  /** A view's lock is on a key, and has a table's modes. */
+  private boolean keepsWritersOff(StagedPart part) {
+    return requireNonNull(part.grant()).table().blocks(LockMode.ROW_EXCLUSIVE)
+        || keysOf(part).values().stream().anyMatch(mode -> mode.blocks(LockMode.ROW_EXCLUSIVE));
+  }
+
   private Map<RowKey, LockMode> keysOf(StagedPart part) {
     return LockedKeys.decode(requireNonNull(part.grant()).keys(), writer.layout());
   }
@@ -91,9 +97,7 @@ public final class Regrant {
     }
     // Which keys a rival locked and did not write is not recorded, so any such lock counts.
     if (history.beyondRows().otherAfter(held.tenure(), held.since())
-        || parts.stream()
-            .anyMatch(
-                part -> requireNonNull(part.grant()).table().blocks(LockMode.ROW_EXCLUSIVE))) {
+        || parts.stream().anyMatch(this::keepsWritersOff)) {
       return true;
     }
     Version through =

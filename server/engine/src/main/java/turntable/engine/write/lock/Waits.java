@@ -194,13 +194,12 @@ public final class Waits {
     return !wait.event.isDone();
   }
 
-  /** A statement that is listed must not see what its lock's holder commits afterwards. */
   public EngineProtocol.LockWaits list() {
     return new EngineProtocol.LockWaits(
         Stream.concat(
                 deadlocks.listed().stream(),
                 byRequest.values().stream()
-                    .filter(wait -> !wait.event.isDone() && wait.job.hasSnapshot())
+                    .filter(wait -> !wait.event.isDone())
                     .flatMap(wait ->
                         Stream.ofNullable(wait.cause.blockers().chief())
                             .map(holder ->

@@ -9,31 +9,30 @@ import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.RetryBudget;
-import turntable.proxy.plan.Scope;
 
 /**
- * A commit that empties or rewrites a table puts a record of that among the entries. So every proxy
- * learns of it as of a new definition, and a reader needs no lock to find out.
+ * A commit that held ACCESS EXCLUSIVE on a table or a view puts a record of that among the entries.
+ * So every proxy learns of it as of a new definition, and a reader needs no lock to find out.
  */
-final class Truncations {
-  private Truncations() {}
+final class ExclusiveCommits {
+  private ExclusiveCommits() {}
 
   static boolean anyAfter(long position, long tableId, Entries committed) {
     Item record = committed.byName(name(tableId));
     return record != null && record.entry().definedAt() > position;
   }
 
-  /** What must be committed along with a transaction that has emptied and staged these. */
+  /** What must be committed along with a transaction that has locked and staged these. */
   static List<EntryChange> recording(
-      List<Long> emptied, List<EntryChange> staged, Services services) {
+      List<Long> locked, List<EntryChange> staged, Services services) {
     Entries known = services.mirror().current();
     List<Long> dropped =
         staged.stream()
             .flatMap(change ->
                 change instanceof EntryChange.Drop drop ? Stream.of(drop.id()) : Stream.empty())
-            .filter(id -> isSharedTable(id, known))
+            .filter(id -> isShared(id, known))
             .toList();
-    List<Long> shared = emptied.stream().filter(id -> isSharedTable(id, known)).toList();
+    List<Long> shared = locked.stream().filter(id -> isShared(id, known)).toList();
     if (shared.isEmpty() && dropped.isEmpty()) {
       return List.of();
     }
@@ -63,11 +62,9 @@ final class Truncations {
     return changes;
   }
 
-  private static boolean isSharedTable(long id, Entries entries) {
+  private static boolean isShared(long id, Entries entries) {
     Item item = entries.byId(id);
-    return item != null
-        && item.kind() == Entry.Kind.TABLE
-        && !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX);
+    return item != null && RelationLocks.isShared(item, entries);
   }
 
   private static Entry.Name name(long tableId) {

@@ -1,0 +1,74 @@
+package turntable.proxy.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Relation;
+
+/** Gets a transaction one lock on a table or a view, through flips and failures. */
+record LockRequest(Links links, LockOwner owner, Lockable what, LockMode mode, boolean nowait) {
+  /** A lock that is held under its owner's last step. */
+  record Granted(Request.Target target, StagedPart lock, Member writer) {}
+
+  /** Null for a READ lock on a table that has no writer, where no other can take a lock either. */
+  @Nullable Granted send(Cancellation cancellation, RetryBudget budget) {
+    long id = what.table().id();
+    while (true) {
+      cancellation.throwIfCancelled();
+      // The statement has confirmed its other locks. One that drops a schema may take thousands.
+      ReadPoint point = links.readPoint(new long[] {id}, budget);
+      TableHead head = point.tables().get(id);
+      if (head == null || head.definedAt() != what.definedAt()) {
+        throw new StalePlanException();
+      }
+      Engine other = head.route().engine() == Engine.A ? Engine.B : Engine.A;
+      Member node = links.nodes().writer(head.route().engine(), id);
+      if (node != null) {
+        Request.Target target = new Request.Target(head, point.position());
+        if (ask(node, target, cancellation, budget) instanceof Reply.Written written) {
+          return new Granted(target, requireNonNull(written.staged()), node);
+        }
+      } else if (what.view() != null && links.nodes().writer(other, id) != null) {
+        // A view must not depend on an engine that none of its tables uses.
+        links.flip(new long[] {id}, other, false, budget);
+      } else if (mode == LockMode.READ) {
+        return null;
+      }
+      budget.backOff("the table's writer is not available");
+    }
+  }
+
+  private Reply ask(
+      Member node, Request.Target target, Cancellation cancellation, RetryBudget budget) {
+    Relation view = what.view();
+    owner.open(target.position());
+    owner.accept(cancellation.terms());
+    Request.LockTable request =
+        new Request.LockTable(
+            target,
+            StagedTransaction.definitionOf(what.table()),
+            owner.nextStep(),
+            mode,
+            nowait,
+            view == null ? List.of() : Request.LockTable.keyOfView(view.id()));
+    Reply reply =
+        LockOwner.answer(owner.send(node, links.newId(), request, budget), cancellation, budget);
+    if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.WOULD_WAIT) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "could not obtain lock on relation \"" + what.relation().name() + "\"");
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,221 @@
+package turntable.system.transactions;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import turntable.engineapi.Request;
+import turntable.net.Deadline;
+import turntable.system.EmbeddedCluster;
+
+/**
+ * A statement keeps its snapshot and its locks from its first request to its end, or starts over.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class OneSnapshotTest {
+  private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
+  private static final String PAY_ONCE =
+      "INSERT INTO t SELECT i, 7 FROM %s WHERE NOT EXISTS (SELECT FROM t WHERE v = 7)";
+  private static final String SLOW = "pg_sleep(0.3), generate_series(10, 10) i";
+  private static final String LARGE = "generate_series(10, 3000) i";
+
+  private final Map<String, Tap> taps = new ConcurrentHashMap<>();
+  private EmbeddedCluster cluster;
+  private String schema;
+  private Client one;
+  private Client two;
+
+  @BeforeAll
+  void start(@TempDir Path root) {
+    cluster =
+        new EmbeddedCluster(
+            root, (name, network) -> taps.compute(name, (_, _) -> new Tap(network)));
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    schema = "snapshot_" + UUID.randomUUID().toString().substring(0, 8);
+    one = new Client(cluster.connect("proxy-1"), schema);
+    two = new Client(cluster.connect("proxy-2"), schema);
+    one.must("CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 0), (2, 0)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    one.close();
+    two.close();
+  }
+
+  private Tap firstProxy() {
+    return requireNonNull(taps.get("proxy-1"));
+  }
+
+  private Tap.Trap holdWrite(Predicate<Request.Write> which) {
+    return firstProxy()
+        .holdRequest(message ->
+            message instanceof Request request
+                && request.work() instanceof Request.Write write
+                && which.test(write));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SLOW, LARGE})
+  void aLongWriteHoldsItsTableBetweenItsRequestsAndThroughAFlip(String source) {
+    Tap.Trap drafted = holdWrite(write -> write.draft() != null);
+    CompletableFuture<String> write = one.start(PAY_ONCE.formatted(source));
+    drafted.awaitSprung();
+    String lock = "LOCK t IN SHARE MODE NOWAIT";
+    two.must("BEGIN");
+    assertThat(two.run(lock)).isEqualTo("error 55P03");
+    two.must("ROLLBACK", "ALTER TABLE t SET ENGINE b", "BEGIN");
+    assertThat(two.run(lock)).isEqualTo("error 55P03");
+    drafted.open();
+    assertThat(write.join()).endsWith("1 rows");
+    two.must("ROLLBACK", "BEGIN", lock);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SLOW, LARGE})
+  void ifAFailureLetsALockerInItStartsOver(String source) {
+    Tap.Trap drafted = holdWrite(write -> write.draft() != null);
+    CompletableFuture<String> write = one.start(PAY_ONCE.formatted(source));
+    drafted.awaitSprung();
+    firstProxy()
+        .whileFrozen(() ->
+            two.must("BEGIN", "LOCK t IN EXCLUSIVE MODE", "INSERT INTO t VALUES (3, 7)", "COMMIT"));
+    drafted.open();
+    assertThat(write.join()).isEqualTo("0 rows");
+  }
+
+  @Test
+  void aWriteThatWaitsForARowKeepsItsSnapshotThroughACrash() {
+    two.must("BEGIN", "UPDATE t SET v = 5 WHERE id = 1");
+    CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1");
+    two.awaitLockWaitOf(write);
+    try (Client third = new Client(cluster.connect("proxy-2"), schema)) {
+      third.must("INSERT INTO t VALUES (3, 0)");
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+    ENGINE_A.forEach(cluster::stop);
+    ENGINE_A.forEach(cluster::start);
+    assertThat(write.join()).isEqualTo("2 rows");
+  }
+
+  @Test
+  void aLoadThatWaitedDoesNotGoToARetiredTable() throws Exception {
+    try (Connection loader = cluster.connect("proxy-1")) {
+      two.must("BEGIN", "LOCK t");
+      FutureTask<Long> load =
+          new FutureTask<>(() ->
+              loader
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn("COPY " + schema + ".t FROM STDIN", new StringReader("3\t0\n")));
+      CompletableFuture<String> ended =
+          CompletableFuture.runAsync(load, Thread::startVirtualThread).thenApply(_ -> "ended");
+      two.awaitLockWaitOf(ended);
+      two.must("ALTER SCHEMA " + schema + " RENAME TO " + schema + "_old", "COMMIT");
+      ended.join();
+      assertThat(load.state()).isEqualTo(FutureTask.State.FAILED);
+      assertThat(two.must("SELECT count(*) FROM " + schema + "_old.t")).isEqualTo("2");
+    }
+  }
+
+  /** However briefly it waits. It is listed as waiting at once, and its holder then commits. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; UPDATE t SET v = 0 WHERE id = 2; %s; COMMIT"})
+  void aWriteByKeyDoesNotChangeTheRowThatReplacedItsOwn(String form) {
+    String pay = form.formatted("UPDATE t SET v = 1 WHERE id = 1");
+    for (int round = 0; round < 40; round++) {
+      for (int i = 0; i < 5; i++) {
+        one.must(pay);
+      }
+      two.must("BEGIN", "DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (1, 0)");
+      CompletableFuture<String> write = one.start(pay);
+      two.awaitLockWaitOf(write);
+      two.must("COMMIT");
+      assertThat(write.join()).doesNotStartWith("error");
+      assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("0");
+    }
+  }
+
+  /** Repeats the work until it sends such a write without a read point. */
+  private void awaitEarly(Runnable work, Predicate<Request.Write> which) {
+    Tap.Trap seen = holdWrite(write -> write.early() != null && which.test(write));
+    seen.open();
+    for (Deadline giveUp = Deadline.after(Duration.ofSeconds(20)); !seen.sprung().isDone(); ) {
+      assertThat(giveUp.passed()).as("every write took a read point").isFalse();
+      work.run();
+    }
+  }
+
+  @Test
+  void aTransactionInOnePieceUsesTheNamesThatItsWaitEndedWith() {
+    one.must("CREATE TABLE log (id int)");
+    String piece = "BEGIN; UPDATE t SET v = 1 WHERE id = 1; INSERT INTO log VALUES (%d); COMMIT";
+    awaitEarly(() -> one.must(piece.formatted(0)), write -> write.step() == 2);
+    two.must("BEGIN", "UPDATE t SET v = 2 WHERE id = 1");
+    CompletableFuture<String> written = one.start(piece.formatted(1));
+    two.awaitLockWaitOf(written);
+    two.must("ALTER SCHEMA " + schema + " RENAME TO " + schema + "_old", "COMMIT");
+    assertThat(written.join()).isEqualTo("error 42P01");
+  }
+
+  @Test
+  void aSlowQueueQueryTakesWhatIsLeft() {
+    Tap.Trap drafted = holdWrite(write -> write.draft() != null);
+    CompletableFuture<String> poll =
+        one.start(
+            "SELECT id FROM t WHERE v = 0 AND (SELECT true FROM pg_sleep(0.3)) LIMIT 2 FOR UPDATE SKIP LOCKED");
+    drafted.awaitSprung();
+    two.must("UPDATE t SET v = 1 WHERE id = 1");
+    drafted.open();
+    assertThat(poll.join()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          SELECT pg_advisory_lock(1); error 57P01
+          SELECT pg_advisory_xact_lock(2); error 40001
+          SELECT FROM t WHERE id = 1 FOR UPDATE; error 40001
+          LOCK t; error 40001
+          """)
+  void aHolderWhoseProxyWasSilentIsToldOfItsRival(String lock, String told) {
+    one.must("BEGIN", lock);
+    firstProxy().whileFrozen(() -> two.must("BEGIN", lock));
+    assertThat(one.run("SELECT 1")).isEqualTo(told);
+    assertThat(two.must("SELECT 1")).isEqualTo("1");
+  }
+}
