@@ -28,7 +28,7 @@ final class Referee {
   private static final String STARTED_OVER =
       "a write that waited through a crash or FORCE ran on a newer snapshot";
 
-  private static final String READERS = "readers take no lock";
+  private static final String READERS = "a cursor or a LIKE takes no lock";
 
   private static final String LOST_PLACE = "a wait lost its place in the queue at a flip";
 
@@ -92,7 +92,6 @@ final class Referee {
     Answer actual = session.actual().join();
     Statement statement = session.statement();
     if (isAllowedRefusal(session, actual)
-        || isDuplicateEitherWay(statement, actual, blockers)
         || actual.isError(Answer.CHECK_VIOLATION)
         || actual.isError(Answer.IN_USE)
         || actual.isBadSql()) {
@@ -136,29 +135,18 @@ final class Referee {
     }
   }
 
-  /**
-   * PostgreSQL waits for whoever has updated the row with that key. The key is taken whether or not
-   * the update commits.
-   */
-  private static boolean isDuplicateEitherWay(
-      Statement statement, Answer actual, Set<Session> blockers) {
-    return actual.isError(Answer.UNIQUE_VIOLATION)
-        && blockers.stream()
-            .flatMap(blocker -> blocker.transaction.statements.stream())
-            .filter(theirs -> theirs.targets().equals(statement.targets()))
-            .anyMatch(theirs -> theirs.contains("SET v", "SET u"));
-  }
-
-  /** Turntable may wait too, but has read its other tables by then. */
+  /** A cursor that PostgreSQL holds up has its rows already. */
   void waitsOnOracle(Session session, Set<Session> blockers) {
     session.waitedToRead |=
-        blockers.stream()
-            .anyMatch(blocker ->
-                session.statement().sources().stream().anyMatch(blocker.transaction::locksWhole));
+        blockers.stream().anyMatch(blocker -> readsPast(session.statement(), blocker.transaction));
+  }
+
+  private static boolean readsPast(Statement statement, Transaction blocker) {
+    return statement.readsUnlocked() && statement.sources().stream().anyMatch(blocker::locksWhole);
   }
 
   private static boolean involvesReader(Statement statement, Transaction blocker) {
-    return statement.sources().stream().anyMatch(blocker::locksWhole)
+    return readsPast(statement, blocker)
         || (statement.keepsReadersOff()
             && statement.targets().stream().anyMatch(blocker::holdsAsReader));
   }
@@ -252,11 +240,22 @@ final class Referee {
 
   private boolean isAllowedRefusal(Session session, Answer actual) {
     boolean allowed =
-        actual.isError(Answer.REFUSED) && session.transaction.mayBeRefused(session.statement());
+        actual.isError(Answer.REFUSED)
+            && (session.transaction.mayBeRefused(session.statement()) || readIsTaken(session));
     if (allowed) {
       tally.add("40001 where it is allowed");
     }
     return allowed;
+  }
+
+  /** Whether it needs the lock of a table that it has read, and that another has taken since. */
+  private boolean readIsTaken(Session session) {
+    Statement statement = session.statement();
+    return (statement.startsWith("COMMIT")
+            ? session.transaction.mayHaveWritten()
+            : !statement.isPlainRead() && !statement.sources().isEmpty())
+        && sessions.stream()
+            .anyMatch(other -> other != session && other.transaction.excludes(session.transaction));
   }
 
   /** Takes Turntable's answer as right. Both servers are now in the same state. */
@@ -265,10 +264,11 @@ final class Referee {
     Statement statement = session.statement();
     Transaction transaction = session.transaction;
     if (!actual.isError() && transaction.mustBeRefused(statement)) {
-      throw wrong(session, "40001, as a table that it has read was emptied or replaced");
+      throw wrong(session, "40001, as a table that it has read was locked exclusively");
     }
     note("#   " + statement.session() + " gets " + actual);
     tally.add(actual.isError() ? "answers: " + actual.text() : "answers: no error");
+    transaction.wrote |= statement.changesRows() && !actual.isError() && actual.hasRows();
     boolean undone = actual.isError() || statement.undoes() || transaction.failed;
     transaction.failed = actual.state() == TransactionState.FAILED;
     if (undone) {
@@ -336,8 +336,10 @@ final class Referee {
     if (rowsMayDiffer && (actual == null || !actual.isError(Answer.REFUSED))) {
       return parted(STARTED_OVER);
     }
-    if (session.transaction.meetsNewDefinition(statement) && !isJudgedBySnapshot(session)) {
-      return parted("a write or a cursor met a table that was redefined after its snapshot");
+    if (session.transaction.meetsNewDefinition(statement)
+        && statement.startsWith("DECLARE", "FETCH")) {
+      return parted(
+          "PostgreSQL's cursor shows a table that was rewritten after its snapshot as empty");
     }
     if (sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
         && !statement.isPlainRead()

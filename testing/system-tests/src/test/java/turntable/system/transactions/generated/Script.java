@@ -32,6 +32,7 @@ record Script(List<Step> steps) {
             table.equals("lines")
                 ? Stream.of("orders", table)
                 : Statement.FAMILY.contains(table) ? Statement.FAMILY.stream() : Stream.of(table))
+        .map(table -> table.equals(Statement.VIEW.getFirst()) ? Statement.VIEW.getLast() : table)
         .distinct()
         .toList();
   }

@@ -7,14 +7,27 @@ import java.util.stream.Stream;
 /** What a session, numbered from 1, sends next. Its traits are read off the themes' few forms. */
 record Statement(int session, String sql) implements Step {
   private static final Pattern TABLE =
-      Pattern.compile("\\b(" + String.join("|", Script.TABLES.keySet()) + ")(?:_id_seq)?\\b");
+      Pattern.compile("\\b(front|" + String.join("|", Script.TABLES.keySet()) + ")(?:_id_seq)?\\b");
 
   /** A foreign key joins these, so a write to one may lock rows of both. */
   static final List<String> FAMILY = List.of("owner", "pet");
 
+  /** A view, and the table under it. */
+  static final List<String> VIEW = List.of("front", "behind");
+
   /** In the order named, so that the first is the one that a write changes. */
   List<String> tables() {
-    return TABLE.matcher(sql).results().map(match -> match.group(1)).distinct().toList();
+    return TABLE
+        .matcher(sql)
+        .results()
+        .map(match -> match.group(1))
+        .flatMap(Statement::withItsTable)
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<String> withItsTable(String name) {
+    return name.equals(VIEW.getFirst()) ? VIEW.stream() : Stream.of(name);
   }
 
   /** The tables on which it takes locks. */
@@ -32,7 +45,16 @@ record Statement(int session, String sql) implements Step {
                   "DELETE FROM " + table + " "))
           .toList();
     }
-    return onlyReads() ? List.of() : tables().stream().limit(1).toList();
+    return onlyReads()
+        ? List.of()
+        : tables().stream()
+            .limit(1)
+            .flatMap(name -> replacesView() ? Stream.of(name) : withItsTable(name))
+            .toList();
+  }
+
+  private boolean replacesView() {
+    return startsWith("CREATE OR REPLACE VIEW");
   }
 
   /** The tables that it only reads. */
@@ -62,7 +84,7 @@ record Statement(int session, String sql) implements Step {
   }
 
   boolean redefines() {
-    return startsWith("ALTER TABLE", "TRUNCATE", "DROP", "CREATE INDEX");
+    return startsWith("ALTER TABLE", "TRUNCATE", "DROP", "CREATE INDEX") || replacesView();
   }
 
   /** As it does in PostgreSQL. */
@@ -72,8 +94,17 @@ record Statement(int session, String sql) implements Step {
         : redefines() && !startsWith("CREATE INDEX");
   }
 
-  boolean emptiesOrReplaces() {
-    return startsWith("TRUNCATE", "DROP") || contains(" RENAME TO ");
+  /** Whether it reads without the lock that PostgreSQL takes and keeps for that. */
+  boolean readsUnlocked() {
+    return startsWith("DECLARE", "CREATE TABLE") || replacesView();
+  }
+
+  boolean changesRows() {
+    return startsWith("INSERT", "UPDATE", "DELETE", "MERGE", "WITH");
+  }
+
+  boolean mayWrite() {
+    return changesRows() || locksTable() || startsWith("CREATE", "ALTER");
   }
 
   boolean mayAddKey() {

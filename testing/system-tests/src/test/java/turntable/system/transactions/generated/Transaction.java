@@ -38,10 +38,15 @@ final class Transaction {
   private final Set<String> redefinedSinceRead = new HashSet<>();
   private boolean mayHaveLostRead;
 
-  /** The number of the first statement that could see a table emptied which it had read. */
+  /**
+   * The number of the first statement that follows an exclusive lock on a table that it had read.
+   */
   private int refusedFrom = Integer.MAX_VALUE;
 
   private boolean mayHaveLostLocks;
+
+  /** Whether a write of it has returned rows, so that its commit surely changes some. */
+  boolean wrote;
 
   boolean keepsSnapshot() {
     return statements.stream().anyMatch(statement -> statement.contains("REPEATABLE READ"))
@@ -84,12 +89,30 @@ final class Transaction {
         .anyMatch(statement -> statement.locksTable() && statement.targets().contains(table));
   }
 
-  /**
-   * Whether PostgreSQL holds a reader's lock on the table for it. Turntable's readers take none.
-   */
+  /** Whether PostgreSQL holds a reader's lock on the table for it, where Turntable takes none. */
   boolean holdsAsReader(String table) {
     return statements.stream()
-        .anyMatch(statement -> !statement.isPlainRead() && statement.sources().contains(table));
+        .anyMatch(statement -> statement.readsUnlocked() && statement.sources().contains(table));
+  }
+
+  /** Whether it may hold ACCESS EXCLUSIVE on a table that the other has read. */
+  boolean excludes(Transaction reader) {
+    List<String> read = reader.read(1);
+    return statements.stream()
+        .anyMatch(each -> each.keepsReadersOff() && !Collections.disjoint(read, each.targets()));
+  }
+
+  /** The tables that it has read, but for so many of its last statements. */
+  private List<String> read(int leftOut) {
+    return statements.subList(0, statements.size() - leftOut).stream()
+        .filter(statement -> !statement.startsWith("CREATE"))
+        .flatMap(statement -> statement.sources().stream())
+        .toList();
+  }
+
+  /** Whether its commit may change anything. */
+  boolean mayHaveWritten() {
+    return statements.stream().anyMatch(Statement::mayWrite);
   }
 
   void overtake(Transaction holder, boolean surely) {
@@ -109,18 +132,12 @@ final class Transaction {
 
   /** With {@code waiting}, its last statement has yet to be answered. */
   void sawCommit(Transaction other, boolean waiting) {
-    List<String> read =
-        statements.subList(0, statements.size() - (waiting ? 1 : 0)).stream()
-            .filter(statement -> !statement.startsWith("CREATE TABLE"))
-            .flatMap(statement -> statement.sources().stream())
-            .toList();
+    List<String> read = read(waiting ? 1 : 0);
     for (Statement statement : other.statements) {
-      if (statement.redefines()
-          && statement.keepsReadersOff()
-          && !Collections.disjoint(read, statement.targets())) {
+      if (statement.keepsReadersOff() && !Collections.disjoint(read, statement.targets())) {
         redefinedSinceRead.addAll(statement.targets());
-        mayHaveLostRead |= statement.emptiesOrReplaces() || statement.contains(" TYPE ");
-        if (statement.emptiesOrReplaces() && other.lastStarting("ROLLBACK TO") < 0) {
+        mayHaveLostRead = true;
+        if (other.lastStarting("ROLLBACK TO") < 0) {
           // A statement that is under way on another table has its snapshot already.
           boolean apart = waiting && !statements.getLast().targets().equals(statement.targets());
           refusedFrom = Math.min(refusedFrom, statements.size() + (apart ? 1 : 0));
@@ -140,12 +157,13 @@ final class Transaction {
     }
   }
 
-  /** Under READ COMMITTED, PostgreSQL would have kept the tables that it has read as they were. */
+  /** PostgreSQL would have kept the tables that it has read as they were. */
   boolean mustBeRefused(Statement statement) {
     return statements.size() >= refusedFrom
-        && !keepsSnapshot()
         && lastStarting("ROLLBACK TO") < 0
-        && usesTables(statement);
+        && (statement.startsWith("COMMIT")
+            ? wrote && !failed
+            : !keepsSnapshot() && usesTables(statement));
   }
 
   private static boolean usesTables(Statement statement) {
@@ -171,8 +189,10 @@ final class Transaction {
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
         || (mayHaveLostRead
-            && !keepsSnapshot()
-            && !statement.startsWith("FETCH", "ROLLBACK", "SAVEPOINT", "RELEASE"))
+            && (statement.startsWith("COMMIT")
+                ? mayHaveWritten()
+                : !keepsSnapshot()
+                    && !statement.startsWith("FETCH", "ROLLBACK", "SAVEPOINT", "RELEASE")))
         || !Collections.disjoint(redefinedSinceRead, statement.tables())
         || meetsNewDefinition(statement)
         || (statement.mayAddKey()
