@@ -3,6 +3,7 @@ package turntable.system.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import turntable.bench.faults.check.Checker;
 import turntable.bench.faults.history.Call;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.Event.Scan;
@@ -21,12 +22,14 @@ final class Attempt {
   private final Journal journal;
   private final String kind;
   private final int session;
-  private final String proxy;
+  private final Threads.Group proxy;
   private final long start;
+  private boolean running;
   private boolean inTransaction;
   private boolean repeatable;
   private boolean mustNotCommit;
   private long slowestMicros;
+  private long sentAtNanos;
 
   Attempt(
       World world,
@@ -34,7 +37,7 @@ final class Attempt {
       Client client,
       String kind,
       int session,
-      String proxy,
+      Threads.Group proxy,
       long id) {
     this.proxy = proxy;
     this.world = world;
@@ -72,31 +75,54 @@ final class Attempt {
           e.getMessage());
     }
     if (inTransaction) {
-      client.run("ROLLBACK");
+      slowestMicros = 0;
+      run("ROLLBACK");
+      if (slowestMicros > Checker.LONGEST_WAIT_MICROS) {
+        journal.trouble("the ROLLBACK of " + this + " took " + slowestMicros / 1_000 + " ms");
+      }
     }
   }
 
   /** For when its proxy died. */
   void cutShort() {
+    timeStatement();
     record(Call.Outcome.UNKNOWN, "", "the proxy died");
   }
 
   private void record(Call.Outcome outcome, String state, String message) {
     Call call =
         new Call(
-            kind, session, proxy, start, start, micros(), slowestMicros, outcome, state, message);
+            kind,
+            session,
+            proxy.name,
+            start,
+            start,
+            micros(),
+            slowestMicros,
+            outcome,
+            state,
+            message);
     journal.count(kind + (outcome == Call.Outcome.DONE ? "" : " " + outcome));
     journal.events.add(new Event.Write(call, id, touches));
     journal.events.add(new Event.Read(scans.isEmpty() ? call : call.answered(kind), scans));
   }
 
   Client.Answer run(String sql, long... parameters) {
-    long since = micros();
+    sentAtNanos = proxy.awakeNanos();
+    running = true;
     try {
       return client.run(sql, parameters);
     } finally {
-      slowestMicros = Math.max(slowestMicros, micros() - since);
+      timeStatement();
     }
+  }
+
+  /** Only the time in which its proxy stood still is excused. */
+  private void timeStatement() {
+    if (running) {
+      slowestMicros = Math.max(slowestMicros, (proxy.awakeNanos() - sentAtNanos) / 1_000);
+    }
+    running = false;
   }
 
   void begin() {

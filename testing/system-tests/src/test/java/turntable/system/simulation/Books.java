@@ -62,6 +62,17 @@ final class Books {
     }
   }
 
+  /** Writes and reads every ledger, and changes no value. */
+  void exercise(Client client) {
+    for (Ledger ledger : LEDGERS) {
+      persist(client, "UPDATE %s SET n = n WHERE k = 0".formatted(ledger.table()));
+    }
+    for (String engine : List.of("a", "b")) {
+      persist(client, "SET turntable.engine = " + engine);
+      persist(client, allTrails());
+    }
+  }
+
   /** Every lock must be free again, and either engine must read the same. */
   void audit(Client client) {
     persist(client, "SELECT k FROM savings FOR UPDATE");

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import turntable.bench.faults.history.Event;
 import turntable.catalog.simulation.World;
 
 /**
@@ -78,16 +77,6 @@ final class Mischief {
       case KILL -> kill(victim);
       case FREEZE -> {
         victim.process().freeze();
-        long micros = world.now() / 1_000;
-        journal.events.add(
-            new Event.Fault(
-                "freeze",
-                victim.role.name(),
-                List.of(),
-                micros,
-                micros + length.toNanos() / 1_000,
-                List.of(victim.process().name),
-                true));
         later(victim.process()::thaw);
       }
       case ISOLATE, SPLIT, ONE_WAY_CUT -> cutOff(victim, kind);

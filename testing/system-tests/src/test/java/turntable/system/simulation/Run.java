@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import turntable.bench.faults.check.Checker;
@@ -41,6 +43,7 @@ final class Run {
   private final List<Script.Kind> kinds;
   private final Map<Attempt, Threads.Group> underWay = new LinkedHashMap<>();
   private final List<Threads.Group> sessions = new ArrayList<>();
+  private final Map<Threads.Group, Proxy> proxies = new LinkedHashMap<>();
   private long attempts;
   private boolean calm;
   private boolean filled;
@@ -155,6 +158,7 @@ final class Run {
           "the clients to be answered",
           () -> underWay.values().stream().allMatch(Threads.Group::isDead));
       underWay.keySet().forEach(Attempt::cutShort);
+      awaitEveryProxy();
       cluster.visit("auditor", books::audit);
       await("the last reads", () -> journal.events.contains(new Event.End()));
     }
@@ -165,6 +169,17 @@ final class Run {
         verdict.text().replaceAll("(?m)^kept: .*\n", ""),
         journal.counts,
         world.eventCount() * 31 + world.random.nextLong());
+  }
+
+  /** A proxy that has lived through the faults must not go on refusing. */
+  private void awaitEveryProxy() {
+    Set<Threads.Group> busy = new HashSet<>(proxies.keySet());
+    proxies.forEach((process, proxy) ->
+        process.start(() -> {
+          books.exercise(new Client(proxy));
+          busy.remove(process);
+        }));
+    await("every proxy to work again", () -> busy.stream().allMatch(Threads.Group::isDead));
   }
 
   private boolean await(String what, BooleanSupplier done) {
@@ -188,6 +203,7 @@ final class Run {
   }
 
   private void startClients(Proxy proxy, Threads.Group process) {
+    proxies.put(process, proxy);
     for (int i = 0; i < CLIENTS_PER_PROXY; i++) {
       int session = sessions.size();
       sessions.add(process);
@@ -204,7 +220,7 @@ final class Run {
                     ? Script.Kind.READ
                     : reader ? Script.Kind.FLIP : world.anyOf(kinds);
             Attempt attempt =
-                new Attempt(world, journal, client, kind.name(), session, process.name, ++attempts);
+                new Attempt(world, journal, client, kind.name(), session, process, ++attempts);
             underWay.put(attempt, process);
             attempt.perform(
                 () -> new Script(world, journal, attempt, books.funds).run(kind),

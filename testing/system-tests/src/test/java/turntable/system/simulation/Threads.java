@@ -50,6 +50,8 @@ final class Threads implements Hooks.Host {
     private boolean frozen;
     private boolean dead;
     private boolean excused;
+    private long awakeNanos;
+    private long countedUntil = world.now();
 
     Group(String name) {
       this.name = name;
@@ -72,15 +74,29 @@ final class Threads implements Hooks.Host {
       return dead;
     }
 
+    /** A clock that stands still while the process is frozen or dead. */
+    long awakeNanos() {
+      countTime();
+      return awakeNanos;
+    }
+
+    private void countTime() {
+      awakeNanos += frozen || dead ? 0 : world.now() - countedUntil;
+      countedUntil = world.now();
+    }
+
     void kill() {
+      countTime();
       dead = true;
     }
 
     void freeze() {
+      countTime();
       frozen = true;
     }
 
     void thaw() {
+      countTime();
       frozen = false;
       held.forEach(this::soon);
       held.clear();

@@ -17,7 +17,7 @@ import turntable.bench.faults.history.Event.Write;
 
 /** Runs every check on a history. */
 public final class Checker {
-  private static final long LONGEST_WAIT_MICROS = 10_000_000;
+  public static final long LONGEST_WAIT_MICROS = 10_000_000;
 
   /**
    * Beside the promised ones: a deadlock, a server that shuts down, and the driver's three for a
@@ -65,16 +65,19 @@ public final class Checker {
       if (!ALLOWED_STATES.contains(call.state())) {
         verdict.add(Promise.SQLSTATE, call.toString());
       }
-      if (call.slowestMicros() > LONGEST_WAIT_MICROS
-          && muting.stream().noneMatch(fault -> hitItsProxy(fault, call))) {
+      if (call.slowestMicros() - frozenMicros(muting, call) > LONGEST_WAIT_MICROS) {
         verdict.add(Promise.PROMPT, call.toString());
       }
     }
   }
 
-  private static boolean hitItsProxy(Fault fault, Call call) {
-    return fault.proxies().contains(call.proxy())
-        && call.start() <= fault.end()
-        && fault.start() <= call.end();
+  /** How long the call's own proxy stood still during it. */
+  private static long frozenMicros(List<Fault> muting, Call call) {
+    return muting.stream()
+        .filter(fault -> fault.proxies().contains(call.proxy()))
+        .mapToLong(
+            fault -> Math.min(fault.end(), call.end()) - Math.max(fault.start(), call.start()))
+        .filter(overlap -> overlap > 0)
+        .sum();
   }
 }

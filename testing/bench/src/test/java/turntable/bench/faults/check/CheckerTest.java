@@ -257,6 +257,15 @@ class CheckerTest {
   }
 
   @Test
+  void aShortFreezeDoesNotExcuseALongWait() {
+    assertThat(
+            broken(
+                read(7, 0, 60 * SECOND),
+                new Fault("freeze", "proxy", List.of(), 0, SECOND, List.of("proxy"), true)))
+        .containsExactly(Promise.PROMPT);
+  }
+
+  @Test
   void catchesAnErrorOutsideTheContract() {
     assertThat(broken(new Read(call(1, 0, 1, Outcome.UNKNOWN, "XX000"), List.of())))
         .containsExactly(Promise.SQLSTATE);
