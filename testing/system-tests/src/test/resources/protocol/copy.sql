@@ -71,3 +71,9 @@ COPY t TO STDOUT (QUOTE '"');
 COPY t TO STDOUT (DELIMITER 'ab');
 COPY t TO STDOUT (FORMAT csv, FORMAT text);
 COPY nosuch TO STDOUT;
+CREATE TABLE computed (g int GENERATED ALWAYS AS (1) STORED);
+COPY computed FROM STDIN;
+
+
+\.
+SELECT count(*), sum(g) FROM computed;

@@ -66,7 +66,10 @@ public record Rights(Entries entries, long roleId) {
     }
   }
 
-  /** Checks all that a statement needs. What a view reads is checked against the view's owner. */
+  /**
+   * Checks all that a statement needs. What a view reads is checked against the view's owner. A
+   * partition needs no right on its table.
+   */
   public void requireAll(List<BoundStatement.Use> uses) {
     boolean administrator = administrator();
     requireNames(uses);
@@ -78,7 +81,7 @@ public record Rights(Entries entries, long roleId) {
       Item view = entries.byId(use.viaViewId());
       if (isDraw(use)) {
         requireDraw(object);
-      } else {
+      } else if (view == null || view.partition() == null) {
         (view == null ? this : new Rights(entries, view.access().owner()))
             .requireOnRows(object, use.privilege());
       }

@@ -72,7 +72,7 @@ public final class Binder {
 
   /**
    * Binds an insert of the rows in the SUPPLIED slot, which has the named columns in order, or all
-   * columns if none is named.
+   * that are not generated if none is named.
    */
   public static BoundStatement bindCopy(Relation table, List<String> columns, Namespace namespace) {
     Binding binding = new Binding(namespace, List.of());

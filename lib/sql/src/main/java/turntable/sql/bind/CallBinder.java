@@ -18,6 +18,7 @@ import turntable.sql.parse.Parser;
 import turntable.sql.plan.Expr;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.Cast;
@@ -102,7 +103,16 @@ final class CallBinder {
         return cast;
       }
     }
+    if (!exists && arguments.size() == 1 && isDeclaredType(call.name(), binding)) {
+      throw SqlException.unsupported("a cast to an enum or a domain that is written as a function");
+    }
     return scalar(binding, name, withoutGuesses(name, arguments, binding));
+  }
+
+  private static boolean isDeclaredType(QualifiedName name, Binding binding) {
+    Namespace names = binding.slots().namespace();
+    return (name.schema() == null ? names.searchPath() : List.of(name.schema()))
+        .stream().anyMatch(schema -> names.findType(schema, name.name()) != null);
   }
 
   /** The id is read as text, which takes the statement to where the type's name is known. */

@@ -69,7 +69,9 @@ final class ConflictBinder {
             .requireVisible(old.columns())
             .map(visible -> filterAfter(visible, conflicts, clause.where(), scope))
             .orElseGet(() -> scope.filter(conflicts, clause.where()));
-    return new Program.OnConflict<>(arbiter, tables.around(binding.project(chosen, changes)));
+    return new Program.OnConflict<>(
+        arbiter,
+        tables.around(PartitionMoves.project(chosen, changes, old.columns(), proposed, target)));
   }
 
   /** The clause's own condition must not see a row that fails the first test. */
@@ -92,7 +94,10 @@ final class ConflictBinder {
     String name = clause.constraint();
     if (name != null) {
       Optional<Definition.Key> named =
-          keys.filter(key -> key.name().equals(name) && key.computed() == null).findFirst();
+          target
+              .namedKeys()
+              .filter(key -> key.name().equals(name) && key.computed() == null)
+              .findFirst();
       if (named.isPresent()) {
         return named.get().columnIds();
       }

@@ -146,6 +146,12 @@ final class FromBinder {
       }
       case Definition.View view -> {
         Plan plan = viewQuery(relation, binding);
+        if (view.partition() != null) {
+          noteKey(
+              WriteTarget.definition(WriteTarget.tableOf(relation, binding)),
+              plan.output(),
+              scope.block());
+        }
         binding.slots().note(needs -> needs.offer(relation, view.columns(), plan.output()));
         List<Definition.TableColumn> visible = binding.slots().visible(relation, view.columns());
         yield rows(
@@ -201,11 +207,7 @@ final class FromBinder {
   static Range storedRange(
       Relation relation, FromItem.@Nullable Alias alias, List<Column> columns, Block block) {
     Definition.Table table = WriteTarget.definition(relation);
-    if (table.primaryKey() != null && Collections.max(Slots.primaryKey(table)) < columns.size()) {
-      block.keyedTables.add(
-          new Block.KeyedTable(
-              Slots.primaryKey(table).stream().map(columns::get).toList(), columns));
-    }
+    noteKey(table, columns, block);
     Expr witness = null;
     for (int i = 0; i < columns.size() && witness == null; i++) {
       if (table.columns().get(i).notNull()) {
@@ -214,6 +216,14 @@ final class FromBinder {
     }
     return Range.ofRelation(relation, alias, Field.of(columns))
         .with(new Range.WholeRow(witness, false, false, relation));
+  }
+
+  private static void noteKey(Definition.Table table, List<Column> columns, Block block) {
+    if (table.primaryKey() != null && Collections.max(Slots.primaryKey(table)) < columns.size()) {
+      block.keyedTables.add(
+          new Block.KeyedTable(
+              Slots.primaryKey(table).stream().map(columns::get).toList(), columns));
+    }
   }
 
   /** The first values, under the names of these columns. */

@@ -52,9 +52,12 @@ final class InsertBinder {
     target.need(Access.Privilege.INSERT);
     List<Integer> indexes =
         indexes(
-            target,
-            names.stream().map(name -> new ColumnTarget(name, 0)).toList(),
-            Integer.MAX_VALUE);
+                target,
+                names.stream().map(name -> new ColumnTarget(name, 0)).toList(),
+                Integer.MAX_VALUE)
+            .stream()
+            .filter(index -> !names.isEmpty() || !target.columns().get(index).generated())
+            .toList();
     // The rows come as their domains' base types, to be checked here.
     List<Column> columns =
         indexes.stream()
@@ -173,7 +176,7 @@ final class InsertBinder {
    * value.
    */
   private static Expr given(WriteTarget target, int index, Expr value, Overriding overriding) {
-    Definition.TableColumn column = target.columns().get(index);
+    Definition.TableColumn column = target.declared(index);
     if (column.generated() && overriding != Overriding.ANYTHING) {
       throw new SqlException(
               SqlState.GENERATED_ALWAYS,

@@ -122,7 +122,7 @@ final class UpdateBinder {
               SqlState.SYNTAX_ERROR,
               "multiple assignments to same column \"" + column.name() + '"');
         }
-        if ((column.generated() || column.identity() == Definition.Identity.ALWAYS)
+        if ((column.generated() || target.declared(index).identity() == Definition.Identity.ALWAYS)
             && (!(written instanceof Expression.Default) || target.isView())) {
           throw new SqlException(
               SqlState.GENERATED_ALWAYS,

@@ -255,12 +255,27 @@ final class WriteTarget {
         .whenRead(() -> need(Privilege.SELECT));
   }
 
+  /** A partition has defaults of its own, and no identity. */
+  TableColumn declared(int index) {
+    return partition().map(Definition.View::columns).orElse(columns()).get(index);
+  }
+
+  /** The keys under the names that the statement knows them by. */
+  Stream<Definition.Key> namedKeys() {
+    return partition()
+        .map(view -> view.keys().stream())
+        .orElseGet(() ->
+            Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream()));
+  }
+
+  private Optional<Definition.View> partition() {
+    return Optional.ofNullable(through)
+        .map(ViewRows::partition)
+        .map(rows -> (Definition.View) rows.view().definition());
+  }
+
   Expr defaultOf(int index) {
-    // A partition has defaults of its own.
-    TableColumn column =
-        through != null && through.partition() instanceof ViewRows partition
-            ? ((Definition.View) partition.view().definition()).columns().get(index)
-            : columns().get(index);
+    TableColumn column = declared(index);
     if (column.generated()) {
       return Coercions.nullOf(column.type());
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.DomainCast;
+import turntable.sql.bind.PartitionMoves;
 import turntable.sql.bind.VisibleRow;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.ScalarFunction.Intrinsic;
@@ -189,6 +190,9 @@ public final class Functions {
     }
     if (name.equals(VisibleRow.REQUIRE.name())) {
       return VisibleRow.REQUIRE;
+    }
+    if (name.equals(PartitionMoves.REQUIRE.name())) {
+      return PartitionMoves.REQUIRE;
     }
     if (name.equals("field")) {
       return field(result);

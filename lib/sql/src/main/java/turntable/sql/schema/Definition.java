@@ -65,14 +65,30 @@ public sealed interface Definition {
    *     later column, so its names and stars keep their meaning. Empty for a built-in view.
    * @param partition set if it is a partition, whose query picks its rows from the partitioned
    *     table
+   * @param keys a partition's own names for its table's constraints. They are given to the binder,
+   *     and never stored.
    */
   record View(
       String query,
       List<String> searchPath,
       List<TableColumn> columns,
       List<Dependency> dependencies,
-      @Since(3) @Nullable Partition partition)
+      @Since(3) @Nullable Partition partition,
+      @Since(4) List<Key> keys)
       implements Definition {
+    public View(
+        String query,
+        List<String> searchPath,
+        List<TableColumn> columns,
+        List<Dependency> dependencies,
+        @Nullable Partition partition) {
+      this(query, searchPath, columns, dependencies, partition, List.of());
+    }
+
+    public View withKeys(List<Key> named) {
+      return new View(query, searchPath, columns, dependencies, partition, named);
+    }
+
     public View(
         String query,
         List<String> searchPath,

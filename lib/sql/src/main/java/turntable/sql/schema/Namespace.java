@@ -37,6 +37,11 @@ public interface Namespace {
     return this;
   }
 
+  /** Those of a partitioned table, at all levels. */
+  default List<Relation> partitionsOf(Relation table) {
+    return List.of();
+  }
+
   /** Holds just the enums and domains that these columns are made of. */
   static Namespace ofTypes(List<Definition.TableColumn> columns) {
     return new Namespace() {

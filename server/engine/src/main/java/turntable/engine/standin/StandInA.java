@@ -16,6 +16,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.SavedSources;
 import turntable.sql.plan.SessionValues;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
@@ -79,6 +80,16 @@ public record StandInA(Resources resources) implements QueryEngine {
   /** Only what the statement named at the proxy, so that each name resolves as it did there. */
   private record Names(List<Relation> relations, List<String> searchPath) implements Namespace {
     private static final String TEMPORARY = "pg_temp";
+
+    @Override
+    public List<Relation> partitionsOf(Relation table) {
+      return relations.stream()
+          .filter(each ->
+              each.definition() instanceof Definition.View view
+                  && view.partition() != null
+                  && view.dependencies().getFirst().id() == table.id())
+          .toList();
+    }
 
     @Override
     public @Nullable Relation find(String schema, String name) {

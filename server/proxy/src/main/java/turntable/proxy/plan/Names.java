@@ -1,5 +1,8 @@
 package turntable.proxy.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -7,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
@@ -14,6 +18,7 @@ import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 
@@ -52,7 +57,32 @@ public final class Names implements Namespace {
     if (item != null && item.kind() == Entry.Kind.INDEX) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is an index");
     }
-    return item == null ? null : new Relation(item.id(), schema, name, item.rel().definition());
+    return item == null
+        ? null
+        : new Relation(
+            item.id(),
+            schema,
+            name,
+            item.partition() == null ? item.rel().definition() : withKeys(item, schema));
+  }
+
+  private Definition withKeys(Item partition, String schema) {
+    List<Definition.Key> keys = new ArrayList<>();
+    for (Item item : PartitionTree.of(partition, entries).indexes(partition)) {
+      if (item.object() instanceof StoredObject.Index index && index.isConstraint()) {
+        lookups.add(new Lookup(schema, item.name(), item));
+        keys.add(new Definition.Key(item.name(), index.columnIds()));
+      }
+    }
+    return requireNonNull(partition.view()).withKeys(keys);
+  }
+
+  @Override
+  public List<Relation> partitionsOf(Relation table) {
+    return new PartitionTree(entries, requireNonNull(entries.byId(table.id())))
+        .partitions().stream()
+            .map(partition -> requireNonNull(find(entries.schemaName(partition), partition.name())))
+            .toList();
   }
 
   @Override

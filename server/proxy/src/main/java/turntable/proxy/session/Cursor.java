@@ -74,6 +74,10 @@ final class Cursor {
     return unsettled;
   }
 
+  boolean isOnRow() {
+    return position > 0 && !afterLast;
+  }
+
   long position() {
     return position;
   }

@@ -111,6 +111,9 @@ final class CursorCommands {
       throw Portal.cannotRun(fetch.name());
     }
     session.alsoRunning(portal.cancellation());
+    if (fetch.move() && fetch.count() == 0 && fetch.direction() != Statement.Direction.ABSOLUTE) {
+      return Answer.done(cursor.isOnRow() ? "MOVE 1" : "MOVE 0");
+    }
     RowSource rows = rows(cursor, fetch.direction(), fetch.count());
     if (fetch.move()) {
       return Answer.done("MOVE " + rows.count());

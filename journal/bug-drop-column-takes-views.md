@@ -1,0 +1,10 @@
+# DROP COLUMN misjudged which views need a column (B37)
+
+**Seen.** It dropped materialized views over a partition or a whole row, and broke a view whose unread `WITH` query named the column.
+
+**Cause.** It asked whether the plan used the column.
+
+**Fix.** The binder notes each column that the text names, and whether it leans on a primary key. Columns can now change while a view reads a partition.
+One difference stays, on the safe side for `RESTRICT`: a column list on a join's alias counts as naming those columns.
+
+**Test.** `cases/drops.txt`, the cases on columns and the primary key.

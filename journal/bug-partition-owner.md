@@ -1,0 +1,9 @@
+# Partitions died with a change of owner (B52, first half)
+
+**Seen.** Once a partition and its table had different owners, everyone got `42501`.
+
+**Cause.** A partition read its table as a view does, with its owner's rights.
+
+**Fix.** A partition needs no right on its table.
+
+**Test.** `cases/partition-parts.txt`, "a partition needs no right on its table".

@@ -1,0 +1,10 @@
+# Two committed rows had one sequence value (B24)
+
+**Seen.** `ALTER SEQUENCE` did not wait for a paused proxy, whose transaction then committed a value that was given again.
+
+**Cause.** A draw left nothing in the commit for the catalog to check.
+
+**Fix.** The catalog counts each sequence's alterations. A draw returns the count, and the commit requires it, whether a proxy or an engine submits it.
+It costs about 20 bytes for each sequence in a commit, and new alternatives in the catalog's log and snapshot.
+
+**Test.** `SilentSequenceUsersTest`, for a transaction and for a lone write.

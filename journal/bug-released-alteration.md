@@ -1,0 +1,9 @@
+# A refused transaction set a sequence back for good (B23)
+
+**Seen.** After `RESTART` and a pause of its proxy, its `setval` went to the committed value.
+
+**Cause.** The catalog took an alteration that it had released for none.
+
+**Fix.** The new command `UseCountedSequence` refuses such a request, and the statement gets `40001`. Older log entries replay as before.
+
+**Test.** `SilentSequenceUsersTest.aRestartThatWasPassedCannotGoOn`.
