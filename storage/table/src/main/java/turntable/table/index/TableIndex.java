@@ -401,8 +401,8 @@ public final class TableIndex {
     try {
       return value.evaluate(rows, run);
     } catch (SqlException e) {
-      if (e.state() == SqlState.SERIALIZATION_FAILURE
-          || (e.state() == SqlState.OUT_OF_MEMORY && rows.size() == 1)) {
+      Effort.rethrowIfStopped(e);
+      if (e.state() == SqlState.OUT_OF_MEMORY && rows.size() == 1) {
         throw e;
       }
       if (rows.size() == 1) {

@@ -24,6 +24,7 @@ import turntable.kernel.IndexOffer;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RowExpression;
+import turntable.sql.memory.Effort;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -71,6 +72,7 @@ public final class TableIndexes {
       try {
         add(index, false, table, primaryKey);
       } catch (SqlException e) {
+        Effort.rethrowIfStopped(e);
         // A statement that changes a column does so in several steps, between which this may be so.
         // Earlier releases also stored indexes that are not immutable.
         LOG.debug("An index does not fit its table, and is left out: {}", e.getMessage());
