@@ -8,6 +8,7 @@ import java.util.Objects;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -110,7 +111,12 @@ public final class SchemaChanges {
   /** The entry that a statement names; any relation passes for a table unless {@code exactly}. */
   static Item named(ObjectKind kind, QualifiedName name, boolean exactly, Editor editor) {
     if (kind == ObjectKind.SCHEMA) {
-      return editor.schema(name.name());
+      // A proxy that never comes back leaves its sessions' temporary schemas to an administrator.
+      Item left =
+          exactly && name.name().startsWith(Scope.TEMP_PREFIX) && editor.rights().administrator()
+              ? editor.entries().schema(name.name())
+              : null;
+      return left != null ? left : editor.schema(name.name());
     }
     if (kind == ObjectKind.TYPE || kind == ObjectKind.DOMAIN) {
       return new UserTypes(editor).named(kind, name);

@@ -226,7 +226,10 @@ final class Planning {
               ? taken
               : runner.readPoint(plan.statement().tableIds());
       Entries entries = transaction.entriesAt(point);
-      if (plan.agreesWith(entries) && plan.agreesWith(point)) {
+      // A right on a schema decides whether it is on the search path.
+      if (plan.agreesWith(entries)
+          && plan.agreesWith(point)
+          && plan.scope().equals(session.scope())) {
         transaction.pin(point);
         transaction.requireSuitable(plan);
         return new Confirmed(plan, runner, point, entries);

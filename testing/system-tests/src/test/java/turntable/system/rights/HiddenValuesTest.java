@@ -123,6 +123,31 @@ class HiddenValuesTest {
   }
 
   @Test
+  void aGrantOfUsageChangesTheSearchPathOnEveryProxy() throws SQLException {
+    try (Client admin = new Client(CLUSTER.connect("proxy-1"), "path_first");
+        Client user =
+            new Client(
+                CLUSTER
+                    .endpoint()
+                    .at(List.of("127.0.0.1:" + CLUSTER.description().node("proxy-2").sqlPort()))
+                    .connect(Map.of("preferQueryMode", "simple")),
+                "path_next")) {
+      admin.must(
+          """
+          CREATE ROLE path_user; GRANT USAGE ON SCHEMA path_next TO path_user;
+          CREATE TABLE path_first.t AS SELECT 1 AS n; CREATE TABLE path_next.t AS SELECT 2 AS n;
+          GRANT SELECT ON path_first.t, path_next.t TO path_user
+          """);
+      user.must("SET search_path = path_first, path_next", "SET ROLE path_user");
+      assertThat(user.run("TABLE t")).isEqualTo("2");
+      admin.must("GRANT USAGE ON SCHEMA path_first TO path_user");
+      assertThat(user.run("TABLE t")).isEqualTo("1");
+      admin.must("REVOKE USAGE ON SCHEMA path_first FROM path_user");
+      assertThat(user.run("TABLE t")).isEqualTo("2");
+    }
+  }
+
+  @Test
   void rowSecurityOnAPartitionFailsClosed() throws SQLException {
     try (Client admin = new Client(CLUSTER.connect(), "closed_part")) {
       admin.must(

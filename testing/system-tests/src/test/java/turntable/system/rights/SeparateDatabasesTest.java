@@ -77,4 +77,21 @@ class SeparateDatabasesTest {
       assertThat(other.run("INSERT INTO t (k) VALUES (1) RETURNING *")).isEqualTo("1|null");
     }
   }
+
+  @Test
+  void anAdministratorCanDropAnotherSessionsTemporarySchema() throws SQLException {
+    try (Client own = inNew("apart_dropped");
+        Client other = connect("apart_dropped")) {
+      own.must(
+          "CREATE ROLE apart_role; CREATE TEMP SEQUENCE q; CREATE TYPE pg_temp.e AS ENUM ('a')",
+          "CREATE TABLE t (k int, x int DEFAULT nextval('q'), y pg_temp.e)",
+          "CREATE TEMP TABLE mine (id serial PRIMARY KEY); CREATE TEMP VIEW v AS SELECT * FROM t, mine");
+      String drop =
+          "DROP SCHEMA " + own.must("SELECT pg_my_temp_schema()::regnamespace") + " CASCADE";
+      other.must("SET ROLE apart_role");
+      assertThat(other.run(drop)).isEqualTo("error 42501");
+      other.must("RESET ROLE", drop);
+      assertThat(other.run("INSERT INTO t (k) VALUES (1) RETURNING *")).isEqualTo("1|null");
+    }
+  }
 }
