@@ -53,6 +53,8 @@ final class Slots {
   private final Deque<Relation> openViews = new ArrayDeque<>();
   private @Nullable ViewNeeds needs;
 
+  private boolean inDefault;
+
   Slots(Namespace namespace) {
     this.namespace = namespace;
   }
@@ -213,7 +215,17 @@ final class Slots {
   }
 
   void need(Relation relation, Privilege privilege) {
-    uses.add(new Use(relation.id(), openViews.isEmpty() ? 0 : openViews.getLast().id(), privilege));
+    long own = inDefault || namespace.isAlias(relation) ? Use.UNNAMED : 0;
+    uses.add(
+        new Use(relation.id(), openViews.isEmpty() ? own : openViews.getLast().id(), privilege));
+  }
+
+  /** Binds a column's stored default. */
+  Expr asDefault(Supplier<Expr> value) {
+    inDefault = true;
+    Expr bound = value.get();
+    inDefault = false;
+    return bound;
   }
 
   /** Binds the default of an identity column, whose sequence anyone who may insert can use. */

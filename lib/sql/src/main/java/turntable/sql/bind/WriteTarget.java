@@ -305,7 +305,7 @@ final class WriteTarget {
                     .in(Clause.DEFAULT)
                     .bind(defaults.computeIfAbsent(text, Parser::parseExpression)));
     return column.identity() == Definition.Identity.NONE
-        ? value.get()
+        ? binding.slots().asDefault(value)
         : binding.slots().withoutPrivileges(value);
   }
 

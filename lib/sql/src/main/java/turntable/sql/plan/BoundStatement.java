@@ -74,7 +74,12 @@ public record BoundStatement(
    * A privilege that the statement needs: the session's own, or else that of the owner of the view
    * {@code viaViewId}.
    */
-  public record Use(long relationId, long viaViewId, Access.Privilege privilege) {}
+  public record Use(long relationId, long viaViewId, Access.Privilege privilege) {
+    /**
+     * In place of a view: the right is the session's, but its own text does not name the relation.
+     */
+    public static final long UNNAMED = -1;
+  }
 
   /**
    * {@code slot} and {@code columnId} name the stored column that this one merely repeats, or are

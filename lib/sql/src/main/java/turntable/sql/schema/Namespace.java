@@ -32,6 +32,11 @@ public interface Namespace {
     return null;
   }
 
+  /** Whether a generated statement was given the relation, and so did not look in its schema. */
+  default boolean isAlias(Relation relation) {
+    return false;
+  }
+
   /** For the stored texts of an object in this schema, which may be another session's. */
   default Namespace forObjectIn(String schema) {
     return this;

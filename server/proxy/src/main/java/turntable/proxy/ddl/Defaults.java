@@ -37,6 +37,7 @@ final class Defaults {
     SqlType type = column.type().plain();
     BoundStatement bound =
         Binder.bindDefault(written.tree(), column.name(), type, workspace.names());
+    editor.rights().requireNames(bound.uses());
     List<Relation> sequences =
         bound.dependencies().stream()
             .filter(each -> each.definition() instanceof Definition.Sequence)

@@ -96,6 +96,11 @@ public final class Names implements Namespace {
   }
 
   @Override
+  public boolean isAlias(Relation relation) {
+    return aliases.contains(relation);
+  }
+
+  @Override
   public Namespace forObjectIn(String schema) {
     if (!schema.startsWith(Scope.TEMP_PREFIX) || schema.equals(scope.tempSchema())) {
       return this;
