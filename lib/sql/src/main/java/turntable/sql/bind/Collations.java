@@ -5,9 +5,11 @@ import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.Expression;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /** Every collation here sorts by bytes, but PostgreSQL still lets an operation name only one. */
-final class Collations {
+public final class Collations {
   private Collations() {}
 
   static void requireOne(Expression operation) {
@@ -25,6 +27,22 @@ final class Collations {
         }
         first = collate.collation();
       }
+    }
+  }
+
+  /** The type of a column or a domain, which may have a COLLATE clause. */
+  public static SqlType checked(SqlType type, boolean collated) {
+    if (collated) {
+      requireText(type);
+    }
+    return type;
+  }
+
+  static void requireText(SqlType type) {
+    if (Types.category(type.element()) != 'S') {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "collations are not supported by type " + Coercions.name(type));
     }
   }
 

@@ -42,7 +42,6 @@ import turntable.sql.syntax.Expression.Subquery;
 import turntable.sql.syntax.Expression.Subscript;
 import turntable.sql.type.Numerics;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.Types;
 
 /**
  * Binds literals, operators and casts, and hands every other kind of expression to its own binder.
@@ -208,10 +207,8 @@ final class ExpressionBinder {
 
   private static Expr collate(Collate collate, Scope scope) {
     Expr operand = scope.bind(collate.operand());
-    if (!Coercions.isUntyped(operand) && Types.category(operand.type().element()) != 'S') {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH,
-          "collations are not supported by type " + Coercions.name(operand.type()));
+    if (!Coercions.isUntyped(operand)) {
+      Collations.requireText(operand.type());
     }
     Collate.requireByteOrder(collate.collation(), collate.position());
     return operand;

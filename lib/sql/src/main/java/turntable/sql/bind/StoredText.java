@@ -123,12 +123,10 @@ public record StoredText(Namespace namespace, Environment session) {
         return;
       }
       if (volatility == Volatility.SESSION) {
-        if (!type.array()) {
-          edits.put(
-              position,
-              Identifiers.literal(storedName(literal.text(), type))
-                  + (known.contains(position) ? "" : "::" + Types.sqlName(type)));
-        }
+        edits.put(
+            position,
+            Identifiers.literal(storedName(literal.text(), type))
+                + (known.contains(position) ? "" : "::" + Types.sqlName(type)));
       } else if (volatility != Volatility.IMMUTABLE || type.kind() == TypeKind.ENUM) {
         TypeCodec codec = Types.codec(type);
         edits.put(
@@ -144,6 +142,10 @@ public record StoredText(Namespace namespace, Environment session) {
   }
 
   private String storedName(String name, SqlType type) {
+    if (type.array()) {
+      return Types.codec(SqlType.OID.asArray())
+          .toText(Types.codec(type).fromText(name, session), session);
+    }
     return name.matches("-|[0-9]+")
         ? name
         : session.service(ObjectNames.class).stored(type.kind(), name);

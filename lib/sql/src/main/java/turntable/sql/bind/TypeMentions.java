@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
@@ -24,6 +26,7 @@ import turntable.sql.type.Types;
  * The enums and domains in a stored text. There each is named with its schema, and each of an
  * enum's labels stands under a cast, so that both can be found again without binding the text.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class TypeMentions {
   private TypeMentions() {}
 
@@ -62,9 +65,25 @@ public final class TypeMentions {
   /** The names that are not those of built-in types. */
   public static List<QualifiedName> in(Object tree) {
     return Spelling.parts(tree).stream()
-        .flatMap(part -> part instanceof TypeName name ? Stream.of(name.name()) : Stream.empty())
+        .flatMap(part -> Stream.ofNullable(part instanceof TypeName name ? name : inString(part)))
+        .map(TypeName::name)
         .filter(name -> name.schema() != null && !name.schema().equals("pg_catalog"))
         .toList();
+  }
+
+  /** The type that a string under a cast to regtype names. */
+  private static @Nullable TypeName inString(Object part) {
+    try {
+      return part instanceof Expression.Cast cast
+              && cast.type().name().name().equals("regtype")
+              && cast.operand() instanceof Expression.Literal literal
+              && literal.kind() == Expression.LiteralKind.STRING
+          ? Parser.parseTypeName(literal.text())
+          : null;
+    } catch (SqlException _) {
+      // It has an id.
+      return null;
+    }
   }
 
   /**
@@ -85,6 +104,14 @@ public final class TypeMentions {
             .filter(type -> Types.oid(type) == newer.oid())
             .ifPresent(_ ->
                 edits.put(name.name().position(), Identifiers.quote(newer.schema(), newer.name())));
+      } else if (inString(part) instanceof TypeName name) {
+        String renamed =
+            Identifiers.quote(newer.schema(), newer.name()) + (name.array() ? "[]" : "");
+        find.apply(name)
+            .filter(type -> Types.oid(type) == newer.oid())
+            .ifPresent(_ ->
+                edits.put(
+                    ((Expression.Cast) part).operand().position(), Identifiers.literal(renamed)));
       } else if (part instanceof Expression.Cast cast
           && cast.operand() instanceof Expression.Literal literal
           && literal.kind() == Expression.LiteralKind.STRING) {

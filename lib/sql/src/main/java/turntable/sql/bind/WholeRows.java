@@ -16,6 +16,10 @@ import turntable.sql.syntax.Spelling;
 public final class WholeRows {
   private WholeRows() {}
 
+  public static boolean areIn(String stored, Definition.Table table) {
+    return !named(stored, table, "a").equals(named(stored, table, "b"));
+  }
+
   /**
    * Spells each as {@code name.*}, which no later column can hide. In a row constructor a star
    * stands for the columns that there are now.

@@ -245,9 +245,12 @@ final class AlterParser {
       throw other(in, "ALTER COLUMN");
     }
     TypeName type = TypeParser.type(in);
-    TableParser.collation(in);
+    boolean collated = TableParser.collation(in) != null;
     return new SetType(
-        column, type, in.accept("using") ? in.sourced(ExpressionParser::expression) : null);
+        column,
+        type,
+        collated,
+        in.accept("using") ? in.sourced(ExpressionParser::expression) : null);
   }
 
   static SqlException other(Tokens in, String statement) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
@@ -39,21 +40,23 @@ public final class RelationLiterals {
   }
 
   /** Changes each of those strings. */
-  public static String map(String text, BiFunction<TypeKind, String, String> change) {
+  public static String map(String text, BiFunction<SqlType, String, String> change) {
     Map<Integer, String> edits = new HashMap<>();
     names(text)
-        .forEach((token, kind) ->
-            edits.put(token.position(), Identifiers.literal(change.apply(kind, token.text()))));
+        .forEach((token, type) ->
+            edits.put(token.position(), Identifiers.literal(change.apply(type, token.text()))));
     return edits.isEmpty() ? text : TokenEdits.replace(text, edits);
   }
 
   private static List<Token> tokens(String text) {
-    Map<Token, TypeKind> names = names(text);
-    return names.keySet().stream().filter(name -> names.get(name) == TypeKind.REGCLASS).toList();
+    Map<Token, SqlType> names = names(text);
+    return names.keySet().stream()
+        .filter(name -> SqlType.of(TypeKind.REGCLASS).equals(names.get(name)))
+        .toList();
   }
 
-  private static Map<Token, TypeKind> names(String text) {
-    Map<Token, TypeKind> found = new LinkedHashMap<>();
+  private static Map<Token, SqlType> names(String text) {
+    Map<Token, SqlType> found = new LinkedHashMap<>();
     if (!CAST.matcher(text).find()) {
       return found;
     }
@@ -62,8 +65,9 @@ public final class RelationLiterals {
       if (token.kind() == Token.Kind.STRING && in.accept("::")) {
         in.accept("pg_catalog", ".");
         String type = in.acceptAny("regclass", "regtype", "regnamespace", "regproc");
-        if (!type.isEmpty() && !in.at("[")) {
-          found.put(token, Types.named(type, List.of()).kind());
+        if (!type.isEmpty()) {
+          SqlType named = Types.named(type, List.of());
+          found.put(token, in.at("[") ? named.asArray() : named);
         }
       }
     }

@@ -99,9 +99,12 @@ final class TableParser {
       in.refuse("a table access method", "using");
     }
     List<Option> storage = in.accept("without", "oids") ? List.of() : storageOptions(in);
-    OnCommit onCommit = OnCommit.PRESERVE_ROWS;
-    if (in.accept("on", "commit") && !in.accept("preserve", "rows")) {
-      onCommit = in.accept("delete", "rows") ? OnCommit.DELETE_ROWS : OnCommit.DROP;
+    OnCommit onCommit = OnCommit.UNSTATED;
+    if (in.accept("on", "commit")) {
+      onCommit =
+          in.accept("preserve", "rows")
+              ? OnCommit.PRESERVE_ROWS
+              : in.accept("delete", "rows") ? OnCommit.DELETE_ROWS : OnCommit.DROP;
       if (onCommit == OnCommit.DROP) {
         in.expect("drop");
       }
@@ -156,6 +159,7 @@ final class TableParser {
     Boolean notNull = behindSerial != null ? Boolean.TRUE : null;
     Sourced<Expression> defaultValue = null;
     IdentitySpec identity = null;
+    boolean collated = false;
     Sourced<Expression> generated = null;
     List<Constraint> constraints = new ArrayList<>();
     while (!in.at(",") && !in.at(")") && !in.atStatementEnd()) {
@@ -180,7 +184,9 @@ final class TableParser {
       } else if (in.at("generated")) {
         identity = identity(in);
         notNull = nullability(notNull, true, name, position);
-      } else if (collation(in) == null) {
+      } else if (collation(in) != null) {
+        collated = true;
+      } else {
         constraints.add(
             in.at("references")
                 ? ForeignKeyParser.references(in, constraintName, List.of(name))
@@ -194,6 +200,7 @@ final class TableParser {
     return new ColumnDefinition(
         name,
         stored,
+        collated,
         behindSerial != null,
         Boolean.TRUE.equals(notNull),
         defaultValue,

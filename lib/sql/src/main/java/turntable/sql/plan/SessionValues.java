@@ -6,7 +6,9 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -66,6 +68,21 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
         Stream.concat(statement.parameters().stream().limit(first), calls.stream().map(Expr::type))
             .toList();
     return statement.with(program, parameters);
+  }
+
+  /** The sequences that the statement draws from. */
+  public List<Relation> drawnFrom() {
+    return statement.dependencies().stream()
+        .filter(relation ->
+            statement.program().queries().stream()
+                .anyMatch(query -> Plans.anyExpression(query, node -> draws(node, relation))))
+        .toList();
+  }
+
+  private static boolean draws(Expr node, Relation sequence) {
+    return node instanceof Expr.Call(var function, var arguments)
+        && function.equals(Functions.nextValue())
+        && arguments.getFirst().equals(new Expr.Constant(sequence.id(), SqlType.INT8));
   }
 
   /** One row with the calls' values, computed from the statement's own parameters. */

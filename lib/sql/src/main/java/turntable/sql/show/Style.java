@@ -29,7 +29,7 @@ public record Style(
     boolean pretty,
     Environment session,
     Namespace namespace,
-    BiFunction<TypeKind, String, String> names) {
+    BiFunction<SqlType, String, String> names) {
   public Style(boolean pretty, Environment session, Namespace namespace) {
     this(pretty, session, namespace, (_, name) -> name);
   }
@@ -48,7 +48,7 @@ public record Style(
     TypeCodec codec = Types.codec(type.kind() == TypeKind.INTERVAL ? type : type.unmodified());
     String text =
         Casts.literalVolatility(written, type).compareTo(ScalarFunction.Volatility.ZONED) > 0
-            ? (Types.category(type) == 'N' ? names.apply(type.kind(), written) : written)
+            ? (Types.category(type.element()) == 'N' ? names.apply(type, written) : written)
             : type.equals(SqlType.BOOL)
                 ? codec.fromText(written, session).toString()
                 : codec.toText(codec.fromText(written, session), session);

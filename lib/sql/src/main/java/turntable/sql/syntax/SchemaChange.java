@@ -25,6 +25,7 @@ public sealed interface SchemaChange extends Statement {
   }
 
   enum OnCommit {
+    UNSTATED,
     PRESERVE_ROWS,
     DELETE_ROWS,
     DROP
@@ -58,6 +59,7 @@ public sealed interface SchemaChange extends Statement {
   record ColumnDefinition(
       String name,
       TypeName type,
+      boolean collated,
       boolean serial,
       boolean notNull,
       @Nullable Sourced<Expression> defaultValue,
@@ -217,7 +219,8 @@ public sealed interface SchemaChange extends Statement {
 
   record SetNotNull(String column, boolean notNull) implements Alteration {}
 
-  record SetType(String column, TypeName type, @Nullable Sourced<Expression> using)
+  record SetType(
+      String column, TypeName type, boolean collated, @Nullable Sourced<Expression> using)
       implements Alteration {}
 
   record AddIdentity(String column, IdentitySpec identity) implements Alteration {}

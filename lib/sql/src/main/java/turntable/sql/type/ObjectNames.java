@@ -12,8 +12,8 @@ public interface ObjectNames {
   long oidOf(TypeKind kind, String name);
 
   /**
-   * What stored text has for a name, so that it means the same in every session. That is the id,
-   * but for a table, a view or a sequence, which goes by its schema and its name.
+   * What stored text has for a name, so that it means the same in every session. A table, a view, a
+   * sequence or a declared type goes by its schema and its name, and any other object by its id.
    */
   String stored(TypeKind kind, String name);
 

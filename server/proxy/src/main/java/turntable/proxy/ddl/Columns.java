@@ -16,6 +16,7 @@ import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.Collations;
 import turntable.sql.bind.TypeMentions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Parser;
@@ -300,7 +301,9 @@ final class Columns {
 
     SqlType type =
         TableDraft.storable(
-            column.name(), Binder.resolveType(set.type(), editor.workspace().names()));
+            column.name(),
+            Collations.checked(
+                Binder.resolveType(set.type(), editor.workspace().names()), set.collated()));
     if (column.generated()) {
       if (set.using() != null) {
         throw new SqlException(

@@ -10,6 +10,7 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.Collations;
 import turntable.sql.bind.DomainCast;
 import turntable.sql.bind.TypeMentions;
 import turntable.sql.function.ScalarFunction;
@@ -44,7 +45,10 @@ final class Domains {
             create.name(),
             named -> {
               SchemaChange.ColumnDefinition value = create.value();
-              SqlType base = Binder.resolveType(value.type(), editor.workspace().names());
+              SqlType base =
+                  Collations.checked(
+                      Binder.resolveType(value.type(), editor.workspace().names()),
+                      value.collated());
               if (Types.category(base.element()) == 'P' || base.kind() == TypeKind.UNKNOWN) {
                 throw new SqlException(
                     SqlState.DATATYPE_MISMATCH,

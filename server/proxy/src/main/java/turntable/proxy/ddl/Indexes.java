@@ -17,6 +17,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RowExpression;
 import turntable.sql.bind.TypeMentions;
+import turntable.sql.bind.WholeRows;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -29,7 +30,6 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange.CreateIndex;
 import turntable.sql.syntax.Sourced;
-import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -296,8 +296,7 @@ public final class Indexes {
   private String stored(Sourced<Expression> part, Item table) {
     String text =
         editor.storedText().ofExpression(part.text(), editor.entries().asRelation(table), null);
-    if (Spelling.parts(Parser.parseExpression(text)).stream()
-        .anyMatch(Expression.Star.class::isInstance)) {
+    if (WholeRows.areIn(text, table.table())) {
       throw SqlException.unsupported("an index that reads a whole row");
     }
     Namespace own = Namespace.ofTypes(bind(part, false, table).columns());

@@ -9,6 +9,7 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.WholeRows;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -103,12 +104,12 @@ final class NewTables {
 
   private Item finish(TableDraft draft, TableHeader header, boolean partitioned) {
     Item table = draft.create(StorageOptions.of(header.storage(), partitioned, editor));
-    if (header.onCommit() != OnCommit.PRESERVE_ROWS && !editor.isTemporary(table)) {
+    if (header.onCommit() != OnCommit.UNSTATED && !editor.isTemporary(table)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
     }
     switch (header.onCommit()) {
-      case PRESERVE_ROWS -> {}
+      case UNSTATED, PRESERVE_ROWS -> {}
       case DROP -> editor.workspace().dropAtCommit(table);
       case DELETE_ROWS -> throw SqlException.unsupported("ON COMMIT DELETE ROWS");
     }
@@ -183,7 +184,12 @@ final class NewTables {
     if (source.kind() == Entry.Kind.TABLE && like.including().contains("constraints")) {
       source.table().checks().stream()
           .filter(Definition.Check::isConstraint)
-          .forEach(draft::addCheck);
+          .forEach(check -> {
+            if (WholeRows.areIn(check.expression(), source.table())) {
+              throw SqlException.unsupported("copying a check that reads a whole row");
+            }
+            draft.addCheck(check);
+          });
     }
     for (Item item : copiedIndexes(like, source)) {
       if (isKeyOfColumns(item)) {

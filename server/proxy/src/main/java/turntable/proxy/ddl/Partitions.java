@@ -63,7 +63,8 @@ final class Partitions {
     }
     Item parent = editor.relation(create.parent());
     requireDivided(parent, SqlState.INVALID_OBJECT_DEFINITION);
-    if (header.onCommit() != SchemaChange.OnCommit.PRESERVE_ROWS) {
+    if (header.onCommit() != SchemaChange.OnCommit.UNSTATED
+        && (header.onCommit() != SchemaChange.OnCommit.PRESERVE_ROWS || !header.temporary())) {
       throw SqlException.unsupported("ON COMMIT for a partition");
     }
     Partition bound =
@@ -302,6 +303,7 @@ final class Partitions {
                         List.of(),
                         stored.checks().stream().filter(Definition.Check::isConstraint).toList(),
                         stored.nextColumnId())));
+    new Constraints(editor).followName(table);
     for (Item index : indexes) {
       StoredObject.IndexKind kind = Indexes.index(index).kind();
       if (kind == StoredObject.IndexKind.PLAIN || Indexes.shape(index).computes()) {

@@ -15,6 +15,7 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.Collations;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition.*;
 import turntable.sql.schema.Definition.Identity;
@@ -123,7 +124,9 @@ final class TableDraft {
   }
 
   TableColumn addColumn(ColumnDefinition written) {
-    SqlType type = Binder.resolveType(written.type(), editor.workspace().names());
+    SqlType type =
+        Collations.checked(
+            Binder.resolveType(written.type(), editor.workspace().names()), written.collated());
     TableColumn column = addColumn(written.name(), type).withNotNull(written.notNull());
     if (Stream.of(written.serial(), written.identity() != null, written.defaultValue() != null)
             .filter(stated -> stated)

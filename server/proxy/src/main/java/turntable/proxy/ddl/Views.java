@@ -25,6 +25,7 @@ import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange.CreateView;
+import turntable.sql.type.TypeKind;
 
 /** CREATE VIEW, and what views need of the tables under them. */
 final class Views {
@@ -122,6 +123,11 @@ final class Views {
         editor.schemaFor(
             create.name(), create.temporary() || read(query).anyMatch(editor::isTemporary));
     Definition.View view = define(create.query().text(), query, create.columns(), schema);
+    view.columns().stream()
+        .filter(column ->
+            column.type().kind() == TypeKind.VOID
+                || (column.type().kind() == TypeKind.RECORD && column.type().named() == null))
+        .forEach(column -> TableDraft.storable(column.name(), column.type()));
     Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
     if (old == null || !create.orReplace()) {
       editor.createRelation(

@@ -115,7 +115,7 @@ final class StatementContext implements Environment {
 
   /** The given arguments, then the session's values that a plan takes as its last parameters. */
   List<@Nullable Object> withSessionValues(List<@Nullable Object> arguments, SessionValues values) {
-    drawnLater = values.statement().dependencies();
+    drawnLater = values.calls().isEmpty() ? List.of() : values.drawnFrom();
     List<@Nullable Object> all = new ArrayList<>(arguments);
     all.addAll(Arrays.asList(firstRow(values.row(), arguments)));
     return all;

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import turntable.metadata.Link;
 import turntable.sql.bind.ViewNeeds;
+import turntable.sql.parse.RelationLiterals;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
@@ -175,10 +176,22 @@ final class Dependencies {
     return ConstraintInfo.of(table, directory)
         .filter(check -> check.kind() == 'c')
         .flatMap(check ->
-            check.columnsUsed(directory).stream()
-                .flatMap(id ->
-                    Stream.of('a', 'n')
-                        .map(kind -> onColumn(CONSTRAINT_CATALOG, check.id(), table, id, kind))));
+            Stream.concat(
+                check.columnsUsed(directory).stream()
+                    .flatMap(id ->
+                        Stream.of('a', 'n')
+                            .map(
+                                kind -> onColumn(CONSTRAINT_CATALOG, check.id(), table, id, kind))),
+                namedIn(check.body(), directory)
+                    .map(named -> onColumn(CONSTRAINT_CATALOG, check.id(), named, 0, 'n'))));
+  }
+
+  /** The relations that the strings of a default or a check name. */
+  private static Stream<RelationInfo> namedIn(String text, Directory directory) {
+    RegisteredNames names = new RegisteredNames(directory);
+    return RelationLiterals.in(text).stream()
+        .flatMap(name -> Stream.ofNullable(names.ofStored(name)))
+        .filter(relation -> relation.item() != null);
   }
 
   private static Stream<Row> ofForeignKey(ConstraintInfo key, Directory directory) {
@@ -210,8 +223,8 @@ final class Dependencies {
                 column.relation(),
                 column.column().id(),
                 column.column().generated() ? 'i' : 'a')),
-        Stream.ofNullable(column.sequence(directory))
-            .map(sequence -> onColumn(DEFAULT_CATALOG, id, sequence, 0, 'n')));
+        namedIn(requireNonNull(column.column().defaultExpression()), directory)
+            .map(named -> onColumn(DEFAULT_CATALOG, id, named, 0, 'n')));
   }
 
   private static Stream<Row> of(RelationInfo relation, Directory directory) {

@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Access;
@@ -17,12 +19,15 @@ import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.ObjectNames;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** The names of regclass, regtype, regnamespace and regproc values. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 record RegisteredNames(Directory directory) implements ObjectNames {
+  private static final Pattern ID = Pattern.compile("[0-9]{1,10}");
+
   @Override
   public @Nullable String nameOf(TypeKind kind, long oid) {
     return switch (kind) {
@@ -67,15 +72,36 @@ record RegisteredNames(Directory directory) implements ObjectNames {
 
   @Override
   public String stored(TypeKind kind, String name) {
-    return kind == TypeKind.REGCLASS && relation(name).index() == null
-        ? relation(name).qualifiedName()
-        : Long.toString(oidOf(kind, name));
+    long oid = oidOf(kind, name);
+    if (kind == TypeKind.REGCLASS && relation(name).index() == null) {
+      return relation(name).qualifiedName();
+    }
+    SqlType declared = kind == TypeKind.REGTYPE ? directory.entries().type(oid) : null;
+    return declared != null ? Types.sqlName(declared) : Long.toString(oid);
   }
 
-  /** A stored name as this session would write it. */
-  String shown(TypeKind kind, String stored) {
+  /** The relation that a stored string names, whatever the role's rights. */
+  @Nullable RelationInfo ofStored(String stored) {
+    if (ID.matcher(stored).matches()) {
+      return directory.relation(Long.parseLong(stored));
+    }
     try {
-      long oid = stored.matches("[0-9]{1,10}") ? Long.parseLong(stored) : oidOf(kind, stored);
+      QualifiedName name = Parser.parseRelationName(stored);
+      return directory.resolve(name.schema(), name.name());
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+
+  /** A stored name, or an array of them, as this session would write it. */
+  String shown(SqlType type, String stored) {
+    try {
+      if (type.array()) {
+        TypeCodec texts = Types.codec(SqlType.TEXT.asArray());
+        return texts.toText(shownAll(type, texts.fromText(stored, FixedZone.UTC)), FixedZone.UTC);
+      }
+      TypeKind kind = type.kind();
+      long oid = ID.matcher(stored).matches() ? Long.parseLong(stored) : oidOf(kind, stored);
       SqlType builtIn = kind == TypeKind.REGTYPE ? Types.ofOid((int) oid) : null;
       return builtIn != null
           ? Types.displayName(builtIn)
@@ -83,6 +109,14 @@ record RegisteredNames(Directory directory) implements ObjectNames {
     } catch (SqlException _) {
       return stored;
     }
+  }
+
+  private Object shownAll(SqlType type, Object names) {
+    return names instanceof List<?> elements
+        ? elements.stream()
+            .<@Nullable Object>map(each -> each == null ? null : shownAll(type, each))
+            .toList()
+        : shown(type.element(), (String) names);
   }
 
   @Override

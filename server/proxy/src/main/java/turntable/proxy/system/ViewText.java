@@ -22,6 +22,7 @@ import turntable.sql.show.Style;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
@@ -46,13 +47,13 @@ record ViewText(Definition.View view, Directory directory) {
   }
 
   /** The string of a regclass or its kin, as this session would write it now. */
-  private String shownName(TypeKind kind, String stored) {
+  private String shownName(SqlType type, String stored) {
     Dependency read =
-        kind == TypeKind.REGCLASS && !stored.matches("-|[0-9]+")
+        type.equals(SqlType.of(TypeKind.REGCLASS)) && !stored.matches("-|[0-9]+")
             ? dependency(Parser.parseRelationName(stored))
             : null;
     return new RegisteredNames(directory)
-        .shown(kind, read == null ? stored : Long.toString(read.id()));
+        .shown(type, read == null ? stored : Long.toString(read.id()));
   }
 
   private Definitions.Source source(QualifiedName name) {
