@@ -12,6 +12,16 @@ require("./browser")(async ({ page, see, picture, signIn }) => {
     await see("proxy-1 is down.");
     await see(/^0 of [1-9]\d* on engine B/);
   });
+  await whileFrozen("proxy", async () => {
+    await page.evaluate(() => {
+      const notice = document.getElementById("stale");
+      window.watching = setInterval(() => (window.blamed ||= !notice.hidden && notice.textContent.includes("controller")), 100);
+    });
+    await see("No proxy node is up.");
+    await page.getByText(/No proxy (has )?answered in time/).locator("visible=true").first().waitFor();
+    require("node:assert").ok(!(await page.evaluate(() => (clearInterval(window.watching), window.blamed))));
+  });
+  await see(/^0 of [1-9]\d* on engine B/);
   await whileFrozen("controller", () => see("The controller does not answer."));
   await page.locator("#stale").waitFor({ state: "hidden" });
   await whileFrozen("catalog", () => see("The catalog does not answer"));

@@ -40,7 +40,7 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await press("Start them on B");
   await see("Yes.", "#needs");
   await press("Undo");
-  await see("it has not moved", "#needs");
+  await see("it is on engine A", "#needs");
 
   await page.getByLabel("Find a table").fill("other_");
   await press("Find");
@@ -51,6 +51,36 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await see("public.other_17");
   assert.equal(await page.locator("#moves td", { hasText: "admin" }).count(), 2);
   await see("route", "#commits");
+
+  // Typing holds a section, so its newest row may no longer be the newest migration.
+  await page.goto(site);
+  await page.getByLabel("Tables").fill("other_1");
+  await press("Move");
+  await see("done", "#migrations tr:nth-child(2)");
+  await page.getByLabel("Tables").fill("typed_*");
+  await page.getByLabel("to engine").selectOption("a");
+  await page.locator("#migrations.held").waitFor();
+  await page.getByRole("heading", { name: "Drift" }).click();
+  await page.locator("#migrations:not(.held)").waitFor();
+  assert.equal(await page.getByLabel("Tables").inputValue(), "typed_*");
+  assert.equal(await page.getByLabel("to engine").inputValue(), "a");
+  const undo = { token, migration: await page.locator("[name=migration]").first().inputValue() };
+  await forge({ engine: "b", tables: "other_2", token });
+  const refused = await page.request.post(`${site}/undo`, { form: undo });
+  assert.match(await refused.text(), /migration 3 is not the newest/);
+
+  await page.goto(site);
+  await page.getByLabel("Tables").fill("other_3, nosuch");
+  await press("Move");
+  await see('no table matches "nosuch"');
+
+  require("node:child_process").execSync(`psql -qc 'CREATE DATABASE second' -c '\\c second' -c 'CREATE TABLE "Orders" (id int)' -c 'ALTER TABLE "Orders" SET ENGINE a'`);
+  await page.goto(site);
+  await page.getByLabel("Find a table").fill("orders ");
+  await press("Find");
+  await page.getByRole("link", { name: "History" }).click();
+  await see("public.Orders in database second");
+  await see("unseen", "#table");
 
   await press("Sign out");
   await see("Sign in with");

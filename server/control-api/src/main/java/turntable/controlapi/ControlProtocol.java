@@ -78,7 +78,7 @@ public final class ControlProtocol {
   /** A statement from a query log. */
   public record Logged(KnownShape shape, long[] tableIds, Calls calls) {}
 
-  /** A shape was sent for these tables together. */
+  /** A shape was sent for these tables together. A write's own table comes first. */
   public record Use(long shape, long[] tableIds) {}
 
   /** The shapes that have passed under the proxy's builds since {@code verdictsSeen}. */

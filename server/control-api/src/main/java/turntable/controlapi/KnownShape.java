@@ -30,6 +30,10 @@ public record KnownShape(
     DRIFTED
   }
 
+  public boolean needsEngineA() {
+    return verdict == Verdict.BLOCKED || verdict == Verdict.DRIFTED;
+  }
+
   public KnownShape judged(Verdict next, long under, String why) {
     return new KnownShape(
         key, text, searchPath, parameters, zone, writes, repeated, next, under, why);

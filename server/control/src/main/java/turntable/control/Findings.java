@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import turntable.catalog.api.Engine;
 import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.TablePattern;
@@ -36,15 +35,12 @@ record Findings(EntryCache entries, Usage usage, BiFunction<Set<Long>, Duration,
   Needs needs() {
     List<Long> tables = tables("*");
     Survey survey = surveys.apply(Set.copyOf(tables), Duration.ZERO);
-    Map<Long, Obstacle> shapes =
-        survey.obstacles().stream()
-            .collect(Collectors.toMap(Obstacle::shape, each -> each, (first, _) -> first));
     Map<Long, Engine> owners = entries.owners(tables);
     List<Long> onA = tables.stream().filter(table -> owners.get(table) == Engine.A).toList();
     Set<Long> held = survey.held();
     return new Needs(
-        List.copyOf(shapes.values()),
-        shapes.keySet().stream().flatMap(shape -> usage.callsOf(shape).stream()).toList(),
+        survey.needingA(),
+        survey.needingA().stream().flatMap(each -> usage.callsOf(each.shape()).stream()).toList(),
         onA.stream().mapToLong(id -> id).filter(held::contains).toArray(),
         onA.stream().mapToLong(id -> id).filter(id -> !held.contains(id)).toArray());
   }

@@ -3,13 +3,17 @@ package turntable.control;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,8 +27,10 @@ import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.EngineTraffic;
+import turntable.controlapi.Flip;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Migration.State;
+import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
 import turntable.controlapi.Wave;
@@ -70,26 +76,29 @@ final class Migrator {
   }
 
   void runIfAsked() {
-    entries.refresh();
+    long position = entries.refresh();
     Migration.newest(entries.records())
         .filter(entry -> Migration.TYPE.read(entry).state() == State.RUNNING)
-        .ifPresent(entry -> run(Migration.TYPE.read(entry), entry.definedAt()));
+        .ifPresent(entry -> run(Migration.TYPE.read(entry), entry.definedAt(), position));
   }
 
   /** {@code startedAt} is the log position at which it was started, resumed or last advanced. */
-  private void run(Migration migration, long startedAt) {
+  private void run(Migration migration, long startedAt, long position) {
     Engine to = migration.to();
     if (catalog.fleet().writer(to, 0) == null) {
       end(migration, State.HALTED, "no engine " + to + " node is running");
       return;
     }
-    List<Long> named =
-        migration.undoes() == 0
-            ? entries.tables(new TablePattern(migration.pattern()))
-            : movedBy(migration.undoes()).toList();
+    List<Long> named = tablesOf(migration);
     Map<Long, Engine> owners = entries.owners(named);
     List<Long> chosen = named.stream().filter(owners::containsKey).toList();
     List<Long> elsewhere = chosen.stream().filter(table -> owners.get(table) != to).toList();
+    forgetUnmade(migration, owners);
+    long movedBefore = (long) chosen.size() - elsewhere.size();
+    if (!update(
+        migration, current -> current.at(movedBefore, chosen.size(), System.currentTimeMillis()))) {
+      return;
+    }
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
     Set<Long> held = survey.held();
     List<List<Long>> waves =
@@ -110,7 +119,6 @@ final class Migrator {
                 + " tables held back"
             : "engine A runs every statement";
     EngineTraffic before = traffic.recent().a();
-    long movedBefore = (long) chosen.size() - elsewhere.size();
     long moved = movedBefore;
     for (List<Long> wave : waves) {
       // A way back is wanted in a hurry, and engine A has the tables cached or loads them as they
@@ -119,7 +127,7 @@ final class Migrator {
         preloading.load(wave);
       }
       if (haltedForHarm(migration, before, startedAt)
-          || !flip(migration, wave, moved, chosen.size(), evidence)) {
+          || !flip(migration, wave, moved, chosen.size(), evidence, position)) {
         return;
       }
       moved += wave.size();
@@ -129,15 +137,22 @@ final class Migrator {
       }
     }
     if (!haltedForHarm(migration, before, startedAt)) {
-      long total = moved;
       String note = to == Engine.B ? verdictOnEngineA(held.size()) : "";
+      // Tables may have been dropped, or moved back by a write, since their waves.
+      Collection<Engine> now = entries.owners(chosen).values();
       update(
           migration,
           current ->
               current
-                  .at(total, chosen.size(), System.currentTimeMillis())
+                  .at(Collections.frequency(now, to), now.size(), System.currentTimeMillis())
                   .in(State.DONE, System.currentTimeMillis(), note));
     }
+  }
+
+  private List<Long> tablesOf(Migration migration) {
+    return migration.undoes() == 0
+        ? entries.tables(new TablePattern(migration.pattern()))
+        : movedBy(migration.undoes()).toList();
   }
 
   private Stream<Wave> wavesOf(long migration) {
@@ -152,15 +167,84 @@ final class Migrator {
         .boxed();
   }
 
-  /** The wave is written down first, so that no table moves without a record. */
+  /**
+   * The wave is written down first, so that no table moves without a record. Then it gives up the
+   * tables that someone else sent the same way after {@code position}.
+   */
   private boolean flip(
-      Migration migration, List<Long> tables, long moved, long total, String evidence) {
-    long[] ids = tables.stream().mapToLong(id -> id).toArray();
-    return update(
-            migration,
-            current -> current.at(moved + ids.length, total, System.currentTimeMillis()),
-            record(migration, migration.to(), ids, evidence))
-        && writer.flip(ids, migration.to(), false);
+      Migration migration,
+      List<Long> tables,
+      long moved,
+      long total,
+      String evidence,
+      long position) {
+    long[] ids =
+        entries.owners(tables).entrySet().stream()
+            .filter(owner -> owner.getValue() != migration.to())
+            .mapToLong(Map.Entry::getKey)
+            .sorted()
+            .toArray();
+    UnaryOperator<Migration> progress =
+        current -> current.at(moved + tables.size(), total, System.currentTimeMillis());
+    if (ids.length == 0) {
+      return update(migration, progress);
+    }
+    if (!update(migration, progress, record(migration, migration.to(), ids, evidence))
+        || !writer.flip(ids, migration.to(), false)) {
+      return false;
+    }
+    entries.refresh();
+    Map<Long, Engine> others = flipsAfter(position);
+    lastWave(migration)
+        .ifPresent(wave -> keepOnly(wave, table -> others.get(table) != migration.to()));
+    return true;
+  }
+
+  /** A controller may have stopped between a wave's record and its flip. */
+  private void forgetUnmade(Migration migration, Map<Long, Engine> owners) {
+    lastWave(migration)
+        .filter(wave -> Wave.TYPE.read(wave).to() == migration.to())
+        .ifPresent(wave -> {
+          Map<Long, Engine> later = flipsAfter(wave.definedAt());
+          keepOnly(
+              wave,
+              table ->
+                  owners.getOrDefault(table, migration.to()) == migration.to()
+                      || later.containsKey(table));
+        });
+  }
+
+  /** For each table that was flipped outside a migration since then, where it last went. */
+  private Map<Long, Engine> flipsAfter(long position) {
+    Map<Long, Engine> last = new HashMap<>();
+    Flip.TYPE
+        .readAll(
+            entries
+                .records()
+                .filter(entry -> entry.definedAt() > position)
+                .sorted(Comparator.comparingLong(Entry::definedAt)))
+        .forEach(
+            flip -> Arrays.stream(flip.tableIds()).forEach(table -> last.put(table, flip.to())));
+    return last;
+  }
+
+  private Optional<Entry> lastWave(Migration migration) {
+    return entries
+        .records()
+        .filter(Wave.TYPE::holds)
+        .max(Comparator.comparingLong(Entry::definedAt))
+        .filter(wave -> Wave.TYPE.read(wave).migration() == migration.id());
+  }
+
+  private void keepOnly(Entry entry, LongPredicate flipped) {
+    Wave wave = Wave.TYPE.read(entry);
+    long[] kept = Arrays.stream(wave.tableIds()).filter(flipped).toArray();
+    if (kept.length < wave.tableIds().length) {
+      writer.commit(
+          Wave.TYPE.replace(
+              entry,
+              new Wave(wave.migration(), wave.to(), wave.atMillis(), kept, wave.evidence())));
+    }
   }
 
   private EntryChange record(Migration migration, Engine to, long[] tables, String evidence) {
@@ -197,20 +281,26 @@ final class Migrator {
             .boxed()
             .collect(Collectors.toSet());
     long[] back =
-        movedBy(migration.id())
-            .filter(table -> drift.isEmpty() || affected.contains(table))
-            .mapToLong(id -> id)
+        entries
+            .owners(
+                movedBy(migration.id())
+                    .filter(table -> drift.isEmpty() || affected.contains(table))
+                    .toList())
+            .entrySet()
+            .stream()
+            .filter(owner -> owner.getValue() == Engine.B)
+            .mapToLong(Map.Entry::getKey)
+            .sorted()
             .toArray();
     if (back.length > 0 && writer.commit(record(migration, Engine.A, back, harm.get()))) {
       writer.flip(back, Engine.A, !drift.isEmpty());
     }
+    Collection<Engine> now = entries.owners(tablesOf(migration)).values();
     update(
         migration,
         current ->
             current.at(
-                Math.max(0, current.moved() - back.length),
-                current.total(),
-                System.currentTimeMillis()));
+                Collections.frequency(now, Engine.B), now.size(), System.currentTimeMillis()));
     end(
         migration,
         State.HALTED,
@@ -221,7 +311,7 @@ final class Migrator {
   private String verdictOnEngineA(int heldBack) {
     long onA = Collections.frequency(entries.owners(entries.tables(ALL)).values(), Engine.A);
     long needingA =
-        surveyor.apply(Set.copyOf(entries.tables(ALL))).obstacles().stream()
+        surveyor.apply(Set.copyOf(entries.tables(ALL))).needingA().stream()
             .map(ControlProtocol.Obstacle::statement)
             .distinct()
             .count();
@@ -231,7 +321,15 @@ final class Migrator {
           count(onA, "table") + (heldBack > 0 ? " (" + heldBack + " held back by writes)" : ""));
     }
     if (needingA > 0) {
-      needs.add(count(needingA, "statement") + " in turntable.blockers");
+      needs.add(count(needingA, "statement") + " in turntable.needs_engine_a");
+    }
+    long verified =
+        Quarantine.TYPE.readAll(entries.records()).stream()
+            .flatMap(quarantine -> quarantine.verified().stream())
+            .filter(table -> entries.schemaOf(table).isPresent())
+            .count();
+    if (verified > 0) {
+      needs.add(count(verified, "verified table"));
     }
     return needs.isEmpty()
         ? "When it ended, no table or known statement needed engine A."

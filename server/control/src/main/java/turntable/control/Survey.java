@@ -19,10 +19,13 @@ import turntable.net.Deadline;
 /**
  * What is known about some tables once each of their shapes has been checked: which need engine A,
  * and which go together.
+ *
+ * @param needingA one for each shape that needs engine A, on whatever tables, even if they are gone
  */
 record Survey(
     long shapes,
     List<Obstacle> obstacles,
+    List<Obstacle> needingA,
     List<long[]> usedTogether,
     Map<Long, Evidence> evidence) {
   private static final int CHECKS_AT_ONCE = 4;
@@ -30,7 +33,7 @@ record Survey(
   /** Real Spark takes seconds over one shape, and longer on a busy machine. */
   static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
 
-  static final Survey EMPTY = new Survey(0, List.of(), List.of(), Map.of());
+  static final Survey EMPTY = new Survey(0, List.of(), List.of(), List.of(), Map.of());
 
   /** Shapes that came only once can be very many, so they are checked only {@code forSingles}. */
   static Survey take(
@@ -44,8 +47,7 @@ record Survey(
     List<ShapeRegistry.Known> known =
         registry.contents().shapes().stream()
             .filter(each -> !usage.isDismissed(each.shape().key()))
-            .filter(each ->
-                each.uses().stream().flatMapToLong(Arrays::stream).anyMatch(tables::contains))
+            .filter(each -> each.shape().needsEngineA() || isOnAnyOf(each, tables))
             .toList();
     List<KnownShape> checked =
         known.stream()
@@ -69,9 +71,15 @@ record Survey(
     Map<Long, Evidence> evidence = new HashMap<>();
     for (int i = 0; i < known.size(); i++) {
       KnownShape shape = checked.get(i);
-      known.get(i).uses().stream().filter(use -> use.length > 1).forEach(together::add);
+      List<long[]> uses = known.get(i).uses();
+      Set<Long> written =
+          uses.stream()
+              .filter(use -> shape.writes() && use.length > 0)
+              .map(use -> use[0])
+              .collect(Collectors.toSet());
+      uses.stream().filter(use -> use.length > 1).forEach(together::add);
       for (long table :
-          known.get(i).uses().stream()
+          uses.stream()
               .flatMapToLong(Arrays::stream)
               .distinct()
               .filter(tables::contains)
@@ -83,13 +91,27 @@ record Survey(
             (sum, one) ->
                 new Evidence(
                     table, sum.seen() + 1, sum.passed() + one.passed(), sum.sinceMillis()));
-        if (shape.verdict() == Verdict.BLOCKED || shape.verdict() == Verdict.DRIFTED) {
+        if (shape.needsEngineA()) {
           obstacles.add(
-              new Obstacle(table, shape.key(), shape.text(), shape.writes(), shape.reason()));
+              new Obstacle(
+                  table, shape.key(), shape.text(), written.contains(table), shape.reason()));
         }
       }
     }
-    return new Survey(known.size(), obstacles, together, evidence);
+    return new Survey(
+        known.stream().filter(each -> isOnAnyOf(each, tables)).count(),
+        obstacles,
+        checked.stream()
+            .filter(KnownShape::needsEngineA)
+            .map(
+                shape -> new Obstacle(0, shape.key(), shape.text(), shape.writes(), shape.reason()))
+            .toList(),
+        together,
+        evidence);
+  }
+
+  private static boolean isOnAnyOf(ShapeRegistry.Known known, Set<Long> tables) {
+    return known.uses().stream().flatMapToLong(Arrays::stream).anyMatch(tables::contains);
   }
 
   /** The tables that a write would only move back. */

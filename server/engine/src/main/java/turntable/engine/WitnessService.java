@@ -4,6 +4,8 @@ import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.QueryEngine;
 import turntable.engineapi.PlanHash;
@@ -17,6 +19,8 @@ import turntable.sql.plan.Rewritten;
 
 /** Engine B's part in drift checks. */
 final class WitnessService {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessService.class);
+
   /** For an engine that is slow to start a query, as a statement may be waiting for the check. */
   private static final int ROUNDS_AT_ONCE = 4;
 
@@ -55,6 +59,9 @@ final class WitnessService {
                   statement.program().queries().size() * trial.rounds().size(),
                   Answer.failed(e.state())),
               null);
+    } catch (RuntimeException | StackOverflowError bug) {
+      LOG.error("a witness check failed", bug);
+      return new Trial.Answers(List.of(), "its check on engine B failed: " + bug);
     }
   }
 }

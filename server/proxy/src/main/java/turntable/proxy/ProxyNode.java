@@ -14,6 +14,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.IdSource;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.RecordWriter;
+import turntable.engineapi.StatementText;
 import turntable.kernel.Resources;
 import turntable.metadata.Mirror;
 import turntable.metadata.Numbers;
@@ -30,6 +31,7 @@ import turntable.proxy.dispatch.FleetDispatcher;
 import turntable.proxy.dispatch.Statement;
 import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.drift.Quarantines;
+import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.ResultCache;
@@ -148,8 +150,11 @@ public final class ProxyNode implements AutoCloseable {
     }
     Names names =
         new Names(mirror.current(), new Scope(shape.searchPath(), null), system, List.of());
-    return new Statement(
-        shape.text(), shape.searchPath(), Binder.bind(plannable, names, shape.parameters()));
+    return new CachedPlan(
+            new StatementText.Plain(shape.text()),
+            Binder.bind(plannable, names, shape.parameters()),
+            names)
+        .statement();
   }
 
   public int sessionCount() {

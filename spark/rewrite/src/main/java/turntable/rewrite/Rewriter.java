@@ -3,6 +3,7 @@ package turntable.rewrite;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NoSuchElementException;
 import turntable.sql.SqlException;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plans;
@@ -25,6 +26,14 @@ public final class Rewriter {
       return print(statement, sessionZone);
     } catch (StackOverflowError _) {
       throw SqlException.unsupported("so deep a statement on engine B");
+    } catch (IllegalStateException
+        | IllegalArgumentException
+        | NullPointerException
+        | ClassCastException
+        | IndexOutOfBoundsException
+        | NoSuchElementException bug) {
+      // A fault in a rule must leave the statement to engine A.
+      throw SqlException.unsupported("a statement on which the rewriter fails (" + bug + ")");
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.pack.RowCount;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Column;
@@ -60,6 +61,14 @@ record RowLimits(PlanPrinter plans) {
   }
 
   private Select numberedLimit(Plan.Limit limit) {
+    if (limit.input() instanceof Plan.Project project
+        && Plans.expressions(project).stream()
+            .anyMatch(item -> Exprs.any(item, ExprPrinter::isVolatile))
+        && counts(limit).anyMatch(count -> Exprs.any(count, part -> !ExprPrinter.isPlain(part)))) {
+      // All rows would be numbered, and so make their calls.
+      throw SqlException.unsupported(
+          "a volatile column under a LIMIT or OFFSET that varies on engine B");
+    }
     plans.context().use(Rule.NUMBERED_LIMIT);
     Select rows =
         counts(limit)

@@ -92,10 +92,19 @@ class RulesTest {
   @ValueSource(
       strings = {
         "SELECT sum(random()) FROM payments GROUP BY ROLLUP (id)",
-        "SELECT random() IN (SELECT risk FROM payments)"
+        "SELECT random() IN (SELECT risk FROM payments)",
+        "SELECT random() FROM payments ORDER BY id OFFSET 1 LIMIT floor(random() * 9)"
       })
   void aVolatileFunctionIsNeverRunTwice(String sql) {
     assertThatThrownBy(() -> rewrite(sql)).hasMessageContaining("volatile");
+  }
+
+  @Test
+  void aChoiceAmongTiesIsNeverMadeTwice() {
+    assertThatThrownBy(() ->
+            rewrite(
+                "SELECT m.id, l.id FROM merchants m FULL JOIN limits l ON l.id = m.id AND (SELECT qty FROM payments WHERE merchant_id IN (m.id, l.id) LIMIT 1) > 0"))
+        .hasMessageContaining("tied rows");
   }
 
   @Test

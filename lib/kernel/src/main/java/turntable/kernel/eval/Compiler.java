@@ -71,6 +71,16 @@ public final class Compiler {
     return evaluator;
   }
 
+  /**
+   * For a value of no row, which is computed once in each run of this scope even if it is volatile.
+   */
+  public Evaluator compileOnce(Expr expr) {
+    Evaluator evaluator = compile(expr);
+    return evaluator instanceof Invariant
+        ? evaluator
+        : new Invariant(evaluator, scope.newSlot(), false);
+  }
+
   private Evaluator compileAnew(Expr expr) {
     List<Evaluator> operands = compile(Exprs.children(expr));
     int level = isVolatile(expr) ? ROW : levelOf(operands);

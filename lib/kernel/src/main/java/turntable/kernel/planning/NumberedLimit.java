@@ -50,12 +50,33 @@ final class NumberedLimit {
     }
     List<SortKey> order =
         window.order().stream().filter(key -> !(key.value() instanceof Expr.Constant)).toList();
+    Plan positioned = withoutPositions(window.input(), order, unread);
     Plan sorted =
-        order.isEmpty()
-            ? window.input()
-            : Normalizer.belowProjection(new Plan.Sort(window.input(), order));
+        positioned != null
+            ? positioned
+            : order.isEmpty()
+                ? window.input()
+                : Normalizer.belowProjection(new Plan.Sort(window.input(), order));
     return Normalizer.belowProjection(
         new Plan.Limit(sorted, count, isZero(offset) ? null : offset, List.of()));
+  }
+
+  /** The rows, if their only key numbers them as they come. Otherwise null. */
+  private static @Nullable Plan withoutPositions(
+      Plan rows, List<SortKey> order, Predicate<Column> unread) {
+    if (!(rows instanceof Plan.Window(var input, var partition, var keys, var calls))
+        || !partition.isEmpty()
+        || !keys.isEmpty()
+        || calls.size() != 1
+        || calls.getFirst().kind() != WindowCall.Kind.ROW_NUMBER) {
+      return null;
+    }
+    Column position = calls.getFirst().output();
+    return Terms.values(order).equals(List.of(new Expr.Reference(position)))
+            && !order.getFirst().descending()
+            && unread.test(position)
+        ? input
+        : null;
   }
 
   private static @Nullable Expr count(Expr positive, Expr within, Expr number, Expr offset) {

@@ -100,15 +100,15 @@ final class OrderPlanner {
     Expr offset = limit.offset();
     Limit.Counts counts =
         new Limit.Counts(
-            count == null ? null : compiler.compile(count),
-            offset == null ? null : compiler.compile(offset));
+            count == null ? null : compiler.compileOnce(count),
+            offset == null ? null : compiler.compileOnce(offset));
     List<Expr> ties = Terms.values(limit.ties());
     Demand below =
         new Demand(
             List.of(), Terms.with(demand.allColumns(), ties), count == null ? null : List.of());
-    boolean countsAreFixed = Plans.expressions(limit).stream().noneMatch(Terms::isVolatile);
+
     Planned input =
-        count != null && ties.isEmpty() && countsAreFixed
+        count != null && ties.isEmpty()
             ? firstRows(limit.input(), below, counts)
             : planner.plan(limit.input(), below);
     if (!ties.isEmpty()) {

@@ -104,7 +104,10 @@ final class DateTimeFunctions {
     r.add(
         "clock_timestamp(): timestamptz",
         Volatility.VOLATILE,
-        _ -> DateTimes.micros(Instant.now()));
+        a ->
+            a.environment().fixedDraw() == null
+                ? DateTimes.micros(Instant.now())
+                : a.environment().statementTime());
     r.add("localtimestamp(): timestamp", Volatility.STABLE, DateTimeFunctions::localNow);
     r.add("current_date(): date", Volatility.STABLE, a -> DateTimes.date(localNow(a)));
     r.add("localtime(): time", Volatility.STABLE, a -> DateTimes.timeOfDay(localNow(a)));

@@ -1,5 +1,7 @@
 package turntable.sql.function;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -13,6 +15,8 @@ import turntable.sql.type.Types;
 
 /** Functions of any type, and the volatile ones. */
 final class GeneralFunctions {
+  private static final UUID FIXED_UUID = UUID.fromString("5c1d7e0a-93b4-4f68-a2d1-7b3e9c04f6a8");
+
   private GeneralFunctions() {}
 
   static void register(Registry r) {
@@ -24,8 +28,16 @@ final class GeneralFunctions {
         "num_nonnulls(any...): int4",
         a -> IntStream.range(0, a.count()).filter(i -> !a.isNull(i)).count());
     r.nullAware("pg_typeof(any): regtype", a -> (long) Types.oid(a.type(0)));
-    r.add("random(): float8", Volatility.VOLATILE, _ -> ThreadLocalRandom.current().nextDouble());
-    r.add("gen_random_uuid(): uuid", Volatility.VOLATILE, _ -> UUID.randomUUID());
+    r.add(
+        "random(): float8",
+        Volatility.VOLATILE,
+        a ->
+            requireNonNullElseGet(
+                a.environment().fixedDraw(), ThreadLocalRandom.current()::nextDouble));
+    r.add(
+        "gen_random_uuid(): uuid",
+        Volatility.VOLATILE,
+        a -> a.environment().fixedDraw() == null ? UUID.randomUUID() : FIXED_UUID);
     r.add("pg_sleep(float8): void", Volatility.VOLATILE, a -> sleep(a, a.float8(0)));
     r.add(
         "pg_sleep_for(interval): void",

@@ -3,6 +3,7 @@ package turntable.sql.type;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 
 /** What a value's meaning may depend on besides its arguments. One for each run of a statement. */
@@ -26,6 +27,19 @@ public interface Environment {
    */
   default long memoryLimit() {
     return 0;
+  }
+
+  /**
+   * In a drift check, what {@code random()} gives at every call. The other volatile functions then
+   * have fixed values too, so that two engines can be compared. Otherwise null.
+   */
+  default @Nullable Double fixedDraw() {
+    return null;
+  }
+
+  /** This environment for a drift check: nothing waits, varies or changes outside it. */
+  default Environment withFixedDraw(double draw) {
+    return new FixedDraws(this, draw);
   }
 
   /** Waits for pg_sleep, in slices so that a cancel is noticed. */
@@ -72,6 +86,11 @@ public interface Environment {
     @Override
     default long memoryLimit() {
       return base().memoryLimit();
+    }
+
+    @Override
+    default @Nullable Double fixedDraw() {
+      return base().fixedDraw();
     }
 
     @Override

@@ -3,8 +3,10 @@ package turntable.cli.cluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Fleet;
@@ -23,12 +25,16 @@ record ConsoleAccess(
   private static final Map<String, String> TIME_LIMITS =
       Map.of("connectTimeout", "1", "sslResponseTimeout", "1000", "socketTimeout", "5");
 
-  Connection connect(String user, String password) throws SQLException {
+  Connection connect(String user, String password, @Nullable String database) throws SQLException {
     Fleet fleet = catalog.fleet();
     List<NodeDescription> all = cluster.withRole(Member.Role.PROXY);
     List<NodeDescription> up =
         all.stream().filter(proxy -> stateOf(proxy, fleet) == NodeHealth.State.UP).toList();
-    return Endpoint.fromEnvironment(directory.environment(cluster, user, password))
+    Map<String, String> environment = new HashMap<>(directory.environment(cluster, user, password));
+    if (database != null) {
+      environment.put("PGDATABASE", database);
+    }
+    return Endpoint.fromEnvironment(environment)
         .at(
             (up.isEmpty() ? all : up)
                 .stream().map(proxy -> proxy.address().host() + ":" + proxy.sqlPort()).toList())

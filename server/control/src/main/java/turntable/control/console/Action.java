@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 /** What a button does: one statement, with the form's fields as its parameters. */
 enum Action {
   MIGRATE("Move", "CALL turntable.migrate(?, ?)", "engine", "tables"),
-  PAUSE("Pause", "CALL turntable.pause_migration()"),
-  RESUME("Resume", "CALL turntable.resume_migration()"),
-  UNDO("Undo", "CALL turntable.undo_migration()"),
+  PAUSE("Pause", "CALL turntable.steer_migration(?, 'pause')", "migration"),
+  RESUME("Resume", "CALL turntable.steer_migration(?, 'resume')", "migration"),
+  UNDO("Undo", "CALL turntable.steer_migration(?, 'undo')", "migration"),
   DISMISS("Dismiss", "CALL turntable.dismiss(?)", "shape"),
   DEFAULT_TO_B("Start them on B", "ALTER SYSTEM SET turntable.default_engine = 'b'");
 

@@ -20,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import turntable.control.console.SignIns.SignIn;
 
@@ -30,9 +31,12 @@ public final class Console implements AutoCloseable {
       Map.of("/console.css", "text/css", "/console.js", "text/javascript");
   private static final int TURNS = 8;
 
-  /** Opens a connection to the endpoint as a user. It must not wait long for a silent proxy. */
+  /**
+   * Opens a connection to the endpoint as a user, in the first database unless one is named. It
+   * must not wait long for a silent proxy.
+   */
   public interface Login {
-    Connection connect(String user, String password) throws SQLException;
+    Connection connect(String user, String password, @Nullable String database) throws SQLException;
   }
 
   /** A page, or with the status 303 a way to the front page. A live one keeps itself fresh. */
@@ -136,7 +140,7 @@ public final class Console implements AutoCloseable {
   }
 
   private Response signIn(String user, String password, Headers headers) {
-    try (Connection connection = login.connect(user, password)) {
+    try (Connection connection = login.connect(user, password, null)) {
       if (!new Views(connection)
           .rows("SHOW is_superuser")
           .getFirst()
@@ -171,14 +175,15 @@ public final class Console implements AutoCloseable {
   private Response answer(WebRequest request, SignIn user) {
     boolean front = !request.post() && request.path().equals("/");
     NodeHealth nodes = health.get();
-    if (front && !nodes.catalogAnswers()) {
+    // The page asks for the nodes on their own too, so that silent proxies cannot hide them.
+    if ((front && !nodes.catalogAnswers()) || request.path().equals("/nodes")) {
       return frontPage(nodes, Html.NONE, Html.NONE);
     }
-    try (Connection connection = login.connect(user.user(), user.password())) {
+    try (Connection connection = login.connect(user.user(), user.password(), null)) {
       Views views = new Views(connection);
       return front
           ? frontPage(nodes, Html.NONE, new Overview(views, user).sections())
-          : otherPage(request, views).orElse(Response.problem(404, "There is no such page."));
+          : otherPage(request, views, user).orElse(Response.problem(404, "There is no such page."));
     } catch (SQLException e) {
       if (isRefusedLogin(e)) {
         signIns.remove(user);
@@ -195,12 +200,18 @@ public final class Console implements AutoCloseable {
     return new Response(
         200,
         Html.of(
-            "<div id=\"alarms\" class=\"wide\">%s%s</div>%s%s",
-            nodes.alarms(), trouble, sections, Html.section("nodes", "Nodes", true, nodes.table())),
+            "<div id=\"alarms\" class=\"wide\">%s</div>%s%s%s",
+            nodes.alarms(),
+            trouble.equals(Html.NONE)
+                ? trouble
+                : Html.of("<div id=\"trouble\" class=\"wide\">%s</div>", trouble),
+            sections,
+            Html.section("nodes", "Nodes", true, nodes.table())),
         true);
   }
 
-  private static Optional<Response> otherPage(WebRequest request, Views views) throws SQLException {
+  private Optional<Response> otherPage(WebRequest request, Views views, SignIn user)
+      throws SQLException {
     if (request.post()) {
       Optional<Action> action = Action.at(request.path());
       if (action.isPresent()) {
@@ -208,13 +219,16 @@ public final class Console implements AutoCloseable {
       }
       return action.map(_ -> Response.HOME);
     }
+    TablePages tables =
+        new TablePages(database -> login.connect(user.user(), user.password(), database));
     Matcher report = REPORT.matcher(request.path());
     Optional<Html> page =
         switch (request.path()) {
-          case "/tables" -> Optional.of(new TablePages(views).search(request.field("name")));
+          case "/tables" -> Optional.of(tables.search(views, request.field("name").strip()));
           case "/table" ->
               Optional.of(
-                  new TablePages(views).table(request.field("schema"), request.field("name")));
+                  tables.table(
+                      request.field("database"), request.field("schema"), request.field("name")));
           default ->
               report.matches()
                   ? new DriftPage(views).of(Long.parseLong(report.group(1)))

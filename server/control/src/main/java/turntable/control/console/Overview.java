@@ -66,7 +66,7 @@ record Overview(Views views, SignIns.SignIn user) {
             this::buttons,
             "SELECT id, "
                 + Views.time("started_at")
-                + " AS \"started, UTC\", requested_by AS \"by\", CASE WHEN undoes IS NULL THEN tables ELSE 'undo of ' || undoes END AS tables, upper(engine) AS \"to\", state, moved || ' of ' || total AS \"in place\", CASE WHEN seconds_left > 0 THEN ceil(seconds_left) || ' s left' ELSE note END AS note, id = max(id) OVER () AS _newest, undoes AS _undoes FROM turntable.migrations ORDER BY id DESC"),
+                + " AS \"started, UTC\", requested_by AS \"by\", CASE WHEN undoes IS NULL THEN tables ELSE 'undo of ' || undoes END AS tables, upper(engine) AS \"to\", state, CASE WHEN state = 'running' AND total = 0 THEN 'counting' ELSE moved || ' of ' || total END AS \"in place\", CASE WHEN seconds_left > 0 THEN ceil(seconds_left) || ' s left' ELSE note END AS note, id = max(id) OVER () AS _newest, undoes AS _undoes FROM turntable.migrations ORDER BY id DESC"),
         Action.MIGRATE.form(
             user,
             Html.of(
@@ -86,7 +86,11 @@ record Overview(Views views, SignIns.SignIn user) {
     return Html.join(
         Stream.concat(
                 next, migration.get("_undoes").isEmpty() ? Stream.of(Action.UNDO) : Stream.empty())
-            .map(action -> action.form(user, Html.NONE)));
+            .map(action -> action.form(user, hidden("migration", migration.get("id")))));
+  }
+
+  private static Html hidden(String name, String value) {
+    return Html.of("<input type=\"hidden\" name=\"%s\" value=\"%s\">", name, value);
   }
 
   private Html traffic() throws SQLException {
@@ -118,12 +122,7 @@ record Overview(Views views, SignIns.SignIn user) {
         "Yes. No table, known statement or setting needs it.",
         need ->
             switch (need.get("needed by")) {
-              case "statement" ->
-                  Action.DISMISS.form(
-                      user,
-                      Html.of(
-                          "<input type=\"hidden\" name=\"shape\" value=\"%s\">",
-                          need.get("_shape")));
+              case "statement" -> Action.DISMISS.form(user, hidden("shape", need.get("_shape")));
               case "setting" -> Action.DEFAULT_TO_B.form(user, Html.NONE);
               default -> Html.NONE;
             },

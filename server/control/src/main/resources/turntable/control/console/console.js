@@ -5,7 +5,7 @@ const GIVE_UP_MS = 15000;
 
 const main = document.querySelector("main");
 const stale = document.getElementById("stale");
-let freshAt = new Date();
+const freshAt = { "/": new Date(), "/nodes": new Date() };
 
 function inUse(section) {
   const selection = getSelection();
@@ -15,35 +15,52 @@ function inUse(section) {
   );
 }
 
-function update(sections) {
+// What was typed or chosen outlives the section that it was in.
+function replace(old, section) {
+  const typed = (within) => [...within.querySelectorAll("input:not([type=hidden]), select")];
+  const values = new Map(typed(old).map((field) => [field.name, field.value]));
+  old.replaceWith(section);
+  typed(section).forEach((field) => (field.value = values.get(field.name) ?? field.value));
+}
+
+function update(sections, whole) {
   const ids = new Set(sections.map((section) => section.id));
-  [...main.children].filter((old) => !ids.has(old.id)).forEach((old) => old.remove());
+  [...main.children].filter((old) => whole && !ids.has(old.id)).forEach((old) => old.remove());
   sections.forEach((section, place) => {
     const old = document.getElementById(section.id);
     if (!old) {
       main.insertBefore(section, main.children[place] ?? null);
+    } else if (whole && (old.id === "alarms" || old.id === "nodes")) {
+      // These have a refresh of their own, which is newer.
     } else if (inUse(old)) {
       old.classList.add("held");
     } else if (!old.isEqualNode(section)) {
-      old.replaceWith(section);
+      replace(old, section);
     }
   });
 }
 
-async function refresh() {
+async function refresh(path) {
   try {
-    const response = await fetch("/", { signal: AbortSignal.timeout(GIVE_UP_MS) });
+    const response = await fetch(path, { signal: AbortSignal.timeout(GIVE_UP_MS) });
     if (response.status === 401) return location.reload();
-    update([...new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main").children]);
-    freshAt = new Date();
+    const page = new DOMParser().parseFromString(await response.text(), "text/html");
+    update([...page.querySelector("main").children], path === "/");
+    freshAt[path] = new Date();
   } catch {
     // The notice below appears by itself.
   }
-  setTimeout(refresh, PAUSE_MS);
+  setTimeout(refresh, PAUSE_MS, path);
 }
 
-setTimeout(refresh, PAUSE_MS);
+Object.keys(freshAt).forEach((path) => setTimeout(refresh, PAUSE_MS, path));
 setInterval(() => {
-  stale.hidden = new Date() - freshAt < STALE_MS;
-  stale.textContent = `The controller does not answer. This page is as it was at ${freshAt.toLocaleTimeString()}.`;
+  const age = (path) => new Date() - freshAt[path];
+  const since = freshAt["/"].toLocaleTimeString();
+  // The two are fetched at different moments, so the proxies are named only if the nodes came well after.
+  const silent = age("/nodes") >= STALE_MS;
+  stale.hidden = !silent && (age("/") < STALE_MS || age("/") - age("/nodes") < PAUSE_MS * 2);
+  stale.textContent = silent
+    ? `The controller does not answer. This page is as it was at ${since}.`
+    : `No proxy has answered in time. Apart from the nodes, this page is as it was at ${since}.`;
 }, 500);

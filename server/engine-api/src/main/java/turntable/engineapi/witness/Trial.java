@@ -1,8 +1,8 @@
 package turntable.engineapi.witness;
 
-import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -24,7 +24,6 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
-import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
 /**
@@ -50,7 +49,14 @@ public record Trial(List<Round> rounds, String zone, long time) {
   private static final int MAX_STEPS = 200;
 
   /** The parameters, and each slot's rows, as Values encodes them. */
-  public record Round(byte[] parameters, List<byte[]> slots) {}
+  public record Round(byte[] parameters, List<byte[]> slots) {
+    private static final int DRAWS = 16;
+
+    /** What random() gives. It differs between rounds, so that a condition on it goes both ways. */
+    double draw() {
+      return (Math.floorMod(Arrays.deepHashCode(slots.toArray()), DRAWS) + 0.5) / DRAWS;
+    }
+  }
 
   public record Request(Rewritten statement, Trial trial) {}
 
@@ -83,7 +89,13 @@ public record Trial(List<Round> rounds, String zone, long time) {
     Function<Round, Answer> answer =
         round ->
             WorkMemory.confinedTo(MAX_BYTES)
-                .computing(() -> run(query, columns, sources, round, new Sandbox(engineZone)));
+                .computing(() ->
+                    run(
+                        query,
+                        columns,
+                        sources,
+                        round,
+                        new Sandbox(engineZone).withFixedDraw(round.draw())));
     return (atOnce == 1
             ? rounds.stream().map(answer)
             : rounds.stream().gather(Gatherers.mapConcurrent(atOnce, answer)))
@@ -111,7 +123,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
       List<SqlType> columns,
       List<Source> sources,
       Round round,
-      Sandbox sandbox) {
+      Environment sandbox) {
     Sandbox session = new Sandbox(ZoneId.of(zone));
 
     try (BatchStream stream =
@@ -132,11 +144,10 @@ public record Trial(List<Round> rounds, String zone, long time) {
     }
   }
 
-  /** An environment in which nothing waits and nothing outside changes. */
+  /** An environment with a fixed clock, which stops a long run. */
   private final class Sandbox implements Environment {
     private final ZoneId timeZone;
     private int steps;
-    private long drawn;
 
     Sandbox(ZoneId timeZone) {
       this.timeZone = timeZone;
@@ -158,20 +169,10 @@ public record Trial(List<Round> rounds, String zone, long time) {
     }
 
     @Override
-    public void sleep(Duration duration) {}
-
-    @Override
     public void checkCancelled() {
       if (++steps > MAX_STEPS) {
         throw new SqlException(SqlState.QUERY_CANCELED, "too long for a witness");
       }
-    }
-
-    @Override
-    public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
-      drawn += count;
-      return new SequenceRef.Drawn(
-          sequence.origin() + (drawn - count) * sequence.increment(), sequence.increment(), count);
     }
   }
 }

@@ -51,6 +51,7 @@ public final class Execution {
   private final ZoneId sessionZone;
   private final @Nullable View[] views;
   private @Nullable Snapshot substitute;
+  private @Nullable Double fixedDraw;
   private final Map<Integer, SavedRows> saved = new HashMap<>(0);
 
   /** A table as it was committed, and with the transaction's own work on top. */
@@ -271,7 +272,14 @@ public final class Execution {
 
   /** The environment in which this engine runs queries. */
   Environment surroundings(boolean recheck) {
-    return new Surroundings(services.engine() == Engine.A ? sessionZone : ZoneOffset.UTC, recheck);
+    Environment own =
+        new Surroundings(services.engine() == Engine.A ? sessionZone : ZoneOffset.UTC, recheck);
+    return fixedDraw == null ? own : own.withFixedDraw(fixedDraw);
+  }
+
+  /** For a run that is only compared with another. */
+  public void fixDraws(double draw) {
+    fixedDraw = draw;
   }
 
   /** Encodes rows of these types for the client, and returns the first chunk. */

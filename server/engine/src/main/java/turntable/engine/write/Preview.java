@@ -25,6 +25,9 @@ import turntable.table.Snapshot;
 public final class Preview {
   private static final int MAX_ROWS = 100_000;
 
+  /** So low that a condition which samples rows by random() lets them through. */
+  private static final double DRAW = 1.0 / 1024;
+
   private final Execution execution;
   private final List<Answer> answers = new ArrayList<>();
 
@@ -34,6 +37,7 @@ public final class Preview {
 
   /** The answers of a {@link Sample}. */
   public static List<Answer> of(Execution execution) {
+    execution.fixDraws(DRAW);
     execution.loadTables();
     Preview preview = new Preview(execution);
     switch (execution.statement().program()) {

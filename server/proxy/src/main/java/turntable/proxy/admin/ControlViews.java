@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.net.Method;
 import turntable.proxy.drift.Quarantines;
+import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.system.SystemViews;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -81,24 +83,14 @@ public final class ControlViews {
         "evidence",
         "table_schema text, table_name text, engine text, verdict text, shapes_seen int8, shapes_passed int8, blockers int8, seen_since timestamptz",
         evidence::byTable);
-    control.add(
+    control.addNeeds(
         "needs_engine_a",
-        NeedsOfEngineA.COLUMNS,
-        entries ->
-            new NeedsOfEngineA(
-                    controller.ask(ControlProtocol.NEEDS, Method.NOTHING),
-                    entries,
-                    Integer.MAX_VALUE)
-                .rows());
-    control.add(
+        () -> controller.ask(ControlProtocol.NEEDS, Method.NOTHING),
+        Integer.MAX_VALUE);
+    control.addNeeds(
         "needs_summary",
-        NeedsOfEngineA.COLUMNS,
-        entries ->
-            new NeedsOfEngineA(
-                    controller.ask(ControlProtocol.RECENT_NEEDS, Method.NOTHING),
-                    entries,
-                    TABLES_IN_SUMMARY)
-                .rows());
+        () -> controller.ask(ControlProtocol.RECENT_NEEDS, Method.NOTHING),
+        TABLES_IN_SUMMARY);
     control.add(
         "progress",
         "table_schema text, tables int8, on_engine_b int8",
@@ -150,6 +142,22 @@ public final class ControlViews {
       String name,
       String columns,
       BiFunction<Entries, Optional<long[]>, Stream<@Nullable Object[]>> rows) {
+    addForSession(name, columns, (session, named) -> rows.apply(session.entries(), named));
+  }
+
+  private void addNeeds(String name, Supplier<ControlProtocol.Needs> needs, int mostNamed) {
+    addForSession(
+        name,
+        NeedsOfEngineA.COLUMNS,
+        (session, _) ->
+            new NeedsOfEngineA(needs.get(), session.entries(), session.firstDatabase(), mostNamed)
+                .rows());
+  }
+
+  private void addForSession(
+      String name,
+      String columns,
+      BiFunction<SessionInfo, Optional<long[]>, Stream<@Nullable Object[]>> rows) {
     views.add(
         name,
         columns,
@@ -158,7 +166,7 @@ public final class ControlViews {
             throw new SqlException(
                 SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for view " + name);
           }
-          return rows.apply(session.entries(), named).toList();
+          return rows.apply(session, named).toList();
         });
   }
 

@@ -5,6 +5,7 @@ import static turntable.proxy.admin.Procedures.text;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -45,15 +46,32 @@ public final class MigrationProcedures {
             "migrate",
             List.of(SqlType.TEXT, SqlType.TEXT),
             (arguments, session) -> migrate(text(arguments, 0), text(arguments, 1), session)),
+        action("pause_migration", List.of(), (_, session) -> steer("pause", session)),
+        action("resume_migration", List.of(), (_, session) -> steer("resume", session)),
+        action("undo_migration", List.of(), (_, session) -> steer("undo", session)),
         action(
-            "pause_migration",
-            List.of(),
-            (_, session) -> change(session, Set.of(State.RUNNING), State.PAUSED)),
-        action(
-            "resume_migration",
-            List.of(),
-            (_, session) -> change(session, Set.of(State.PAUSED, State.HALTED), State.RUNNING)),
-        action("undo_migration", List.of(), (_, session) -> undo(session)));
+            "steer_migration",
+            List.of(SqlType.INT8, SqlType.TEXT),
+            (arguments, session) -> {
+              long newest = Migration.TYPE.read(newest(session.entries())).id();
+              if (!Objects.equals(arguments.getFirst(), newest)) {
+                throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "migration " + arguments.getFirst() + " is not the newest; " + newest + " is");
+              }
+              steer(text(arguments, 1), session);
+            }));
+  }
+
+  private void steer(String action, SessionInfo session) {
+    switch (action) {
+      case "pause" -> change(session, Set.of(State.RUNNING), State.PAUSED);
+      case "resume" -> change(session, Set.of(State.PAUSED, State.HALTED), State.RUNNING);
+      case "undo" -> undo(session);
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE, "the action must be 'pause', 'resume' or 'undo'");
+    }
   }
 
   static Stream<Entry> records(Entries entries) {
@@ -83,12 +101,19 @@ public final class MigrationProcedures {
 
   /** A mistyped pattern must not pass for a move, or a dry run, that went well. */
   static void requireMatch(String pattern, Entries entries) {
-    TablePattern wanted = new TablePattern(pattern);
-    if (!pattern.equals("*")
-        && entries
-            .ofKind(Entry.Kind.TABLE)
-            .noneMatch(table -> wanted.matches(entries.schemaName(table), table.name()))) {
-      throw new SqlException(SqlState.UNDEFINED_TABLE, "no table matches \"" + pattern + "\"");
+    List<String> choices =
+        Stream.of(pattern.split(","))
+            .map(String::strip)
+            .filter(choice -> !choice.isEmpty())
+            .toList();
+    for (String choice : choices.isEmpty() ? List.of(pattern) : choices) {
+      TablePattern wanted = new TablePattern(choice);
+      if (!choice.equals("*")
+          && entries
+              .ofKind(Entry.Kind.TABLE)
+              .noneMatch(table -> wanted.matches(entries.schemaName(table), table.name()))) {
+        throw new SqlException(SqlState.UNDEFINED_TABLE, "no table matches \"" + choice + "\"");
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package turntable.proxy.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,18 +10,22 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
 import turntable.controlapi.ControlProtocol.Calls;
 import turntable.controlapi.ControlProtocol.Needs;
 import turntable.controlapi.ControlProtocol.Obstacle;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.proxy.ddl.ClusterSettings;
+import turntable.proxy.drift.Quarantines;
+import turntable.proxy.settings.Settings;
 
 /**
  * What needs engine A, as rows. It can be turned off when there are none.
  *
  * @param mostNamed more tables than this with one reason are only counted
  */
-record NeedsOfEngineA(Needs needs, Entries entries, int mostNamed) {
+record NeedsOfEngineA(Needs needs, Entries entries, String firstDatabase, int mostNamed) {
   static final String COLUMNS =
       "kind text, name text, reason text, shape int8, role text, application text, runs int8, last_seen timestamptz";
 
@@ -28,10 +34,12 @@ record NeedsOfEngineA(Needs needs, Entries entries, int mostNamed) {
         needs.calls().stream().collect(Collectors.groupingBy(Calls::shape));
     return Stream.of(
             setting(),
+            roles(),
             needs.shapes().stream()
                 .flatMap(shape -> statement(shape, calls.getOrDefault(shape.shape(), List.of()))),
             tables(needs.held(), "a write holds it back"),
-            tables(needs.notMoved(), "it has not moved"))
+            tables(needs.notMoved(), "it is on engine A"),
+            tables(verified(), "it is verified against engine A"))
         .flatMap(Function.identity());
   }
 
@@ -39,6 +47,32 @@ record NeedsOfEngineA(Needs needs, Entries entries, int mostNamed) {
     return Stream.of("turntable.default_engine")
         .filter(_ -> ClusterSettings.defaultEngine(entries) == Engine.A)
         .map(name -> row("setting", name, "new tables start on engine A", null));
+  }
+
+  private Stream<@Nullable Object[]> roles() {
+    return entries
+        .ofKind(Entry.Kind.ROLE)
+        .filter(role -> "a".equalsIgnoreCase(role.role().settings().get(Settings.ENGINE)))
+        .map(role -> row("role", role.name(), "its sessions force their reads to engine A", null));
+  }
+
+  private long[] verified() {
+    return Quarantines.in(entries).verified().stream()
+        .filter(id -> entries.byId(id) != null)
+        .mapToLong(id -> id)
+        .toArray();
+  }
+
+  /** With its database in front, unless that is the session's. */
+  private String name(Item table) {
+    long database = requireNonNull(entries.byId(table.parent())).parent();
+    Item other = entries.byId(database);
+    return (database == entries.database() || entries.isHere(table)
+            ? ""
+            : (other == null ? firstDatabase : other.name()) + ".")
+        + entries.schemaName(table)
+        + "."
+        + table.name();
   }
 
   private static Stream<@Nullable Object[]> statement(Obstacle shape, List<Calls> callers) {
@@ -62,8 +96,7 @@ record NeedsOfEngineA(Needs needs, Entries entries, int mostNamed) {
     Stream<String> names =
         ids.length > mostNamed
             ? Stream.of(String.format(Locale.ROOT, "each of %,d tables", ids.length))
-            : ControlViews.tables(ids, entries)
-                .map(table -> entries.schemaName(table) + "." + table.name());
+            : ControlViews.tables(ids, entries).map(this::name);
     return names.map(name -> row("table", name, reason, null));
   }
 

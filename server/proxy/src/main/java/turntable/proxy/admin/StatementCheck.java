@@ -2,21 +2,17 @@ package turntable.proxy.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
+import turntable.controlapi.KnownShape.Verdict;
 import turntable.proxy.dispatch.Statement;
 import turntable.proxy.drift.DriftGuard;
-import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SessionInfo;
-import turntable.sql.SqlException;
-import turntable.sql.bind.Binder;
 import turntable.sql.parse.Parser;
-import turntable.sql.parse.Shape;
-import turntable.sql.syntax.Statement.Plannable;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Zones;
 
@@ -25,6 +21,9 @@ import turntable.sql.type.Zones;
  * as if a client had sent it.
  */
 public record StatementCheck(DriftGuard guard, ControllerClient controller) {
+  private static final List<Verdict> WORST_FIRST =
+      List.of(Verdict.DRIFTED, Verdict.BLOCKED, Verdict.UNCHECKED, Verdict.PASSED);
+
   public Procedure procedure() {
     return new Procedure(
         "check_statement",
@@ -37,38 +36,17 @@ public record StatementCheck(DriftGuard guard, ControllerClient controller) {
           long count = arguments.get(3) instanceof Long given ? given : 1;
           return Parser.parse(text).stream()
               .map(each ->
-                  each.tree() instanceof Plannable
-                      ? check(bind(each.text(), session), caller, count, session)
-                      : ControlViews.row("skipped", "no engine runs it"))
+                  session.engineWork(each).stream()
+                      .map(statement -> check(statement, caller, count, session))
+                      .min(Comparator.comparingInt(shape -> WORST_FIRST.indexOf(shape.verdict())))
+                      .map(shape ->
+                          ControlViews.row(ControlViews.lowerCase(shape.verdict()), shape.reason()))
+                      .orElse(ControlViews.row("skipped", "no engine runs it on a stored table")))
               .toList();
         });
   }
 
-  /** As a session would, with its literals as parameters where they can be. */
-  private static Statement bind(String text, SessionInfo session) {
-    Shape shape = Shape.of(text);
-    if (shape != null && !shape.literals().isEmpty()) {
-      try {
-        return bind(shape.key().text(), shape.key().types(), session);
-      } catch (SqlException _) {
-        // The text as written reports any error in its own terms.
-      }
-    }
-    return bind(text, List.of(), session);
-  }
-
-  private static Statement bind(String text, List<SqlType> types, SessionInfo session) {
-    return new Statement(
-        text,
-        Scope.of(session.schemas(), null).searchPath(),
-        Binder.bind((Plannable) Parser.parseStatement(text), session.namespace(), types));
-  }
-
-  private @Nullable Object[] check(
-      Statement statement, Caller caller, long count, SessionInfo session) {
-    if (statement.tableIds().length == 0) {
-      return ControlViews.row("skipped", "it reads no stored table");
-    }
+  private KnownShape check(Statement statement, Caller caller, long count, SessionInfo session) {
     KnownShape shape =
         guard.checkUnsent(statement, Zones.forSession(requireNonNull(session.setting("TimeZone"))));
     var _ =
@@ -76,8 +54,8 @@ public record StatementCheck(DriftGuard guard, ControllerClient controller) {
             ControlProtocol.REMEMBER,
             new ControlProtocol.Logged(
                 shape,
-                statement.tableIds(),
+                DriftGuard.tablesOf(statement),
                 new ControlProtocol.Calls(shape.key(), caller, count, System.currentTimeMillis())));
-    return ControlViews.row(ControlViews.lowerCase(shape.verdict()), shape.reason());
+    return shape;
   }
 }

@@ -7,7 +7,6 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.witness.Sample;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.schema.Relation;
 
@@ -45,12 +44,6 @@ public interface Dispatcher extends Runner {
    * engine. Nothing is locked or committed.
    */
   Result dryRun(Statement write, Invocation invocation, ReadPoint point);
-
-  /**
-   * For drift checks: all that the statement would answer and change on the forced engine. Nothing
-   * is locked or committed.
-   */
-  Sample sample(Statement statement, Invocation invocation, ReadPoint point);
 
   /** How many statements the running nodes of each engine have run. */
   Map<Engine, Long> statementCounts();

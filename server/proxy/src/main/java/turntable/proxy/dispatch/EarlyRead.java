@@ -10,6 +10,7 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Values;
+import turntable.engineapi.witness.Sample;
 import turntable.net.Method;
 
 /**
@@ -63,6 +64,11 @@ public final class EarlyRead implements Runner, AutoCloseable {
             && given.cancellation().terms().equals(invocation.cancellation().terms())
         ? new Reading(links, asked, given, Scope.of(point)).after(this).run()
         : dispatcher.run(asked, given, point);
+  }
+
+  @Override
+  public Sample sample(Statement asked, Invocation given, ReadPoint point) {
+    return dispatcher.sample(asked, given, point);
   }
 
   /** The exchange, once only, if it is with that engine. */

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
+import turntable.engineapi.witness.Sample;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 
@@ -98,5 +99,10 @@ public final class EarlyWrite implements Runner {
       statement.earlyOdds().wasted();
       throw doubt;
     }
+  }
+
+  @Override
+  public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
+    throw new RerunException.NeedsReadPoint();
   }
 }

@@ -7,8 +7,8 @@ public interface EngineGuard {
   EngineGuard NONE = _ -> true;
 
   /**
-   * Whether a read may run on B. For a write that may not, this throws: RerunException once the
-   * table is back on A, or else the client's error.
+   * Whether the statement may run on B. If not, a read goes to A, and a write first moves its table
+   * there. Throws the client's error if neither is allowed.
    */
   boolean admitsB(ReadPoint point);
 }

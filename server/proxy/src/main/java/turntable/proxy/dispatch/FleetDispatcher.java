@@ -209,12 +209,7 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
-    try (Result result =
-        new Reading(links, statement, invocation, Scope.of(point))
-            .asA(Request.Purpose.SAMPLE)
-            .run()) {
-      return Sample.CODEC.fromBytes(requireNonNull(result.next()).dataRows());
-    }
+    return new Reading(links, statement, invocation, Scope.of(point)).sample();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package turntable.proxy.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,7 @@ import turntable.engineapi.Call;
 import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.witness.Sample;
 import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 
@@ -83,6 +86,12 @@ final class Reading {
       return invocation.forced();
     }
     return largest != null ? largest.route().engine() : Engine.A;
+  }
+
+  Sample sample() {
+    try (Result result = asA(Request.Purpose.SAMPLE).run()) {
+      return Sample.CODEC.fromBytes(requireNonNull(result.next()).dataRows());
+    }
   }
 
   Result run() {

@@ -2,6 +2,7 @@ package turntable.proxy.dispatch;
 
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.witness.Sample;
 
 /** Runs statements: each on its own, or within one transaction. */
 public interface Runner {
@@ -32,6 +33,12 @@ public interface Runner {
 
   /** Runs a statement whose names agree with {@code point}, which is from {@link #readPoint}. */
   Result run(Statement statement, Invocation invocation, ReadPoint point);
+
+  /**
+   * For drift checks: all that {@link #run} would answer and change on the forced engine. Nothing
+   * is locked or committed.
+   */
+  Sample sample(Statement statement, Invocation invocation, ReadPoint point);
 
   /** As {@link #prepareFor}, for a statement that may yet go without a read point. */
   default void prepareEarly(Statement statement, Cancellation cancellation) {}

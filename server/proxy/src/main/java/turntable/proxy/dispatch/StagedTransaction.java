@@ -14,6 +14,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.engineapi.witness.Sample;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
@@ -194,11 +195,31 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public long rewrite(Statement insert, Invocation invocation, ReadPoint point) {
-    if (!work.hasAlone(requireNonNull(insert.target()).id())) {
-      throw new IllegalStateException("the table is not locked");
-    }
-    return write(insert, invocation, point, Request.Mode.REPLACE, null).count();
+  public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
+    return new Reading(links, statement, invocation, scopeAt(point)).sample();
+  }
+
+  @Override
+  public Runner replacing() {
+    return new Runner() {
+      @Override
+      public ReadPoint readPoint(long[] tableIds) {
+        return StagedTransaction.this.readPoint(tableIds);
+      }
+
+      @Override
+      public Result run(Statement insert, Invocation invocation, ReadPoint point) {
+        if (!work.hasAlone(requireNonNull(insert.target()).id())) {
+          throw new IllegalStateException("the table is not locked");
+        }
+        return write(insert, invocation, point, Request.Mode.REPLACE, null);
+      }
+
+      @Override
+      public Sample sample(Statement insert, Invocation invocation, ReadPoint point) {
+        return StagedTransaction.this.sample(insert, invocation, point);
+      }
+    };
   }
 
   private Result write(

@@ -54,10 +54,10 @@ public interface Transaction extends Runner {
   void truncate(Relation table, long definedAt, Cancellation cancellation);
 
   /**
-   * Runs an INSERT whose rows replace all that its locked target held. The target has the new
-   * definition; a source may be the same table id under another name, with the old one.
+   * A way to run an INSERT whose rows replace all that its locked target held. The target has the
+   * new definition; a source may be the same table id under another name, with the old one.
    */
-  long rewrite(Statement insert, Invocation invocation, ReadPoint point);
+  Runner replacing();
 
   /** Only before its first snapshot. */
   void setIsolation(Isolation isolation);

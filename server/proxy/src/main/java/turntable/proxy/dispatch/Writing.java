@@ -473,21 +473,17 @@ final class Writing {
    * returns null.
    */
   private @Nullable Engine engineFor(TableHead head) {
-    SqlException blocker =
-        head.route().engine() == Engine.B
-            ? links.shipments().forB(statement, invocation.zone()).blocker()
-            : null;
-    if (blocker != null && early != null) {
+    if (head.route().engine() == Engine.A) {
+      return Engine.A;
+    }
+    SqlException blocker = links.shipments().forB(statement, invocation.zone()).blocker();
+    if (blocker == null && invocation.guard().admitsB(scope.point())) {
+      return Engine.B;
+    }
+    if (early != null) {
       throw new RerunException.NeedsReadPoint();
     }
-    if (blocker == null) {
-      if (head.route().engine() == Engine.B) {
-        requireAdmitted();
-      }
-      return head.route().engine();
-    }
-
-    if (invocation.forced() != null || links.nodes().all(Engine.A).isEmpty()) {
+    if (blocker != null && (invocation.forced() != null || links.nodes().all(Engine.A).isEmpty())) {
       throw blocker;
     }
     if (head.definedAt() == 0) {
@@ -495,16 +491,6 @@ final class Writing {
     }
     links.flip(new long[] {table.id()}, Engine.A, false, budget);
     return null;
-  }
-
-  private void requireAdmitted() {
-    try {
-      invocation.guard().admitsB(scope.point());
-    } catch (RerunException moved) {
-      throw supplies == null
-          ? moved
-          : RetryBudget.refusal("the table moved while it was being loaded");
-    }
   }
 
   /** Prepares for another attempt, after one that had no effect. */

@@ -5,10 +5,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.engineapi.witness.Answer;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -47,32 +47,34 @@ record Comparison(
   record Difference(List<String> expected, List<String> actual) {}
 
   static Comparison of(Plan query, List<Source> sources) {
-    return of(query, sources, false);
+    return of(query, sources, new Ties(sources)::arePickedBy);
   }
 
   /** For expected answers that come from {@link OrderedLists#stoppingAtTies}. */
   static Comparison ofUntiedLists(Plan query, List<Source> sources) {
-    return of(query, sources, true);
+    Ties ties = new Ties(sources);
+    return of(query, sources, node -> picksBesidesLists(node, ties));
   }
 
-  private static Comparison of(Plan query, List<Source> sources, boolean untiedLists) {
+  /** For tables on which the query is known to meet no ties. */
+  static Comparison ofUntied(Plan query, List<Source> sources) {
+    return of(query, sources, _ -> false);
+  }
+
+  private static Comparison of(Plan query, List<Source> sources, Predicate<Plan> picks) {
     Uniqueness uniqueness = new Uniqueness(sources);
     PlanParts parts = PlanParts.of(List.of(query));
     Plan top = query;
     while (top instanceof Plan.Project || top instanceof Plan.With) {
       top = top instanceof Plan.Project project ? project.input() : ((Plan.With) top).input();
     }
-    List<Plan> open =
-        parts.nodes().stream()
-            .filter(node -> picksAmongTies(node, new Ties(uniqueness), untiedLists))
-            .toList();
+    List<Plan> open = parts.nodes().stream().filter(picks).toList();
     Set<Integer> sums = floatSums(parts);
     Set<Integer> floats = new HashSet<>();
     boolean steady =
         open.stream().allMatch(node -> node instanceof Plan.Limit)
             && open.size() <= 1
             && (open.isEmpty() || open.getFirst().equals(top))
-            && parts.expressions().stream().noneMatch(Comparison::unpredictable)
             && onlyPassedOn(sums, parts);
     if (!steady) {
       return new Comparison(false, false, false, List.of(), floats);
@@ -126,18 +128,12 @@ record Comparison(
             each -> each.value() instanceof Expr.Reference || Uniqueness.has(shown, each.column()));
   }
 
-  private static boolean unpredictable(Expr expr) {
-    return expr instanceof Expr.Call call
-        && call.function().volatility() == ScalarFunction.Volatility.VOLATILE
-        && !call.function().name().equals("pg_sleep");
-  }
-
   private static boolean isFloat(SqlType type) {
     return !type.array() && (type.kind() == TypeKind.FLOAT4 || type.kind() == TypeKind.FLOAT8);
   }
 
-  private static boolean picksAmongTies(Plan node, Ties ties, boolean untiedLists) {
-    return (node instanceof Plan.Aggregate aggregate && untiedLists)
+  private static boolean picksBesidesLists(Plan node, Ties ties) {
+    return node instanceof Plan.Aggregate aggregate
         ? aggregate.calls().stream()
             .anyMatch(call -> !OrderedLists.isOne(call) && ties.arePickedBy(call, aggregate))
         : ties.arePickedBy(node);

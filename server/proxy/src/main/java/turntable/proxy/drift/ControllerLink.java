@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.ControlProtocol.*;
+import turntable.controlapi.KnownShape;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 
@@ -47,12 +49,16 @@ final class ControllerLink {
     // Uses first: the shape of each is then already among the changes.
     shapes.uses.drainTo(untoldUses, MAX_BATCH - untoldUses.size());
     shapes.changed.drainTo(untoldShapes, Shapes.MAX_NEWS);
+    List<ControlProtocol.Calls> calls = shapes.takeCalls();
+    Stream<KnownShape> forced =
+        Stream.of(Shapes.FORCED_TO_A)
+            .filter(shape -> calls.stream().anyMatch(each -> each.shape() == shape.key()));
     Observations seen =
         new Observations(
             builds,
-            untoldShapes.stream().map(watch -> watch.known).toList(),
+            Stream.concat(untoldShapes.stream().map(watch -> watch.known), forced).toList(),
             untoldUses,
-            shapes.takeCalls(),
+            calls,
             traffic,
             meter.takeRehearsals(),
             verdictsSeen);

@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
@@ -53,7 +52,7 @@ public final class DriftGuard implements AutoCloseable {
   private static final Duration WAIT_BEFORE_ENGINE_A = Duration.ofSeconds(2);
 
   private final Catalog catalog;
-  private final Dispatcher dispatcher;
+
   private final Quarantines quarantines;
   private final RecordWriter records;
   private final Shapes shapes = new Shapes(Runtime.getRuntime().maxMemory() / 16);
@@ -75,12 +74,12 @@ public final class DriftGuard implements AutoCloseable {
       Function<KnownShape, Statement> rebind) {
     this.catalog = catalog;
     this.records = records;
-    this.dispatcher = dispatcher;
+
     this.quarantines = quarantines;
     Findings findings = new Findings(quarantines, shapes, catalog);
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
-    shadow = new Shadow(dispatcher, findings, meter);
-    sampler = new Sampler(shadow, meter);
+    shadow = new Shadow(findings, meter);
+    sampler = new Sampler(dispatcher, shadow, meter);
     rehearsal = new Rehearsal(dispatcher, meter);
     ControllerLink link = new ControllerLink(transport, catalog, shapes, meter, rehearsal);
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
@@ -152,7 +151,10 @@ public final class DriftGuard implements AutoCloseable {
         watch = shapes.seen(rebind.apply(shape), null, ZoneId.of(shape.zone()));
       }
     } catch (SqlException gone) {
-      return shape.judged(Verdict.UNCHECKED, 0, gone.getMessage());
+      // Its tables may come again, as a job's temporary ones do.
+      return shape.verdict() == Verdict.BLOCKED
+          ? shape
+          : shape.judged(Verdict.UNCHECKED, 0, gone.getMessage());
     }
     Optional<String> obstacle = obstacle(watch, witnesses::ensure);
     return shape.judged(
@@ -187,34 +189,42 @@ public final class DriftGuard implements AutoCloseable {
       ReadPoint point,
       boolean committedSchema,
       Supplier<Caller> caller) {
-    if (statement.text().length() > Shapes.MAX_TEXT_LENGTH) {
-      return runner.run(statement, invocation, point);
-    }
     Watch watch = shapes.seen(statement, invocation.parameters(), invocation.zone());
-    if (watch.known.verdict() != Verdict.PASSED) {
-      shapes.called(watch, caller.get());
+    if (invocation.forced() == Engine.A && statement.target() == null) {
+      shapes.count(Shapes.FORCED_TO_A.key(), caller.get());
     }
-    Passage passage = new Passage(watch, statement, invocation, committedSchema);
-    Engine forced =
-        mayReachB(statement, invocation, point) && !passage.admitsB(point)
-            ? Engine.A
-            : invocation.forced();
+    boolean hadPassed = watch.known.verdict() == Verdict.PASSED;
+    try {
+      return run(new Passage(runner, watch, statement, invocation), point, committedSchema);
+    } finally {
+      if (!hadPassed) {
+        shapes.called(watch, statement, caller.get());
+      }
+    }
+  }
+
+  private Result run(Passage passage, ReadPoint point, boolean committedSchema) {
+    Watch watch = passage.watch;
+    Statement statement = passage.statement;
+    Invocation invocation = passage.invocation;
+    boolean keptOffB = mayReachB(statement, invocation, point) && !passage.admitsB(point);
+    Engine forced = (keptOffB && statement.target() == null) ? Engine.A : invocation.forced();
     Invocation allowed = invocation.guardedBy(passage, forced);
     long start = System.nanoTime();
     try {
-      Result result = runner.run(statement, allowed, point);
+      Result result = passage.runner.run(statement, allowed, point);
       long now = System.nanoTime();
       meter.ran(result.engine(), (now - start) / 1_000);
       // A sample of a quarantined run would wait for the release, and then judge the old fault.
       if (committedSchema && ban(watch).isEmpty()) {
         sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
       }
-      if (committedSchema && result.engine() == Engine.A) {
+      if (committedSchema && result.engine() == Engine.A && !Shapes.isLong(statement)) {
         rehearsal.offer(statement, invocation, point, (now - start) / 1_000);
       }
       return result;
     } catch (SqlException e) {
-      boolean toB = passage.admittedAt != null;
+      boolean toB = passage.admitted;
       if (e.state() == SqlState.BEYOND_ENGINE) {
         // It had no effect, and is now a blocker. Only rows that a client streamed cannot be sent
         // again.
@@ -233,30 +243,104 @@ public final class DriftGuard implements AutoCloseable {
 
   /** Decides for one run of a statement, at each read point with which it is about to go to B. */
   private final class Passage implements EngineGuard {
+    private final Runner runner;
     private final Watch watch;
     private final Statement statement;
     private final Invocation invocation;
-    private final boolean committedSchema;
-    private @Nullable ReadPoint admittedAt;
+    private long decidedAt = -1;
+    private boolean admitted;
 
-    Passage(Watch watch, Statement statement, Invocation invocation, boolean committedSchema) {
+    Passage(Runner runner, Watch watch, Statement statement, Invocation invocation) {
+      this.runner = runner;
       this.watch = watch;
       this.statement = statement;
       this.invocation = invocation;
-      this.committedSchema = committedSchema;
     }
 
     @Override
     public boolean admitsB(ReadPoint point) {
-      if (admittedAt != null && admittedAt.position() == point.position()) {
+      if (decidedAt != point.position()) {
+        admitted = false;
+        quarantines.catchUpTo(point);
+        admitted = admit(point);
+        decidedAt = point.position();
+      }
+      return admitted;
+    }
+
+    private boolean admit(ReadPoint point) {
+      boolean mayUseA =
+          runs(Engine.A)
+              && (statement.target() == null
+                  ? invocation.forced() != Engine.B
+                  : invocation.forced() == null);
+      Optional<String> obstacle;
+      try {
+        obstacle = obstacleAt(point);
+      } catch (RpcException e) {
+        if (mayUseA && statement.target() == null) {
+          return false;
+        }
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "this statement could not be checked on engine B: " + e.getMessage());
+      }
+      if (obstacle.isEmpty()) {
+        // Dispatch is about to move the table back, as it cannot rewrite the statement.
+        if (watch.known.verdict() == Verdict.BLOCKED && mayUseA) {
+          noteMoveBack(statement, point, watch.known.reason());
+        }
         return true;
       }
-      admittedAt = null;
-      quarantines.catchUpTo(point);
-      if (admit(watch, statement, invocation, point, committedSchema)) {
-        admittedAt = point;
+      String refusal = "engine B may not run this statement: " + obstacle.get();
+      if (!mayUseA) {
+        throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal);
       }
-      return admittedAt != null;
+      noteMoveBack(statement, point, refusal);
+      return false;
+    }
+
+    private Optional<String> obstacleAt(ReadPoint point) {
+      // Witness tables have nothing to add to a list of rows.
+      Consumer<Watch> check =
+          shape -> {
+            if (Shapes.isBulk(statement)) {
+              witnesses.rewrite(shape);
+            } else {
+              awaitCheck(shape, statement, invocation);
+            }
+          };
+      Optional<String> obstacle =
+          obstacle(watch, check).or(() -> watch.engineLimit(witnesses.builds()));
+      return obstacle.isPresent()
+              || watch.known.verdict() == Verdict.BLOCKED
+              || !verifies(statement)
+          ? obstacle
+          : verify(point);
+    }
+
+    /** What cannot be shown to agree does not run on B. */
+    private Optional<String> verify(ReadPoint point) {
+      Optional<String> unknown =
+          Optional.of(
+              "it uses a verified table, and the engines' answers to it cannot be compared");
+      if (invocation.supplied() != null) {
+        return unknown;
+      }
+      try {
+        return switch (shadow
+            .compare(runner, watch, statement, invocation, point, DriftReport.Layer.VERIFY)
+            .finding()) {
+          case AGREED -> Optional.empty();
+          case DRIFTED -> ban(watch).map(DriftGuard::reason).or(() -> unknown);
+          case UNKNOWN -> unknown;
+        };
+      } catch (SqlException e) {
+        if (e.state() == SqlState.BEYOND_ENGINE || e.state() == SqlState.INTERNAL_ERROR) {
+          return unknown;
+        }
+        throw e;
+      }
     }
   }
 
@@ -281,65 +365,9 @@ public final class DriftGuard implements AutoCloseable {
     return head != null && head.route().engine() == Engine.B;
   }
 
-  /** False for a read that must stay on A. */
-  private boolean admit(
-      Watch watch,
-      Statement statement,
-      Invocation invocation,
-      ReadPoint point,
-      boolean committedSchema) {
-    Consumer<Watch> check = shape -> awaitCheck(shape, statement, invocation);
-    SqlException refusal;
-    try {
-      Optional<String> obstacle = obstacle(watch, check);
-      if (obstacle.isEmpty() && watch.beyondEngine) {
-        obstacle = watch.engineLimit(witnesses.builds());
-      }
-      if (obstacle.isEmpty()
-          && committedSchema
-          && mustVerify(watch, statement, invocation, point)
-          && !shadow
-              .compare(watch, statement, invocation, point, DriftReport.Layer.VERIFY)
-              .agreed()) {
-        obstacle = obstacle(watch, check);
-      }
-      if (obstacle.isEmpty()) {
-        // Dispatch is about to move the table back, as it cannot rewrite the statement.
-        if (watch.known.verdict() == Verdict.BLOCKED
-            && committedSchema
-            && invocation.forced() == null
-            && runs(Engine.A)) {
-          noteMoveBack(statement, watch.known.reason());
-        }
-        return true;
-      }
-      refusal =
-          new SqlException(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "engine B may not run this statement: " + obstacle.get());
-    } catch (RpcException e) {
-      refusal =
-          new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "this statement could not be checked on engine B: " + e.getMessage());
-    }
+  private void noteMoveBack(Statement statement, ReadPoint point, String reason) {
     Relation target = statement.target();
-    if (invocation.forced() == Engine.B
-        || !runs(Engine.A)
-        || (target != null && refusal.state() != SqlState.FEATURE_NOT_SUPPORTED)) {
-      throw refusal;
-    }
-    if (target != null) {
-      noteMoveBack(statement, String.valueOf(refusal.getMessage()));
-      dispatcher.flip(new long[] {target.id()}, Engine.A, false);
-      throw new RerunException.TableMoved();
-    }
-    return false;
-  }
-
-  private void noteMoveBack(Statement statement, String reason) {
-    Relation target = statement.target();
-    if (target != null) {
+    if (target != null && isOnB(target.id(), point)) {
       try (RetryBudget budget = RetryBudget.resume()) {
         records.note(
             Engine.A,
@@ -357,6 +385,11 @@ public final class DriftGuard implements AutoCloseable {
     return check(watch.known.seenAgain(), _ -> statement);
   }
 
+  /** The tables of a statement, as the controller is told them. */
+  public static long[] tablesOf(Statement statement) {
+    return Shapes.tablesOf(statement);
+  }
+
   /** A read that may run on A waits least. A session that forces B has asked for B's pace. */
   private void awaitCheck(Watch watch, Statement statement, Invocation invocation) {
     Duration wait =
@@ -370,13 +403,6 @@ public final class DriftGuard implements AutoCloseable {
         witnesses.ensureWithin(watch, budget.deadline().atMost(wait), invocation.cancellation());
       }
     }
-  }
-
-  private boolean mustVerify(
-      Watch watch, Statement statement, Invocation invocation, ReadPoint point) {
-    return verifies(statement)
-        && watch.known.verdict() == Verdict.PASSED
-        && Shadow.repeatable(statement, invocation, point);
   }
 
   /** Whether one of its tables is set to have every statement compared first. */

@@ -1,5 +1,7 @@
 package turntable.proxy.drift;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +58,8 @@ final class Findings {
                 point == null ? 0 : point.position(),
                 statement.tableIds(),
                 watch.known.writes(),
-                statement.text(),
-                String.join(";\n", rewritten.program().queries()),
+                Shapes.kept(statement.text()),
+                Shapes.kept(String.join(";\n", rewritten.program().queries())),
                 parameters,
                 run.zone().getId(),
                 rewritten.rules(),
@@ -65,7 +67,9 @@ final class Findings {
                 witness,
                 difference.expected(),
                 difference.actual()),
-        canMoveBack && target != null ? new long[] {target.id()} : new long[0]);
+        canMoveBack && target != null && requireNonNull(point).tables().containsKey(target.id())
+            ? new long[] {target.id()}
+            : new long[0]);
     LOG.error(
         "drift in shape {}, found by {}: see turntable.drift", Long.toHexString(watch.key), layer);
   }

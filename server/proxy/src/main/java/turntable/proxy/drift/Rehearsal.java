@@ -16,6 +16,7 @@ import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
+import turntable.sql.function.ScalarFunction;
 
 /**
  * Before a migration's first wave, repeats some statements on engine B and drops the answers. B
@@ -56,6 +57,7 @@ final class Rehearsal {
         && micros < MAX_MICROS
         && (statement.target() != null || offeredReads.getAndIncrement() % READS_PER_REPEAT == 0)
         && !until.passed()
+        && statement.bound().volatility() != ScalarFunction.Volatility.VOLATILE
         && Shadow.repeatable(statement, invocation, point)
         && places.tryAcquire()) {
       Thread.startVirtualThread(() ->

@@ -11,6 +11,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape;
 import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
 
@@ -56,13 +57,15 @@ final class Sampler {
   }
 
   private final Map<Watch, Offer> offers = new ConcurrentHashMap<>();
+  private final Runner runner;
   private final Shadow shadow;
   private final Meter meter;
   private double creditMicros;
   private double debtMicros;
   private long earnedFrom;
 
-  Sampler(Shadow shadow, Meter meter) {
+  Sampler(Runner runner, Shadow shadow, Meter meter) {
+    this.runner = runner;
     this.shadow = shadow;
     this.meter = meter;
   }
@@ -79,6 +82,7 @@ final class Sampler {
         && offers.size() < MAX_OFFERS) {
       watch.offeredAt = now;
       if (Shadow.repeatable(statement, invocation, point)
+          && !Shapes.isLong(statement)
           && !Shapes.areLarge(invocation.parameters())) {
         offers.put(watch, new Offer(watch, statement, invocation, point, now, micros));
       }
@@ -132,6 +136,7 @@ final class Sampler {
               1,
               shadow
                   .compare(
+                      runner,
                       offer.watch(),
                       offer.statement(),
                       offer.invocation(),

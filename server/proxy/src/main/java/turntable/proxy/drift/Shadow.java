@@ -13,13 +13,13 @@ import turntable.controlapi.DriftReport;
 import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Sample;
 import turntable.proxy.dispatch.Cancellation;
-import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 
 /**
  * Runs a statement on both engines at one read point and clock, and compares. A write only says
@@ -27,22 +27,26 @@ import turntable.sql.plan.Plan;
  */
 final class Shadow {
   /** {@code cpuMicros} is what the two engines spent. */
-  record Outcome(boolean agreed, long cpuMicros) {}
+  record Outcome(Finding finding, long cpuMicros) {}
 
-  private final Dispatcher dispatcher;
+  enum Finding {
+    AGREED,
+    DRIFTED,
+    /** The answers were too large, or differ in a way that may be right. */
+    UNKNOWN
+  }
+
   private final Findings findings;
   private final Meter meter;
 
-  Shadow(Dispatcher dispatcher, Findings findings, Meter meter) {
-    this.dispatcher = dispatcher;
+  Shadow(Findings findings, Meter meter) {
     this.findings = findings;
     this.meter = meter;
   }
 
-  /** Whether running it again gives the same answer, and changes nothing. */
+  /** Whether it can be run again later, outside its session. */
   static boolean repeatable(Statement statement, Invocation invocation, ReadPoint point) {
     return invocation.supplied() == null
-        && statement.bound().volatility() != ScalarFunction.Volatility.VOLATILE
         && Arrays.stream(statement.tableIds()).allMatch(point.tables()::containsKey);
   }
 
@@ -51,6 +55,7 @@ final class Shadow {
    * for the comparison can cancel it.
    */
   Outcome compare(
+      Runner runner,
       Watch watch,
       Statement statement,
       Invocation invocation,
@@ -58,8 +63,8 @@ final class Shadow {
       DriftReport.Layer layer) {
     Cancellation cancellation =
         layer == DriftReport.Layer.VERIFY ? invocation.cancellation() : new Cancellation();
-    Sample a = sample(statement, on(Engine.A, invocation, List.of(), cancellation), point);
-    Sample b = sample(statement, on(Engine.B, invocation, List.of(), cancellation), point);
+    Sample a = sample(runner, statement, on(Engine.A, invocation, List.of(), cancellation), point);
+    Sample b = sample(runner, statement, on(Engine.B, invocation, List.of(), cancellation), point);
     Optional<Comparison.Difference> difference =
         difference(statement.shipped(), a.answers(), b.answers());
     difference.ifPresent(found ->
@@ -70,7 +75,40 @@ final class Shadow {
             point,
             "",
             found));
-    return new Outcome(difference.isEmpty(), a.cpuMicros() + b.cpuMicros());
+    Finding finding =
+        difference.isPresent()
+            ? Finding.DRIFTED
+            : showAgreement(statement.shipped(), a.answers(), b.answers())
+                ? Finding.AGREED
+                : Finding.UNKNOWN;
+    return new Outcome(finding, a.cpuMicros() + b.cpuMicros());
+  }
+
+  /** For answers in which no difference was found: whether one would have been. */
+  private static boolean showAgreement(
+      BoundStatement bound, List<Answer> expected, List<Answer> actual) {
+    List<Plan> queries = Sample.order(bound.program());
+    if (expected.size() != actual.size()) {
+      return false;
+    }
+    for (int i = 0; i < expected.size(); i++) {
+      Answer one = expected.get(i);
+      Answer other = actual.get(i);
+      if (!one.hasRows() || !other.hasRows()) {
+        return one.error() != null && other.error() != null;
+      }
+      Comparison comparison = Comparison.of(queries.get(i), bound.sources());
+      boolean orderUnchecked =
+          !comparison.sameCount()
+              && bound.program() instanceof Program.Read
+              && PlanParts.of(List.of(queries.get(i))).nodes().stream()
+                  .anyMatch(Plan.Sort.class::isInstance);
+      boolean same = orderUnchecked ? one.equals(other) : counted(one).equals(counted(other));
+      if (!same && !(comparison.sameRows() && i == expected.size() - 1)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -111,9 +149,9 @@ final class Shadow {
         null);
   }
 
-  private Sample sample(Statement statement, Invocation forced, ReadPoint point) {
+  private Sample sample(Runner runner, Statement statement, Invocation forced, ReadPoint point) {
     try {
-      Sample sample = dispatcher.sample(statement, forced, point);
+      Sample sample = runner.sample(statement, forced, point);
       meter.price(requireNonNull(forced.forced()), sample.usualCpuMicros());
       return sample;
     } catch (SqlException e) {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol;
@@ -21,6 +23,9 @@ import turntable.proxy.dispatch.Statement;
 import turntable.proxy.plan.PlanCache;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.ValueSizes;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Relation;
 
 /** The shapes that this proxy has seen, and what it has yet to tell the controller about them. */
 final class Shapes {
@@ -32,8 +37,24 @@ final class Shapes {
    */
   static final int MAX_NEWS = 200_000;
 
-  /** Longer statements are bulk inserts, which do not come again. */
-  static final int MAX_TEXT_LENGTH = 1 << 16;
+  /** Of a longer statement only the start is recorded, and no run is kept for a sample. */
+  private static final int MAX_TEXT_LENGTH = 1 << 16;
+
+  private static final int START_OF_LONG_TEXT = 2_000;
+
+  /** Stands for every read that its session forced to engine A. */
+  static final KnownShape FORCED_TO_A =
+      new KnownShape(
+          1,
+          "SET turntable.engine = 'a'",
+          List.of(),
+          List.of(),
+          "Z",
+          false,
+          true,
+          KnownShape.Verdict.BLOCKED,
+          0,
+          "the session forces its reads to engine A");
 
   private static final int MAX_PARAMETER_BYTES = 1 << 16;
 
@@ -84,6 +105,9 @@ final class Shapes {
     }
     long key = statement.planHash().low() + zone.getId().hashCode();
     Watch watch = watches.getIfPresent(key);
+    if (watch == null && isBulk(statement)) {
+      return new Watch(key, new Watch.Example(statement, null, zone));
+    }
     if (watch == null) {
       watch =
           watches.get(
@@ -103,17 +127,69 @@ final class Shapes {
       again(watch);
     }
     statement.notes().put(zone, watch);
-    uses.offer(new ControlProtocol.Use(key, statement.tableIds()));
+    uses.offer(new ControlProtocol.Use(key, tablesOf(statement)));
     return watch;
   }
 
-  void called(Watch watch, Caller caller) {
-    if (calls.size() < MAX_NEWS) {
-      calls.merge(
-          new Call(watch.key, caller),
-          new ControlProtocol.Calls(watch.key, caller, 1, System.currentTimeMillis()),
-          ControlProtocol.Calls::plus);
+  static boolean isLong(Statement statement) {
+    return statement.text().length() > MAX_TEXT_LENGTH;
+  }
+
+  /**
+   * Whether it is a long list of rows to insert, which does not come again. Its shape is kept only
+   * if it needs engine A.
+   */
+  static boolean isBulk(Statement statement) {
+    return isLong(statement)
+        && statement.bound().program() instanceof Program.Write<Plan> write
+        && write.command() == Program.Command.INSERT
+        && write.onConflict() == null
+        && PlanParts.of(List.of(write.changes())).nodes().stream()
+            .allMatch(node -> node instanceof Plan.Values || node instanceof Plan.Project);
+  }
+
+  /** The mark goes in front, so that the start of a text is never bound as if it were all. */
+  static String kept(String text) {
+    return text.length() <= MAX_TEXT_LENGTH
+        ? text
+        : "[cut] " + text.substring(0, text.offsetByCodePoints(0, START_OF_LONG_TEXT));
+  }
+
+  /** A write's own table comes first. */
+  static long[] tablesOf(Statement statement) {
+    Relation target = statement.target();
+    return target == null
+        ? statement.tableIds()
+        : LongStream.concat(LongStream.of(target.id()), Arrays.stream(statement.tableIds()))
+            .distinct()
+            .toArray();
+  }
+
+  /**
+   * Notes a run of a shape that has not passed. One that needs A is told again, as the controller
+   * may be a new one.
+   */
+  void called(Watch watch, Statement statement, Caller caller) {
+    if (watch.known.needsEngineA()) {
+      if (count(watch.key, caller)) {
+        changed.offer(watch);
+        uses.offer(new ControlProtocol.Use(watch.key, tablesOf(statement)));
+      }
+    } else if (!isBulk(statement)) {
+      count(watch.key, caller);
     }
+  }
+
+  /** Returns whether it is the first such call since the controller was last told. */
+  boolean count(long shape, Caller caller) {
+    return calls.size() < MAX_NEWS
+        && calls
+                .merge(
+                    new Call(shape, caller),
+                    new ControlProtocol.Calls(shape, caller, 1, System.currentTimeMillis()),
+                    ControlProtocol.Calls::plus)
+                .count()
+            == 1;
   }
 
   List<ControlProtocol.Calls> takeCalls() {
@@ -136,6 +212,9 @@ final class Shapes {
   void update(Watch watch, UnaryOperator<KnownShape> change) {
     synchronized (watch) {
       watch.known = change.apply(watch.known);
+    }
+    if (watch.known.needsEngineA()) {
+      watches.asMap().putIfAbsent(watch.key, watch);
     }
     changed.offer(watch);
   }

@@ -44,7 +44,7 @@ final class Watch {
     known =
         new KnownShape(
             key,
-            statement.text(),
+            Shapes.kept(statement.text()),
             statement.searchPath(),
             statement.bound().parameters(),
             example.zone().getId(),

@@ -1,6 +1,7 @@
 package turntable.proxy.drift;
 
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
@@ -40,6 +43,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
+import turntable.sql.plan.Ties;
 
 /**
  * The first layer. Engine B runs a shape's rewritten text on witness tables, and this proxy's
@@ -47,6 +51,8 @@ import turntable.sql.plan.Rewritten;
  * turned off.
  */
 final class WitnessCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessCheck.class);
+
   private static final Duration WAIT_FOR_ONE_NODE = Duration.ofSeconds(2);
 
   /**
@@ -142,10 +148,16 @@ final class WitnessCheck {
         shapes.update(watch, shape -> shape.judged(verdict, under, ""));
       }
     } catch (SqlException e) {
-      if (e.state() != SqlState.BEYOND_ENGINE) {
+      if (e.state() != SqlState.BEYOND_ENGINE && e.state() != SqlState.INTERNAL_ERROR) {
         throw e;
       }
       block(watch, e);
+    } catch (RuntimeException | StackOverflowError failure) {
+      if (failure instanceof RpcException) {
+        throw failure;
+      }
+      LOG.error("a witness check failed", failure);
+      block(watch, new SqlException(SqlState.BEYOND_ENGINE, "its check failed: " + failure));
     } finally {
       watch.checking.unlock();
     }
@@ -215,26 +227,48 @@ final class WitnessCheck {
         trial.rounds().size() == whole.rounds().size()
             ? all
             : trial.run(program, bound.sources(), example.zone()).answers();
+    List<Comparison> comparisons = comparisons(bound, trial, example.zone());
     return nodesByBuild().stream()
         .allMatch(nodes ->
             agree(
                 watch,
                 trial,
+                comparisons,
                 expected,
                 onEngineB(nodes, watch, new Trial.Request(rewritten, trial))));
   }
 
-  private boolean agree(Watch watch, Trial trial, List<Answer> expected, List<Answer> actual) {
+  /** For each query and round, how far the answers must agree: wholly, if the round has no ties. */
+  private static List<Comparison> comparisons(BoundStatement bound, Trial trial, ZoneId zone) {
+    Ties ties = new Ties(bound.sources());
+    List<Comparison> all = new ArrayList<>();
+    for (Plan query : bound.program().queries()) {
+      Comparison tied = Comparison.ofUntiedLists(query, bound.sources());
+      Comparison untied = Comparison.ofUntied(query, bound.sources());
+      if (tied.equals(untied)) {
+        all.addAll(Collections.nCopies(trial.rounds().size(), tied));
+      } else {
+        trial
+            .run(new Program.Read<>(TieStops.in(query, ties)), bound.sources(), zone)
+            .answers()
+            .forEach(answer -> all.add(answer.hasRows() ? untied : tied));
+      }
+    }
+    return all;
+  }
+
+  private boolean agree(
+      Watch watch,
+      Trial trial,
+      List<Comparison> comparisons,
+      List<Answer> expected,
+      List<Answer> actual) {
     Watch.Example example = watch.example;
     BoundStatement bound = example.statement().shipped();
-    List<Comparison> comparisons =
-        bound.program().queries().stream()
-            .map(query -> Comparison.ofUntiedLists(query, bound.sources()))
-            .toList();
     int rounds = trial.rounds().size();
     for (int i = 0; i < expected.size(); i++) {
       Optional<Comparison.Difference> difference =
-          comparisons.get(i / rounds).difference(expected.get(i), actual.get(i));
+          comparisons.get(i).difference(expected.get(i), actual.get(i));
       if (difference.isPresent()) {
         findings.report(
             watch,

@@ -14,6 +14,7 @@ import turntable.proxy.dispatch.EngineGuard;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Statement;
 import turntable.proxy.dispatch.Supplies;
@@ -168,7 +169,14 @@ final class Queries {
         invocation(arguments(statement, confirmed, call.parameters()), List.of(), supplies);
     ReadPoint point = requireNonNull(confirmed.point());
     if (replacing) {
-      return session.transaction().work().rewrite(confirmed.plan().statement(), invocation, point);
+      Runner runner = session.transaction().work().replacing();
+      try (Result result =
+          session
+              .services()
+              .drift()
+              .run(runner, confirmed.plan().statement(), invocation, point, false, caller)) {
+        return result.count();
+      }
     }
     try (Result result = foreignKeys().write(confirmed, invocation, call.last())) {
       return result.count();
@@ -290,7 +298,7 @@ final class Queries {
     return new ForeignKeyChecks(session, planning, this);
   }
 
-  /** The one way from a session to an engine. */
+  /** The way from a session to an engine, which leads through the drift guard. */
   Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
     try {
       Result result =

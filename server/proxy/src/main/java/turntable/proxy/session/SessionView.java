@@ -14,6 +14,8 @@ import turntable.proxy.spi.SessionSequences;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
+import turntable.sql.syntax.Sourced;
+import turntable.sql.syntax.Statement;
 
 /** A session as system views, session functions and procedures see it during one statement. */
 final class SessionView implements SessionInfo {
@@ -28,6 +30,11 @@ final class SessionView implements SessionInfo {
   @Override
   public @Nullable String tempSchema() {
     return session.temporary().name();
+  }
+
+  @Override
+  public List<turntable.proxy.dispatch.Statement> engineWork(Sourced<Statement> statement) {
+    return new EngineWork(session, new Planning(session), entries()).of(statement);
   }
 
   @Override

@@ -36,7 +36,7 @@ public final class Settings {
   static final String LOCK_TIMEOUT = "lock_timeout";
   static final String IDLE_TIMEOUT = "idle_session_timeout";
   static final String IDLE_IN_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
-  static final String ENGINE = "turntable.engine";
+  public static final String ENGINE = "turntable.engine";
   static final String RESULT_CACHE = "turntable.result_cache";
   static final String TIME_LIMIT = "turntable.time_limit";
   static final String MEMORY_LIMIT = "turntable.memory_limit";

@@ -8,6 +8,8 @@ import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
+import turntable.sql.syntax.Sourced;
+import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
 
 /**
@@ -64,6 +66,12 @@ public interface SessionInfo {
   Entries entriesAt(ReadPoint point);
 
   SessionSequences sequences();
+
+  /**
+   * What this session would send to engines for a statement, planned as if a client had sent it.
+   * Nothing is run.
+   */
+  List<turntable.proxy.dispatch.Statement> engineWork(Sourced<Statement> statement);
 
   /** Stored and system relations under this session's search path. */
   Namespace namespace();

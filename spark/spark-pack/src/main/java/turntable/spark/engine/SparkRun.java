@@ -218,10 +218,12 @@ final class SparkRun {
   }
 
   SparkPack.Surroundings forTasks() {
-    return new InTask(id, environment.transactionTime(), environment.statementTime());
+    return new InTask(
+        id, environment.transactionTime(), environment.statementTime(), environment.fixedDraw());
   }
 
-  private record InTask(String runId, long transactionTime, long statementTime)
+  private record InTask(
+      String runId, long transactionTime, long statementTime, @Nullable Double fixedDraw)
       implements SparkPack.Surroundings {
     @Override
     public void checkCancelled() {

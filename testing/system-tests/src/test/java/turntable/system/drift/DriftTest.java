@@ -148,7 +148,6 @@ class DriftTest {
   @ParameterizedTest
   @CsvSource({"al, merchant", "df, qty"})
   void tiesInAListRaiseNoAlarm(String direction, String key) throws SQLException {
-    sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
     for (String list :
         List.of(
             "string_agg(id::text, ',' ORDER BY #)",
@@ -167,6 +166,11 @@ class DriftTest {
       if (direction.equals("df")) {
         assertThat(answer).as(list).isNotEqualTo(sql.run(query + "_on_a"));
       }
+      // On a verified table such a difference is no drift either, but it is left to A.
+      sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
+      assertThat(sql.run(query)).as(list).isEqualTo(sql.run(query + "_on_a"));
+      assertThat(sql.run(reports())).as(list).isEmpty();
+      sql.run("CALL turntable.verify_table('public', '" + table + "', false)");
     }
   }
 

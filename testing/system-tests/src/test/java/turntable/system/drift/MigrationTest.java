@@ -156,6 +156,26 @@ class MigrationTest {
   }
 
   @Test
+  void reportsWhatHappenedToTablesThatFlipMeanwhile() throws SQLException {
+    startAndHoldAfterTheFirstWaves();
+    sql.run("ALTER TABLE other_299 SET ENGINE b");
+    sql.run("DELETE FROM payments WHERE id < 0 AND random() < ALL (SELECT risk FROM payments)");
+    warming.release(1_000);
+    sql.await(STATE, "done", "SELECT 1");
+    assertThat(sql.run("SELECT total - moved FROM turntable.migrations")).isEqualTo("1");
+    assertThat(sql.run("SELECT evidence FROM turntable.moves WHERE table_name = 'other_299'"))
+        .isEqualTo("SET ENGINE");
+    sql.run("CALL turntable.undo_migration()");
+    sql.await(STATE, "done", "SELECT 1");
+    assertThat(sql.run("SELECT table_name FROM turntable.routes WHERE engine = 'b'"))
+        .isEqualTo("other_299");
+    assertThat(
+            sql.run(
+                "SELECT engine FROM turntable.moves WHERE table_name = 'payments' ORDER BY moved_at"))
+        .isEqualTo("b\na");
+  }
+
+  @Test
   void aPausedMigrationIsReplacedByTheNext() throws SQLException {
     startAndHoldAfterTheFirstWaves();
     sql.run("CALL turntable.pause_migration()");

@@ -76,7 +76,11 @@ final class Grammar {
   }
 
   Grammar() throws IOException {
-    for (String line : ThreeWays.lines("grammar.txt")) {
+    this("grammar.txt");
+  }
+
+  Grammar(String file) throws IOException {
+    for (String line : ThreeWays.lines(file)) {
       String[] sides = line.split(" :=", 2);
       Stream.of(sides[1].split("¦", -1))
           .map(String::strip)

@@ -1,0 +1,14 @@
+package turntable.sql.type;
+
+import java.time.Duration;
+
+/** Gives every call of a volatile function one value, since engines may call in any order. */
+record FixedDraws(Environment base, Double fixedDraw) implements Environment.Forwarding {
+  @Override
+  public void sleep(Duration duration) {}
+
+  @Override
+  public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
+    return new SequenceRef.Drawn(sequence.origin(), 0, count);
+  }
+}

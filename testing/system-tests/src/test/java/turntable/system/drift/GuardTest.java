@@ -1,0 +1,170 @@
+package turntable.system.drift;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import turntable.demo.FaultyEngineB;
+import turntable.system.EmbeddedCluster;
+
+/** No form of a statement gets past the drift checks. */
+class GuardTest {
+  private static final FaultyEngineB ENGINE_B = new FaultyEngineB();
+  private static final AtomicInteger TABLES = new AtomicInteger();
+  private static final String PADDING = " /* " + "x".repeat(70_000) + " */";
+
+  private static EmbeddedCluster cluster;
+
+  private Sql sql;
+  private String table;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) {
+    cluster = new EmbeddedCluster(directory, ENGINE_B);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  /** A column is named as the table, so that each test has shapes of its own. */
+  @BeforeEach
+  void connect() throws SQLException {
+    sql = new Sql(cluster.connect());
+    table = "fees_" + TABLES.incrementAndGet();
+    answer("SET turntable.result_cache = off");
+    answer("CREATE TABLE @ (id int PRIMARY KEY, cents bigint, @ uuid, n serial)");
+    answer("INSERT INTO @ VALUES (1, 100), (2, 200)");
+    sql.run("ALTER TABLE " + table + " SET ENGINE b");
+  }
+
+  @AfterEach
+  void release() throws SQLException {
+    ENGINE_B.heal();
+    answer("CALL turntable.verify_table('public', '@', false)");
+    sql.releaseDrift();
+    sql.close();
+  }
+
+  private String answer(String statement) {
+    return sql.answer(statement.replace("@", table));
+  }
+
+  private String owner() {
+    return answer("SELECT engine FROM turntable.routes WHERE table_name = '@'");
+  }
+
+  private String finders() {
+    return answer("SELECT DISTINCT found_by FROM turntable.drift WHERE state = 'open'");
+  }
+
+  private void verify() {
+    answer("CALL turntable.verify_table('public', '@', true)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongStatementIsCheckedAndQuarantined(boolean firstIsLong) {
+    ENGINE_B.plant("max\\(", "min(", false);
+    assertThat(answer("SELECT max(cents) FROM @" + (firstIsLong ? PADDING : ""))).isEqualTo("200");
+    assertThat(finders()).isEqualTo("witness");
+    assertThat(answer("SELECT max(cents) FROM @" + PADDING)).isEqualTo("200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT cents + 5 FROM @ WHERE id = 1 AND random() < 2",
+        "SELECT cents + 5 FROM @ WHERE id = 1 AND gen_random_uuid() IS NOT NULL AND clock_timestamp() > '2001-01-01'",
+        "SELECT cents + 5 FROM @ WHERE id = 1 AND nextval('@_n_seq') > 0",
+        "SELECT string_agg((cents + 5)::text, ',') FROM @ WHERE id = 1",
+        "SELECT cents + 5 FROM @ ORDER BY cents LIMIT 1",
+        "SELECT min(x) FROM (SELECT cents + 5 x FROM @ LIMIT 70) s",
+        "SELECT min(x) FROM (SELECT DISTINCT ON (n) cents + 5 x FROM @) s",
+        "SELECT min(x) FROM (SELECT lag(cents + 5) OVER (ORDER BY n) x FROM @) s"
+      })
+  void aVolatileCallOrATieLeavesTheWitnessCheckOn(String query) {
+    ENGINE_B.plant("\\.cents \\+", ".cents -", false);
+    assertThat(answer(query)).isEqualTo("105");
+    assertThat(finders()).isEqualTo("witness");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE @ SET cents = cents + 5, @ = gen_random_uuid() WHERE id = 1",
+        "INSERT INTO @ SELECT 9, cents + 5 FROM @ WHERE id = 1",
+        "BEGIN; CREATE TEMP TABLE stage (n int); UPDATE @ SET cents = cents + 5 WHERE id = 1; COMMIT",
+        "BEGIN; ALTER TABLE @ ADD note text; UPDATE @ SET cents = cents + 5 WHERE id = 1; COMMIT",
+        "BEGIN; INSERT INTO @ VALUES (9, 100); UPDATE @ SET cents = cents + 5 WHERE id = 9; COMMIT",
+        "UPDATE @ SET cents = cents + 5 WHERE id IN (SELECT id FROM @ WHERE cents = 100 LIMIT 1)",
+        "WITH a AS (INSERT INTO @ VALUES (3, 0)) UPDATE @ SET cents = cents + 5 WHERE id = 1",
+        "UPDATE @ SET cents = cents + 5 WHERE id = 1 -- padded"
+      })
+  void aVerifiedTableStoresOnlyTheRightAmount(String write) {
+    verify();
+    ENGINE_B.plant("\\.cents \\+", ".cents -", true);
+    String text = write.replace("-- padded", PADDING);
+    // The finding voids what the transaction had staged on B.
+    if (answer(text).equals("error 40001")) {
+      answer("ROLLBACK");
+      answer(text);
+    }
+    ENGINE_B.heal();
+    assertThat(answer("SELECT cents FROM @ WHERE cents IN (95, 105)")).isEqualTo("105");
+    assertThat(owner()).isEqualTo("a");
+  }
+
+  @Test
+  void whatCanBeVerifiedStaysOnB() {
+    verify();
+    assertThat(
+            answer(
+                """
+                BEGIN;
+                CREATE TEMP TABLE stage AS SELECT id FROM @ LIMIT 9;
+                INSERT INTO @ (id, cents, @) SELECT id + 10, 1, gen_random_uuid() FROM stage;
+                UPDATE @ SET cents = cents + 1 WHERE id > 10;
+                COMMIT
+                """))
+        .doesNotContain("error");
+    assertThat(answer("SELECT sum(cents), max(n), count(DISTINCT @) FROM @")).isEqualTo("304|4|2");
+    assertThat(owner()).isEqualTo("b");
+    assertThat(finders()).isEmpty();
+  }
+
+  @Test
+  void whatCannotBeVerifiedRunsOnA() throws Exception {
+    verify();
+    String tooMany = "SELECT cents + g FROM @, generate_series(1, 60000) g";
+    answer("SET turntable.engine = b");
+    assertThat(answer(tooMany)).isEqualTo("error 0A000");
+    answer("RESET turntable.engine");
+    assertThat(answer(tooMany)).hasLineCount(120_000);
+    sql.connection()
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY " + table + " (id, cents) FROM STDIN", new StringReader("7\t1\n"));
+    assertThat(owner()).isEqualTo("a");
+    assertThat(answer("SELECT count(*) FROM @")).isEqualTo("3");
+  }
+
+  @Test
+  void anInternalErrorInACheckMakesABlocker() {
+    ENGINE_B.plant("\\.cents c", ".id c", false);
+    assertThat(answer("DELETE FROM @ WHERE id = 1 RETURNING cents")).isEqualTo("100");
+    assertThat(owner()).isEqualTo("a");
+  }
+}
