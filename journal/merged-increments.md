@@ -1,5 +1,7 @@
 # Merging increments
 
+The sharing described here was [removed](bug-merged-increments.md). Turns still use the fourth option.
+
 **Problem.** A transaction holds a row from its update until its commit is durable, so a busy row takes one over that time however many
 clients there are. PostgreSQL has the same limit. At 3 ms a round trip it is about 50 transfers a second, and it held Ledgerline to 40,000
 statements a second on a fleet that served 246,000 without transfers.

@@ -8,7 +8,7 @@
 #   transfer    a transaction over two of those rows, in two tables
 #   pair        the same, always on one pair of rows
 #   tpcb        pgbench's own TPC-B at scale 10
-# After "piped-", the last three send each transaction in one piece. MERGE=1 sets the busy tables to merge increments.
+# After "piped-", the last three send each transaction in one piece.
 # STEP_SECONDS is the length of each run, which follows a warm-up of the same length. See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
@@ -31,11 +31,6 @@ create_tables() {
       -c "INSERT INTO $table SELECT i, 0 FROM generate_series(1, 100000) i"
   done
   pgbench -q -i -s 10 -I dtGp 2>"$WORK/pgbench.log"
-  if [ "$1" = turntable ] && [ -n "${MERGE:-}" ]; then
-    for table in debits credits pgbench_branches pgbench_tellers; do
-      sql -c "ALTER TABLE $table SET (merge_increments = on)"
-    done
-  fi
 }
 
 script() {
@@ -79,7 +74,7 @@ measure() {
 for server in "${servers[@]}"; do
   [ "$server" = turntable ] || restart_peers 300 session 300
   use "$server"
-  create_tables "$server"
+  create_tables
   for load in "${loads[@]}"; do measure "$server" "$load"; done
   stop_all
 done

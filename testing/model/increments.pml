@@ -1,29 +1,34 @@
 /*
- * Increments that share one row, whose value must stay within 0 and MAX.
+ * Increments that take turns at one row, whose value must stay within 0 and MAX. No client may be able to tell: each
+ * commits, reads or is answered only once the one before it is over, just as if it had waited for the row's lock.
  *
- * Each transaction reserves headroom at the writer, and gets a seal: the row at the writer's version, and its amount. It
- * sends that to the catalog without asking the writer again, and the catalog adds the amount to the newest value. Or it
- * rolls back, or first reads the row, for which it must have it alone. One more sets the value outright. The writer hears
- * of commits late, and may crash once and forget all locks and reservations. The catalog may forget the row's total.
- * Define a NO_... name to take one rule out.
+ * Each transaction takes the turn, reserves headroom at the writer, and gets a seal: the row at the writer's version, its
+ * amount, and whom it follows. It sends that to the catalog and passes the turn on. The catalog adds the amount to the
+ * newest value, if that is the predecessor's. Or it first reads the row, or rolls back. One more sets the value outright.
+ * The writer hears of commits late, and may crash once and forget all locks and reservations. The catalog may forget the
+ * row's total. Define a NO_... name to take one rule out.
  */
-#ifndef WORKS
 #define WORKS 2
-#endif
 #define MAX 3
 #define NOBODY 9
 
 /* The catalog. locks.pml shows how it knows of a rival's commit. */
 short value = 1, expected = 1, total;
-byte version, foreignAt, totalAt, writtenAt, floor;
+byte version, foreignAt, totalAt, writtenAt, floor, lastAdder = NOBODY;
 bool rivalled[WORKS + 1];
 byte tenures[WORKS + 1];
 byte i;
 
+/* Whether a transaction has committed, or never will. */
+bool decided[WORKS];
+
 /* The writer. */
 short seen = 1, down, up;
-byte seenAt, sharers, sealers, applier = NOBODY, tenure;
+byte seenAt, sharers, turn = NOBODY, latest = NOBODY, tenure;
 bool exclusive;
+
+#define UNBROKEN (tenures[_pid] == tenure)
+#define IN_ORDER (follows == NOBODY || decided[follows] || !UNBROKEN)
 
 inline commit(own, newValue) {
   value = newValue;
@@ -41,101 +46,101 @@ inline reserve() {
   sharers++;
   down = down + (amount < 0 -> amount : 0);
   up = up + (amount > 0 -> amount : 0);
-  tenures[_pid] = tenure
+  tenures[_pid] = tenure;
+  latest = _pid
 }
 
 /* After a crash its locks are granted again, or it is refused. */
 inline reclaim() {
   if
-  :: tenures[_pid] == tenure
+  :: UNBROKEN
   :: else ->
     if
 #ifndef NO_RECLAIM_ALONE
     :: sharers > 0 -> goto over
 #endif
     :: rivalled[_pid] || exclusive -> goto over
-    :: else -> catchUp(); reserve()
+    :: else -> catchUp(); reserve(); follows = NOBODY
     fi
   fi
 }
 
+/* The writer has heard of the end of the one before. */
+#define FIRST (follows == NOBODY || !UNBROKEN || sharers == 1 || latest != _pid)
+
 active [WORKS] proctype increment() {
   short amount, image;
-  byte base;
-  bool sealed, sealing;
+  byte base, follows;
+  bool resealed;
   select(amount : 0 .. 3);
   amount = (amount < 2 -> amount - 2 : amount - 1);
 end:
   atomic {
+    !exclusive && turn == NOBODY &&
 #ifdef NO_HEADROOM
-    !exclusive && seen + amount >= 0 && seen + amount <= MAX ->
+    seen + amount >= 0 && seen + amount <= MAX ->
 #else
-    !exclusive && seen + down + (amount < 0 -> amount : 0) >= 0 && seen + up + (amount > 0 -> amount : 0) <= MAX ->
+    seen + down + (amount < 0 -> amount : 0) >= 0 && seen + up + (amount > 0 -> amount : 0) <= MAX ->
 #endif
+    turn = _pid;
+    follows = (sharers > 0 -> latest : NOBODY);
     reserve();
     rivalled[_pid] = seenAt < foreignAt; /* its locks date from the version that it saw */
-    image = seen; base = seenAt;
-#ifdef NO_SEAL_RULE
-    sealed = true
-#else
-    sealed = applier == NOBODY
-#endif
+    image = seen; base = seenAt
   }
   if
-  :: skip /* it rolls back */
-  :: skip; /* it reads the row */
-endApply:
-    atomic { applier == NOBODY && sealers == 0 -> reclaim(); applier = _pid }
+  :: skip; /* it reads the row, or is about to answer its client */
+endSettle:
     atomic {
-#ifndef NO_BARRIER
-      if
-      :: sharers > 1 -> version++; writtenAt = version; catchUp()
-      :: else
-      fi;
+#ifndef NO_SETTLING
+      FIRST ->
 #endif
-      image = seen; base = seenAt
+      reclaim(); assert(IN_ORDER); image = seen
     }
     atomic {
       if
-      :: rivalled[_pid] || tenures[_pid] != tenure
-      :: else -> /* no one has added to the row that it read */
+      :: skip /* it rolls back */
+      :: !rivalled[_pid] && UNBROKEN ->
         expected = expected + amount; commit(tenures[_pid], image + amount); writtenAt = version
       fi
     }
-  :: skip; /* it commits */
+  :: atomic { turn = (turn == _pid -> NOBODY : turn) } /* it has sent its commit */
 again:
-    if
-    :: sealed
-    :: else ->
-endSeal:
-      atomic { applier == NOBODY -> reclaim(); sealers++; sealing = true; image = seen; base = seenAt }
-    fi;
     atomic {
       if
       :: rivalled[_pid]
-      :: !rivalled[_pid] && (base < writtenAt || base < floor) && !sealing -> sealed = false; goto again
-      :: !rivalled[_pid] && (base < writtenAt || base < floor) && sealing
+      :: !rivalled[_pid] && (base < writtenAt || base < floor) && resealed
+      :: !rivalled[_pid] && (base < writtenAt || base < floor) && !resealed -> goto endSeal
+#ifndef NO_ORDER
+      :: !rivalled[_pid] && follows != NOBODY && lastAdder != follows -> goto endSeal
+#endif
       :: else ->
+        assert(IN_ORDER);
 #ifdef NO_TOTAL
         total = image + amount;
 #else
         total = (totalAt > base -> total : image) + amount;
 #endif
-        expected = expected + amount; commit(tenures[_pid], total); totalAt = version
-      fi
+        expected = expected + amount; commit(tenures[_pid], total); totalAt = version; lastAdder = _pid
+      fi;
+      decided[_pid] = true;
+      goto ended
     }
+endSeal:
+    atomic { FIRST -> reclaim(); follows = NOBODY; resealed = true; image = seen; base = seenAt; goto again }
   fi;
+ended:
   atomic {
+    decided[_pid] = true;
     if
-    :: tenures[_pid] == tenure ->
+    :: UNBROKEN ->
 #ifndef NO_CATCH_UP
       catchUp();
 #endif
       sharers--;
-      sealers = sealers - sealing;
       down = down - (amount < 0 -> amount : 0);
       up = up - (amount > 0 -> amount : 0);
-      applier = (applier == _pid -> NOBODY : applier)
+      turn = (turn == _pid -> NOBODY : turn)
     :: else
     fi
   }
@@ -166,15 +171,13 @@ end:
 }
 
 active proctype crash() {
-  atomic { tenure++; catchUp(); down = 0; up = 0; sharers = 0; sealers = 0; applier = NOBODY; exclusive = false }
+  atomic { tenure++; catchUp(); down = 0; up = 0; sharers = 0; turn = NOBODY; exclusive = false }
 }
 
 active proctype forgetting() {
   atomic {
-#ifndef NO_FLOOR
     floor = totalAt;
-#endif
-    totalAt = 0; total = 0
+    totalAt = 0; total = 0; lastAdder = NOBODY
   }
 }
 

@@ -10,6 +10,7 @@ import turntable.engineapi.witness.Sample;
 import turntable.net.Address;
 import turntable.net.TimeLimits;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.PartitionBounds;
 
 /**
  * Work that may take any time.
@@ -86,8 +87,19 @@ public record Request(
       @Nullable Merge merge,
       @Nullable Early early,
       List<KeyWatch> watches,
-      @Nullable Resume resume)
+      @Nullable Resume resume,
+      @Nullable PartitionBounds partitions,
+      @Nullable Page page)
       implements Work {}
+
+  /**
+   * For a locking read that is fetched a few rows at a time. With a draft, the writer locks its
+   * rows until it has {@code wanted}, and counts those that it went through. Without one, it only
+   * drafts the rows if there are more than that.
+   *
+   * @param passed rows of earlier drafts, which a new one leaves out
+   */
+  public record Page(int wanted, byte[] passed) {}
 
   /**
    * For a write that was overtaken, as by a flip. If it locks many rows, it does so in chunks that
@@ -111,8 +123,7 @@ public record Request(
   public record Merge(List<Integer> columns, boolean orNothing, Sharing sharing) {}
 
   public enum Sharing {
-    /** The table is set to merge increments. */
-    MERGED,
+
     /** It takes the row's lock in turn, and may pass that on before its commit is durable. */
     IN_TURN,
     /** The same if the row is locked, and otherwise it is an ordinary write. */

@@ -41,6 +41,8 @@ public record StagedPart(
 
     /** It will add to one row, as its expectations say. A later part or the seal does that. */
     INCREMENT,
+    /** As ROWS, and they have had all earlier increments added. */
+    SETTLED,
 
     /** It changes nothing. */
     LOCKS,
@@ -94,12 +96,10 @@ public record StagedPart(
         grant);
   }
 
-  /**
-   * The increments that have yet to be added to their rows. Any later part with rows has done that.
-   */
+  /** The increments that have yet to be added to their rows. */
   public static List<StagedPart> pendingIncrements(List<StagedPart> parts) {
     return parts.reversed().stream()
-        .takeWhile(part -> part.kind == Kind.INCREMENT || part.kind == Kind.LOCKS)
+        .takeWhile(part -> part.kind != Kind.SETTLED)
         .filter(part -> part.kind == Kind.INCREMENT)
         .toList()
         .reversed();

@@ -177,6 +177,7 @@ public final class EngineNode implements AutoCloseable {
       if (bytes > LIGHT_BYTES
           || (part.kind() != StagedPart.Kind.ROWS
               && part.kind() != StagedPart.Kind.LOCKS
+              && part.kind() != StagedPart.Kind.SETTLED
               && part.kind() != StagedPart.Kind.INCREMENT)) {
         return true;
       }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
+import turntable.sql.schema.PartitionBounds;
 import turntable.sql.schema.StoredObject;
 
 /** The partitions of one table, at all levels. */
@@ -45,6 +46,14 @@ public record PartitionTree(Entries entries, Item table) {
         .filter(member ->
             member.partitioning() instanceof Partition.Key key
                 && key.columnIds().contains(columnId));
+  }
+
+  public PartitionBounds allBounds() {
+    return new PartitionBounds(
+        members()
+            .map(each ->
+                new PartitionBounds.Member(each.id(), each.partition(), each.partitioning()))
+            .toList());
   }
 
   public List<Item> children(Item parent) {

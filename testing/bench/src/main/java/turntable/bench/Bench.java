@@ -77,7 +77,6 @@ public final class Bench {
                 options.rows,
                 options.seed,
                 options.mix == Workload.Mix.INDEXED),
-            options.mergeIncrements,
             counting("Loading tables", options.tables));
     List<Books> tables = loaded.dataset().tables().stream().map(Books::new).toList();
     Share share = Share.parse(options.share);
@@ -87,11 +86,6 @@ public final class Bench {
             options.mix, tables, share.of() > 1 ? loaded.dataset().seed() : options.seed, share);
     List<Books> own = tables.stream().filter(workload::owns).toList();
     if (loaded.reused()) {
-      Loader.setMerging(
-          endpoint,
-          options.schema(),
-          own.stream().map(Books::table).toList(),
-          options.mergeIncrements);
       endpoint.forEach(own, counting("Reading tables", own.size()), Audit::adopt);
     }
     List<String> setUp =

@@ -83,10 +83,7 @@ public final class BenchOptions {
   @Option(names = "--result-cache", description = "Leave Turntable's result cache on.")
   boolean resultCache;
 
-  @Option(
-      names = "--merge-increments",
-      description =
-          "Have the tables merge increments. Those of an earlier run are altered to agree with this one.")
+  @Option(names = "--merge-increments", hidden = true, description = "Has no effect.")
   boolean mergeIncrements;
 
   @Option(

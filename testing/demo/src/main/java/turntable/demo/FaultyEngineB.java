@@ -98,7 +98,9 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
                   write.merge(),
                   write.early(),
                   write.watches(),
-                  write.resume()));
+                  write.resume(),
+                  write.partitions(),
+                  write.page()));
       default -> message;
     };
   }

@@ -69,6 +69,15 @@ public record Partition(long parentId, List<Datum> from, List<Datum> to) {
     return from.isEmpty();
   }
 
+  /** Whether a key's values are within the bounds. Not for the default partition. */
+  boolean has(List<Datum> values, List<Definition.TableColumn> key) {
+    return to.isEmpty()
+        ? from.stream().anyMatch(each -> compare(List.of(each), values, key) == 0)
+        : values.stream().noneMatch(value -> value.kind == Kind.NULL)
+            && compare(from, values, key) <= 0
+            && compare(values, to, key) < 0;
+  }
+
   public boolean overlaps(Partition other, List<Definition.TableColumn> key) {
     if (isDefault() || other.isDefault()) {
       return isDefault() && other.isDefault();

@@ -21,8 +21,7 @@ import turntable.table.Row;
 
 /**
  * Writes that only add to a row. The catalog adds each amount as it commits, so none depends on
- * another's outcome. In a table that is set to merge them they share the row's lock, and elsewhere
- * they take it in turn.
+ * another's outcome. They take the row's lock in turn.
  */
 final class Merging {
   /** Each row that a transaction adds to rides in its log entry. */
@@ -53,16 +52,13 @@ final class Merging {
     if (amounts == null) {
       return null;
     }
-    boolean merged = merge.sharing() == Request.Sharing.MERGED;
-    if (!merged && !proposal.inserts()) {
+    if (!proposal.inserts()) {
       // As for an ordinary update, this comes before any wait.
       Constraints.check(run, List.of(update));
     }
     Locks locks = locking.writer().locks();
-    LockMode mode = merged ? LockMode.INCREMENT : LockMode.TURN;
-    locking.acquire(key, mode, true);
-    Increment increment =
-        new Increment(key, amounts, merged ? 0 : locks.nextTurn(locking.holder(), key));
+    locking.acquire(key, LockMode.TURN, true);
+    Increment increment = new Increment(key, amounts, locks.nextTurn(locking.holder(), key));
     // In this order, an increment that commits meanwhile is counted twice and not missed.
     Map<Integer, Headroom.Reach> reach = locking.reserve(increment);
     Version base = locking.writer().head().versionWith(key);
@@ -72,10 +68,7 @@ final class Merging {
         || Changes.sizeOf(row.values()) > MAX_ROW_BYTES
         || !hasRoom(update, row, increment, reach)) {
       locking.unreserve();
-      // Sharers that raise their locks would deadlock. A turn keeps its place.
-      if (merged) {
-        locking.keepOnly(Map.of());
-      }
+      // It keeps its turn for the ordinary write.
       return null;
     }
     StagedPart kept =
@@ -92,7 +85,7 @@ final class Merging {
                 run.operation(),
                 run.request().call().shape(),
                 null),
-            Map.of(key, mode),
+            Map.of(key, LockMode.TURN),
             false,
             false);
     // Its answer tells only that the row is there.
@@ -102,15 +95,12 @@ final class Merging {
         : kept.with(requireNonNull(kept.grant()).afterScanAt(foundAt));
   }
 
-  /** A lone write's own commit is quicker, unless it would have to wait for others' increments. */
   private boolean mayShare(RowKey key) {
     Locks locks = locking.writer().locks();
-    return run.request().commitId() != null
-        ? locks.isIncremented(key)
-        : (merge.sharing() != Request.Sharing.IN_TURN_IF_BUSY
-                || locks.isBusy(locking.holder(), key))
-            && !locks.keepsIncrementsOff(locking.holder(), key)
-            && !run.hasWritten(key);
+    return (merge.sharing() != Request.Sharing.IN_TURN_IF_BUSY
+            || locks.isBusy(locking.holder(), key))
+        && !locks.keepsIncrementsOff(locking.holder(), key)
+        && !run.hasWritten(key);
   }
 
   /** What the write does to the row. An upsert's own row must be valid too. */

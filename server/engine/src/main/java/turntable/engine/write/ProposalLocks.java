@@ -18,7 +18,6 @@ import turntable.engineapi.Reply;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
-import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
 
@@ -67,6 +66,9 @@ final class ProposalLocks {
             newest.add(row);
           }
         });
+    if (run.request().partitions() != null) {
+      outdated.forEach(this::requireSamePartition);
+    }
     Iterator<@Nullable Proposal> revised = run.recheck(outdated, newest).iterator();
     List<Proposal> all = new ArrayList<>();
     for (Proposal proposal : proposals) {
@@ -76,6 +78,35 @@ final class ProposalLocks {
       }
     }
     return all;
+  }
+
+  private void requireSamePartition(Proposal outdated) {
+    Row read = outdated.oldKey().findIn(run.view().own());
+    Row newest = stale.get(outdated.id());
+    if (read != null && newest != null) {
+      run.requireSamePartition(read, newest);
+    }
+  }
+
+  /** Returns how many of the proposals it went through, and adds those that it locked. */
+  int lockPage(List<Proposal> offered, int wanted, List<Proposal> locked) {
+    int next = 0;
+    while (locked.size() < wanted && next < offered.size()) {
+      int end = Math.min(offered.size(), next + wanted - locked.size());
+      List<Proposal> some =
+          offered.subList(next, end).stream().filter(each -> !isRewritten(each)).toList();
+      Set<RowKey> skipped = lockEach(some);
+      locked.addAll(
+          revise(some.stream().filter(each -> !skipped.contains(each.oldKey())).toList()));
+      next = end;
+    }
+    return next;
+  }
+
+  /** A cursor passes over a row that its transaction has changed since it was opened. */
+  private boolean isRewritten(Proposal proposal) {
+    return run.hasWritten(proposal.oldKey())
+        && RowKey.stampOf(proposal.oldKey().findIn(run.view().own())) != proposal.stamp();
   }
 
   private boolean isStale(Proposal proposal) {
@@ -126,7 +157,7 @@ final class ProposalLocks {
         || (row.stamp() != proposal.stamp()
             && (waitedForChange || !sharesKeys(row, proposal, mode)))) {
       run.noteConcurrentChange();
-      if (row != null && !skips) {
+      if (row != null && (!skips || run.request().page() != null)) {
         slot.keep(withoutChange(mode));
       }
       stale.put(proposal.id(), row);
@@ -188,15 +219,7 @@ final class ProposalLocks {
         // few at a time, it would never catch up with the other workers on a queue.
         hidden.addAll(rows.busyKeys(run.strength()));
       }
-      table = table.with(new Change.Rows(deletions(hidden, table)));
+      table = run.without(hidden, table);
     }
-  }
-
-  private List<Row> deletions(Set<RowKey> keys, Snapshot table) {
-    return keys.stream()
-        .map(key -> key.findIn(table))
-        .filter(Objects::nonNull)
-        .map(rows::deletionOf)
-        .toList();
   }
 }

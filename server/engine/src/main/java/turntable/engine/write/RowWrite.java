@@ -25,6 +25,7 @@ public final class RowWrite {
   private final LockedRows rows;
   private final List<@Nullable Object[]> changed = new ArrayList<>();
   private final Set<Long> done = new HashSet<>();
+  private int passedOver;
 
   public RowWrite(WriteRun run, LockedRows rows) {
     this.run = run;
@@ -44,7 +45,7 @@ public final class RowWrite {
     if (checksFirst) {
       Constraints.check(run, atReadPoint);
     }
-    List<Proposal> proposals = new ProposalLocks(run, rows).lock(atReadPoint);
+    List<Proposal> proposals = lock(atReadPoint);
     if (!checksFirst || !proposals.equals(atReadPoint)) {
       Constraints.check(run, proposals);
     }
@@ -66,6 +67,22 @@ public final class RowWrite {
       }
     }
     return changed;
+  }
+
+  private List<Proposal> lock(List<Proposal> atReadPoint) {
+    ProposalLocks locks = new ProposalLocks(run, rows);
+    Request.Page page = run.request().page();
+    if (page == null || run.request().draft() == null) {
+      return locks.lock(atReadPoint);
+    }
+    List<Proposal> locked = new ArrayList<>();
+    passedOver = locks.lockPage(atReadPoint, page.wanted(), locked) - locked.size();
+    return locked;
+  }
+
+  /** The rows affected, or for a {@link Request.Page} those that it went through. */
+  int count() {
+    return changed.size() + passedOver;
   }
 
   /** The ids of the stored rows that its proposals have changed. */

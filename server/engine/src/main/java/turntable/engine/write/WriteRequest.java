@@ -171,12 +171,18 @@ final class WriteRequest {
     }
     List<@Nullable Object[]> rows = Batches.rows(Batches.stream(batches));
     EngineProtocol.Supply supply = run.request().supply();
-    if (locking != null
-        && !rows.isEmpty()
-        && run.request().early() == null
-        && (isSlowSince(busyBefore) || (supply != null && supply.more()))) {
+    Request.Page page = run.request().page();
+    boolean paged = page != null && rows.size() > page.wanted();
+    if (paged
+        || (locking != null
+            && !rows.isEmpty()
+            && run.request().early() == null
+            && (isSlowSince(busyBefore) || (supply != null && supply.more())))) {
       Iterator<@Nullable Object[]> each = rows.iterator();
-      byte[] encoded = Values.encodeRows(each, MAX_DRAFT_BYTES);
+      // A cursor that has begun cannot fall back on locking all its rows.
+      byte[] encoded =
+          Values.encodeRows(
+              each, page != null && page.passed().length > 0 ? Integer.MAX_VALUE : MAX_DRAFT_BYTES);
       if (!each.hasNext()) {
         return now(
             new Reply.Drafted(
@@ -261,10 +267,11 @@ final class WriteRequest {
       EagerThreads.hurry();
     }
     LockedRows rows = new LockedRows(run, locking);
+    RowWrite write = new RowWrite(run, rows);
     List<@Nullable Object[]> changed;
     Reply.Rows returned;
     try {
-      changed = new RowWrite(run, rows).apply(run.toProposals(proposals));
+      changed = write.apply(run.toProposals(proposals));
       returned = run.answer(run.returned(changed));
     } catch (SqlException error) {
       // Even an error may tell of a change that is not committed.
@@ -284,9 +291,9 @@ final class WriteRequest {
     Change change = run.changes().of(effect.rows(), run.position());
     if (locking == null) {
       return now(
-          new Reply.Written(changed.size(), returned, run.stageAlone(change, effect.rowDelta())));
+          new Reply.Written(write.count(), returned, run.stageAlone(change, effect.rowDelta())));
     }
-    Reply.Written answer = new Reply.Written(changed.size(), returned, null);
+    Reply.Written answer = new Reply.Written(write.count(), returned, null);
     CommitId commitId = run.request().commitId();
     CommitId own =
         small && !effect.rows().isEmpty() && commitId != null
@@ -312,7 +319,7 @@ final class WriteRequest {
         part == null || commitId != null
             ? null
             : Sealing.ahead(run, locking, part, change, effect.expectations().hashes());
-    return now(new Reply.Written(changed.size(), returned, part, sealed));
+    return now(new Reply.Written(write.count(), returned, part, sealed));
   }
 
   /** Null if the statement leaves the transaction as it was. */

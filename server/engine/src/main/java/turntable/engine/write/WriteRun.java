@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.Batch;
@@ -34,6 +36,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
+import turntable.sql.schema.PartitionBounds;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 import turntable.table.Change;
@@ -100,6 +103,12 @@ public record WriteRun(
   /** Runs the {@code changes} query at the read point. */
   BatchStream open() {
     EngineProtocol.Supply supply = request.supply();
+    Request.Page page = request.page();
+    if (page != null && page.passed().length > 0) {
+      List<RowKey> passed =
+          toProposals(Values.decodeRows(page.passed())).stream().map(Proposal::oldKey).toList();
+      return execution.open(program.changes(), Source.Role.TARGET, without(passed, view.own()));
+    }
     if (supply == null) {
       return execution.open(program.changes());
     }
@@ -112,6 +121,16 @@ public record WriteRun(
         program.changes(),
         Source.Role.SUPPLIED,
         new SuppliedRows(services.transport(), job, source.types(), supply));
+  }
+
+  Snapshot without(Collection<RowKey> keys, Snapshot table) {
+    return table.with(
+        new Change.Rows(
+            keys.stream()
+                .map(key -> key.findIn(table))
+                .filter(Objects::nonNull)
+                .map(row -> new Row(row.id(), stamp, true, row.values()))
+                .toList()));
   }
 
   /** What the write would do if its target held these rows. Other tables stay at the read point. */
@@ -226,6 +245,17 @@ public record WriteRun(
     if (request.mode() == Request.Mode.REPEATABLE_READ) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+    }
+  }
+
+  /** As in PostgreSQL, a statement does not follow a row into another partition. */
+  public void requireSamePartition(Row read, Row newest) {
+    PartitionBounds partitions = request.partitions();
+    if (partitions != null
+        && !partitions.together(read.values(), newest.values(), layout.definition())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "tuple to be locked was already moved to another partition due to concurrent update");
     }
   }
 

@@ -26,7 +26,8 @@ public record Invocation(
     @Nullable Supplies supplied,
     Draws draws,
     EngineGuard guard,
-    WatchedKeys watched) {
+    WatchedKeys watched,
+    @Nullable LockingCursor cursor) {
   /** A run that belongs to no session. */
   public Invocation(
       List<@Nullable Object> parameters,
@@ -48,7 +49,8 @@ public record Invocation(
         supplied,
         Draws.IGNORED,
         EngineGuard.NONE,
-        WatchedKeys.NONE);
+        WatchedKeys.NONE,
+        null);
   }
 
   public Invocation guardedBy(EngineGuard other, @Nullable Engine forcedTo) {
@@ -63,7 +65,8 @@ public record Invocation(
         supplied,
         draws,
         other,
-        watched);
+        watched,
+        cursor);
   }
 
   public Invocation watching(WatchedKeys keys) {
@@ -78,6 +81,23 @@ public record Invocation(
         supplied,
         draws,
         guard,
-        keys);
+        keys,
+        cursor);
+  }
+
+  public Invocation fetching(LockingCursor from) {
+    return new Invocation(
+        parameters,
+        binary,
+        zone,
+        transactionTime,
+        statementTime,
+        forced,
+        cancellation,
+        supplied,
+        draws,
+        guard,
+        watched,
+        from);
   }
 }

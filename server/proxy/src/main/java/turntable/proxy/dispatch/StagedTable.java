@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.LockTrace;
@@ -28,6 +29,9 @@ final class StagedTable {
   private static final long BYTES_PER_RUN = 64 << 10;
 
   private static final int MAX_ROWS_IN_LOG = 1_000;
+
+  private static final Set<StagedPart.Kind> MAY_FOLLOW_INCREMENTS =
+      Set.of(StagedPart.Kind.INCREMENT, StagedPart.Kind.SETTLED, StagedPart.Kind.LOCKS);
 
   /**
    * What goes with a part.
@@ -196,6 +200,9 @@ final class StagedTable {
   }
 
   void add(int step, Definition.Table writtenAs, StagedPart part, boolean folded) {
+    if (hasIncrements() && !MAY_FOLLOW_INCREMENTS.contains(part.kind())) {
+      throw new IllegalStateException("rows were staged over increments that are not added yet");
+    }
     Note last = notes.isEmpty() ? null : notes.getLast();
     boolean joins =
         last != null
@@ -222,6 +229,7 @@ final class StagedTable {
   private static boolean canFold(StagedPart part) {
     return part.kind() != StagedPart.Kind.REPLACE
         && part.kind() != StagedPart.Kind.INCREMENT
+        && part.kind() != StagedPart.Kind.SETTLED
         && (part.grant() == null
             || part.grant().table() == LockMode.ROW_EXCLUSIVE
             || part.grant().table() == LockMode.ROW_SHARE);

@@ -75,7 +75,7 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public Result run(Statement statement, Invocation invocation, ReadPoint point) {
-    if (work.hasTurns() || !tellingOfIncrements(statement).isEmpty()) {
+    if (work.hasTurns()) {
       // It was given its read point before an earlier statement ran.
       throw new RerunException.IncrementsAdded();
     }
@@ -113,8 +113,7 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public boolean prepareFor(@Nullable Statement statement, Cancellation cancellation) {
-    List<StagedTable> tables =
-        statement == null || work.hasTurns() ? work.incremented() : tellingOfIncrements(statement);
+    List<StagedTable> tables = work.incremented();
     settle(tables, cancellation);
     return !tables.isEmpty();
   }
@@ -125,42 +124,28 @@ final class StagedTransaction implements Transaction {
    */
   @Override
   public void prepareEarly(Statement statement, Cancellation cancellation) {
-    settle(
-        work.hasTurns() && !statement.onlyCounts()
-            ? work.incremented()
-            : tellingOfIncrements(statement),
-        cancellation);
+    List<StagedTable> tables = work.incremented();
+    boolean apart =
+        statement.onlyCounts()
+            && (statement.increment() != null
+                || tables.stream().noneMatch(table -> table.id() == statement.tableIds()[0]));
+    settle(apart ? List.of() : tables, cancellation);
   }
 
   @Override
   public void awaitTurns(Cancellation cancellation) {
-    settle(work.withTurns(), cancellation);
+    settle(work.incremented(), cancellation);
   }
 
   /** Even work that is undone has told its client that the last holders have ended. */
   private void awaitTurnsIfAble() {
     if (!over && work.hasTurns()) {
       try (RetryBudget budget = RetryBudget.resume()) {
-        work.withTurns().forEach(table -> trySettle(table, new Cancellation(), budget));
+        work.incremented().forEach(table -> trySettle(table, new Cancellation(), budget));
       } catch (SqlException | LockLostException _) {
         // Only a failure can have caused it, and the work is given up in any case.
       }
     }
-  }
-
-  /**
-   * All the tables with increments, or none. A statement that reads anything may rely on their
-   * rows' locks as a mutex, so they must then be held alone.
-   */
-  private List<StagedTable> tellingOfIncrements(Statement statement) {
-    List<StagedTable> tables = work.incremented();
-    boolean apart =
-        tables.isEmpty()
-            || statement.merges()
-            || (work.hasTurns() && statement.increment() != null)
-            || (statement.readsOnlyItsRows()
-                && tables.stream().noneMatch(table -> table.id() == statement.tableIds()[0]));
-    return apart ? List.of() : tables;
   }
 
   private void settle(List<StagedTable> tables, Cancellation cancellation) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +66,7 @@ final class StagedWork {
       MemoryAccount.ofHeap().open("the rows that the transaction has written");
   private long bytes;
   private boolean hadIncrements;
-  private final Set<Long> tookTurns = new HashSet<>(0);
+
   private @Nullable NamedLocks guard;
   private @Nullable ReadPoint lastWritePoint;
 
@@ -140,19 +139,9 @@ final class StagedWork {
             .toList();
   }
 
-  void noteTurn(long tableId) {
-    tookTurns.add(tableId);
-  }
-
   /** Whether it may hold a lock whose last holder has yet to commit. */
   boolean hasTurns() {
-    return !withTurns().isEmpty();
-  }
-
-  List<StagedTable> withTurns() {
-    return tookTurns.isEmpty()
-        ? List.of()
-        : incremented().stream().filter(table -> tookTurns.contains(table.id())).toList();
+    return !incremented().isEmpty();
   }
 
   boolean watchesLocks() {

@@ -17,6 +17,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.SavedSources;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.PartitionBounds;
 import turntable.sql.schema.Relation;
 
 /**
@@ -36,7 +37,7 @@ public final class Statement {
   private volatile @Nullable Boolean keyed;
   private volatile @Nullable IncrementShape increment;
   private volatile boolean shaped;
-  private volatile boolean merges;
+  private volatile @Nullable PartitionBounds partitions;
   private volatile @Nullable PlanHash planHash;
   private volatile byte @Nullable [] slots;
 
@@ -168,14 +169,13 @@ public final class Statement {
     return known;
   }
 
-  /** For a write to a table that merges increments. Call it before the statement is shared. */
-  public void mergeIfIncrement() {
-    merges = increment() != null;
+  /** For a write to a partitioned table. Call it before the statement is shared. */
+  public void notePartitions(PartitionBounds bounds) {
+    partitions = bounds;
   }
 
-  /** Whether it may share its row with other increments. */
-  boolean merges() {
-    return merges;
+  @Nullable PartitionBounds partitions() {
+    return partitions;
   }
 
   /** Null unless it only adds to one row. */

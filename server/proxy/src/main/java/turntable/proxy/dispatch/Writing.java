@@ -42,6 +42,7 @@ final class Writing {
   private final LockOwner owner;
   private final RetryBudget budget;
   private final @Nullable Supplies supplies;
+  private final @Nullable LockingCursor cursor;
 
   /** Where its plan and its rights were checked. */
   private final ReadPoint planned;
@@ -77,7 +78,9 @@ final class Writing {
     this.links = links;
     this.statement = statement;
     this.invocation = invocation;
-    this.scope = scope;
+    this.cursor = invocation.cursor();
+    this.scope = cursor == null ? scope : cursor.atItsSnapshot(scope);
+    this.draft = cursor == null ? null : cursor.nextRows();
     this.planned = scope.point();
     this.mode = mode;
     this.table = requireNonNull(statement.target());
@@ -101,8 +104,7 @@ final class Writing {
   }
 
   /**
-   * A short write is committed by its writer. A long one, or an increment that shares its row,
-   * comes back staged, and is committed here.
+   * A short write is committed by its writer. A long one comes back staged, and is committed here.
    */
   private boolean commit(Done done, StagedPart part) {
     StagedWork work = new StagedWork();
@@ -121,15 +123,6 @@ final class Writing {
       owner.releaseAfter(0);
       soFar = new WrittenSoFar();
       retry("the table kept changing writers");
-      return false;
-    } catch (SqlException refusal) {
-      if (refusal.state() != SqlState.SERIALIZATION_FAILURE
-          || part.kind() != StagedPart.Kind.INCREMENT) {
-        throw refusal;
-      }
-      // As any short write, it runs again after a forced flip or a change of definition.
-      owner.releaseAfter(0);
-      retry(String.valueOf(refusal.getMessage()));
       return false;
     }
   }
@@ -181,7 +174,9 @@ final class Writing {
             merge,
             early == null ? null : new Request.Early(early.assumed().definitionsAt()),
             invocation.watched().watches(),
-            soFar == null ? null : soFar.resume());
+            soFar == null ? null : soFar.resume(),
+            statement.partitions(),
+            cursor == null ? null : cursor.page(draft));
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
@@ -198,12 +193,6 @@ final class Writing {
     }
     switch (reply) {
       case Reply.Written written -> {
-        if (merge != null
-            && merge.sharing() != Request.Sharing.MERGED
-            && written.staged() != null
-            && written.staged().kind() == StagedPart.Kind.INCREMENT) {
-          requireNonNull(scope.work()).noteTurn(table.id());
-        }
         invocation
             .watched()
             .report(soFar == null ? written.keyReports() : soFar.keyReportsWith(written));
@@ -235,6 +224,7 @@ final class Writing {
         draftStep = step;
         if (draft instanceof Draft.Proposals proposals) {
           WorkMemory.expect(2L * proposals.rows().length);
+          draft = cursor == null ? draft : cursor.take(proposals);
         }
         budget.renew();
         refresh();
@@ -331,9 +321,7 @@ final class Writing {
    */
   private Request.@Nullable Sharing sharing() {
     StagedWork work = scope.work();
-    if (statement.merges()) {
-      return Request.Sharing.MERGED;
-    }
+
     if (work == null || early == null || !early.isFollowed()) {
       return null;
     }

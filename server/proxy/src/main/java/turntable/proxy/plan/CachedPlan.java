@@ -14,6 +14,7 @@ import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.dispatch.Statement;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
@@ -99,9 +100,13 @@ public final class CachedPlan {
           SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + table.name() + '"');
     }
     requirePopulated(bound, names.entries());
-    if (table != null && table.rel().mergesIncrements() && !(form instanceof StatementText.Step)) {
-      statement.mergeIfIncrement();
+    if (table != null
+        && table.partitioning() != null
+        && !(bound.program() instanceof Program.Write<Plan> write
+            && write.command() == Program.Command.INSERT)) {
+      statement.notePartitions(PartitionTree.of(table, names.entries()).allBounds());
     }
+
     this.constantErrors = constantErrors;
     scope = names.scope();
     lookups = names.lookups();

@@ -23,7 +23,7 @@ public final class RowReader implements RowSource {
   /** Between one and {@code max} rows, or null at the end. */
   public @Nullable Chunk read(long max) {
     while (rowsLeft == 0) {
-      Chunk chunk = source.next();
+      Chunk chunk = source.next(max);
       if (chunk == null) {
         close();
         return null;

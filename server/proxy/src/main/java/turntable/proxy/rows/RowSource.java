@@ -14,6 +14,11 @@ public interface RowSource extends AutoCloseable {
   /** Null at the end. */
   @Nullable Chunk next();
 
+  /** The same, for a reader that needs only so many rows. It may get more. */
+  default @Nullable Chunk next(long wanted) {
+    return next();
+  }
+
   @Override
   default void close() {}
 

@@ -11,8 +11,21 @@ import turntable.proxy.wire.Replies.Field;
  * @param formats as in a Bind message, true for binary; null in a simple query, which states none
  * @param last whether an implicit transaction ends with this statement, and has nothing left to do
  *     at its commit that could fail
+ * @param firstRows how many rows the client asks for at first
  */
-record Call(List<@Nullable Object> parameters, @Nullable List<Boolean> formats, boolean last) {
+record Call(
+    List<@Nullable Object> parameters,
+    @Nullable List<Boolean> formats,
+    boolean last,
+    long firstRows) {
+  Call(List<@Nullable Object> parameters, @Nullable List<Boolean> formats, boolean last) {
+    this(parameters, formats, last, Long.MAX_VALUE);
+  }
+
+  Call taking(long rows) {
+    return new Call(parameters, formats, last, rows);
+  }
+
   List<Boolean> binary() {
     return formats == null ? List.of() : formats;
   }

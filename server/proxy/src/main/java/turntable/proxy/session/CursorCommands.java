@@ -70,7 +70,7 @@ final class CursorCommands {
     Cursor cursor =
         portal.start(() ->
             new Cursor(
-                queries.run(query, portal.call(false)),
+                queries.run(query, portal.call(false).taking(0)),
                 scrolling(declare),
                 declare.hold(),
                 session));
@@ -103,7 +103,10 @@ final class CursorCommands {
     if (portal.cursor(fetch.name()) == null && portal.statement() instanceof Planned write) {
       portal.start(() ->
           new Cursor(
-              queries.run(write, portal.call(false)), Cursor.Scrolling.NEVER, false, session));
+              queries.run(write, portal.call(false).taking(0)),
+              Cursor.Scrolling.NEVER,
+              false,
+              session));
     }
     Cursor cursor = portal.cursor(fetch.name());
     List<Field> stored = cursor == null ? null : cursor.answer().fields();

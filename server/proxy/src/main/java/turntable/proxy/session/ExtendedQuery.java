@@ -52,7 +52,7 @@ final class ExtendedQuery {
     }
     session.startRunning(portal.cancellation());
     try {
-      start(portal, false).keepSnapshot();
+      start(portal, false, 0).keepSnapshot();
     } catch (SqlException error) {
       portal.failed(error);
     } finally {
@@ -68,10 +68,10 @@ final class ExtendedQuery {
     startBoundQuery();
   }
 
-  private Cursor start(Portal portal, boolean last) {
+  private Cursor start(Portal portal, boolean last, long firstRows) {
     return portal.start(() ->
         new Cursor(
-            statements.execute(portal.statement(), portal.call(last)),
+            statements.execute(portal.statement(), portal.call(last).taking(firstRows)),
             Cursor.Scrolling.NEVER,
             false,
             session));
@@ -118,13 +118,13 @@ final class ExtendedQuery {
   }
 
   /** Runs a statement whose result may change, and then describes that if the client has asked. */
-  private Cursor startUndescribed(Planned statement, Portal portal, boolean last) {
+  private Cursor startUndescribed(Planned statement, Portal portal, boolean last, long firstRows) {
     boolean describe = owesDescription;
     owesDescription = false;
     justParsed = null;
     statement.setResultOpen(true);
     try {
-      return start(portal, last);
+      return start(portal, last, firstRows);
     } finally {
       statement.setResultOpen(false);
       if (describe) {
@@ -244,19 +244,20 @@ final class ExtendedQuery {
                 && utility.tree() instanceof Statement.CopyFrom);
     session.startRunning(portal.cancellation());
     try {
+      long max = limit > 0 ? limit : Long.MAX_VALUE;
       Cursor cursor = portal.cursor(name);
       if (cursor == null) {
         cursor =
             followsParse(portal.statement())
-                ? startUndescribed((Planned) portal.statement(), portal, last)
-                : start(portal, last);
+                ? startUndescribed((Planned) portal.statement(), portal, last, max)
+                : start(portal, last, max);
         if (limit > 0) {
           cursor.keepSnapshot();
         }
       } else if (cursor.answer().fields() == null) {
         throw Portal.cannotRun(name);
       }
-      long max = limit > 0 ? limit : Long.MAX_VALUE;
+
       long sent = Answer.send(CursorCommands.steps(cursor, max), replies);
       if (sent == max) {
         replies.portalSuspended();

@@ -99,12 +99,47 @@ final class KeyEnforcer {
         checkOrDefer(key, change);
         continue;
       }
-      int width = key.foreignKey().parent().columnIds().size();
-      Map<Boolean, List<List<@Nullable Object>>> deleted =
-          change.rows().stream().collect(Collectors.partitioningBy(row -> row.size() == width));
-      act(key, change, requireNonNull(deleted.get(true)), true);
-      act(key, change, requireNonNull(deleted.get(false)), false);
+      new KeyOrder(transaction.entries(), this::anyChildren, this::act)
+          .actOn(withSiblings(key, change));
     }
+  }
+
+  /** Takes from the queue what the same write did to other keys of this parent. */
+  private List<KeyChange> withSiblings(Item key, KeyChange first) {
+    List<KeyChange> all = new ArrayList<>(List.of(first));
+    for (KeyChange next = changes.peek(); next != null && next.ofParent(); next = changes.peek()) {
+      Item other = transaction.entries().byId(next.keyId());
+      if (other == null
+          || other.foreignKey().parent().tableId() != key.foreignKey().parent().tableId()
+          || all.stream().anyMatch(each -> each.keyId() == other.id())) {
+        break;
+      }
+      all.add(changes.remove());
+    }
+    return all;
+  }
+
+  private boolean anyChildren(KeyChange change) {
+    Link link =
+        Link.of(requireNonNull(transaction.entries().byId(change.keyId())), transaction.entries());
+    return oldKeys(link, change, change.rows())
+        .batches()
+        .anyMatch(batch -> findsChild(batch, false, false));
+  }
+
+  private static Keys oldKeys(Link link, KeyChange change, List<List<@Nullable Object>> rows) {
+    List<List<@Nullable Object>> gone = new ArrayList<>();
+    rows.forEach(row -> gone.add(row.subList(0, link.parent().columns().size())));
+    return keys(link, change, gone);
+  }
+
+  private void act(KeyChange change) {
+    Item key = requireNonNull(transaction.entries().byId(change.keyId()));
+    int width = key.foreignKey().parent().columnIds().size();
+    Map<Boolean, List<List<@Nullable Object>>> deleted =
+        change.rows().stream().collect(Collectors.partitioningBy(row -> row.size() == width));
+    act(key, change, requireNonNull(deleted.get(true)), true);
+    act(key, change, requireNonNull(deleted.get(false)), false);
   }
 
   /** Runs the checks that were put off: all, or else those that are no longer deferred. */
@@ -215,9 +250,7 @@ final class KeyEnforcer {
     }
     Link link = Link.of(key, transaction.entries());
     int width = link.parent().columns().size();
-    List<List<@Nullable Object>> gone = new ArrayList<>();
-    rows.forEach(row -> gone.add(row.subList(0, width)));
-    Keys old = keys(link, change, gone);
+    Keys old = oldKeys(link, change, rows);
     Action action = deleted ? link.key().rules().onDelete() : link.key().rules().onUpdate();
     switch (action) {
       case NO_ACTION -> checkOrDefer(key, change.with(old.values()));

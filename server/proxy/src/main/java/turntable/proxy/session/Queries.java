@@ -66,7 +66,7 @@ final class Queries {
 
   Answer run(Planned statement, Call call) {
     planning.fit(statement, call.parameters());
-    Confirmed assumed = planning.assume(statement, call.last());
+    Confirmed assumed = call.firstRows() == 0 ? null : planning.assume(statement, call.last());
     ReadPoint taken = null;
     if (assumed != null && mayWriteEarly(assumed)) {
       EarlyWrite write = (EarlyWrite) assumed.runner();
@@ -235,7 +235,8 @@ final class Queries {
         supplied,
         session.drawn(),
         EngineGuard.NONE,
-        WatchedKeys.NONE);
+        WatchedKeys.NONE,
+        null);
   }
 
   private Answer run(Planned statement, Confirmed confirmed, Call call) {
@@ -263,6 +264,12 @@ final class Queries {
     Invocation invocation = invocation(arguments, call.binary(), null);
     if (!plan.writes()) {
       return new Answer(fields, read(confirmed, invocation), sent -> SELECT + sent);
+    }
+    if (call.firstRows() != Long.MAX_VALUE
+        && !(call.last() && session.transaction().untouched())
+        && FetchedLocks.suits(confirmed)) {
+      RowSource rows = new FetchedLocks(session, this, confirmed, invocation, call.firstRows());
+      return new Answer(fields, rows, sent -> SELECT + sent);
     }
     return written(fields, plan, foreignKeys().write(confirmed, invocation, call.last()));
   }

@@ -77,7 +77,7 @@ public final class ColdReadBenchmark {
             .mapToObj(number -> tables.get((int) number - 1))
             .toList();
     try (EmbeddedCluster cluster = new EmbeddedCluster(directory.root(), Slow::new)) {
-      Loader.ensure(cluster.endpoint(), dataset, false, _ -> {});
+      Loader.ensure(cluster.endpoint(), dataset, _ -> {});
       cluster.endpoint().forEach(sample, _ -> {}, ColdReadBenchmark::addRuns);
     }
     try (Stream<Path> files = Files.walk(directory.root())) {

@@ -3,7 +3,9 @@ package turntable.system.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import turntable.system.EmbeddedCluster;
@@ -19,6 +22,29 @@ import turntable.system.EmbeddedCluster;
 class QueueTest {
   private static final int JOBS = 300;
   private static final int WORKERS = 6;
+
+  @Test
+  void aWorkerThatAsksForOneRowLocksOnlyThat() throws SQLException {
+    try (Connection one = EmbeddedCluster.shared().connect();
+        Connection two = EmbeddedCluster.shared().connect()) {
+      run(one, "CREATE TABLE jobs_by_one AS SELECT generate_series(1, 9) id");
+      List<Integer> taken = new ArrayList<>();
+      for (Connection worker : List.of(one, two)) {
+        worker.setAutoCommit(false);
+        try (Statement statement = worker.createStatement()) {
+          statement.setMaxRows(1);
+          try (ResultSet rows =
+              statement.executeQuery(
+                  "SELECT id FROM jobs_by_one ORDER BY id FOR UPDATE SKIP LOCKED")) {
+            while (rows.next()) {
+              taken.add(rows.getInt(1));
+            }
+          }
+        }
+      }
+      assertThat(taken).containsExactly(1, 2);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({

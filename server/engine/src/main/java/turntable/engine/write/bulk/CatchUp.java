@@ -62,7 +62,7 @@ public final class CatchUp implements WrittenRegion {
   /** For each row that was revisited, the key that it was last seen at. */
   private final Map<Long, RowKey> revisited = new HashMap<>();
 
-  /** Those rows as they were read, if the write joins. */
+  /** Those rows as they were read, if the write joins or the table is partitioned. */
   private final Map<Long, Row> originals = new HashMap<>();
 
   private final Set<Long> droppedOut = new HashSet<>();
@@ -245,6 +245,9 @@ public final class CatchUp implements WrittenRegion {
     if (newest.isEmpty()) {
       return Stream.empty();
     }
+    if (run.request().partitions() != null) {
+      newest.forEach(row -> run.requireSamePartition(requireNonNull(originals.get(row.id())), row));
+    }
     if (run.program().recheck() == null) {
       return run.changesOver(run.changes().only(newest)).stream();
     }
@@ -263,7 +266,7 @@ public final class CatchUp implements WrittenRegion {
       Row original = key.findIn(before);
       if (original != null && key.differs(before, after)) {
         revisited.putIfAbsent(original.id(), key);
-        if (run.program().recheck() != null) {
+        if (run.program().recheck() != null || run.request().partitions() != null) {
           originals.put(original.id(), original);
         }
       }

@@ -42,7 +42,6 @@ public final class Headroom {
   private static final class Pending {
     final Map<Integer, Reach> byColumn = new HashMap<>(2);
     int increments;
-    boolean sealed;
 
     /**
      * The row's id, and the first position at which one of an unbroken run of increments found it.
@@ -60,9 +59,7 @@ public final class Headroom {
   Map<Integer, Reach> reserve(Holder holder, int step, Increment increment) {
     Pending row = rows.computeIfAbsent(increment.key(), _ -> new Pending());
     row.increments++;
-    if (increment.turn() != 0) {
-      row.turns.add(new Turn(increment.turn(), holder));
-    }
+    row.turns.add(new Turn(increment.turn(), holder));
     increment
         .amounts()
         .forEach((column, amount) -> row.byColumn.merge(column, Reach.of(amount), Reach::plus));
@@ -116,22 +113,6 @@ public final class Headroom {
       row.foundAt = position;
     }
     return row == null ? position : row.foundAt;
-  }
-
-  void setSealed(RowKey key, boolean sealed) {
-    Pending row = rows.get(key);
-    if (row != null) {
-      row.sealed = sealed;
-    }
-  }
-
-  boolean isSealed(RowKey key) {
-    Pending row = rows.get(key);
-    return row != null && row.sealed;
-  }
-
-  boolean isReserved(RowKey key) {
-    return rows.containsKey(key);
   }
 
   boolean isReservedByOthers(Holder holder, RowKey key) {

@@ -21,8 +21,7 @@ import turntable.table.Row;
 /**
  * What is to be added to one row, by the index of the column.
  *
- * @param turn its place in the order in which the row's increments must commit, or zero if they are
- *     merged
+ * @param turn its place in the order in which the row's increments must commit
  */
 public record Increment(RowKey key, Map<Integer, BigDecimal> amounts, long turn) {
   public byte[] toBytes() {

@@ -87,14 +87,9 @@ final class Lock {
     return waiters.size();
   }
 
-  /** It may be true for a while after such a waiter has been let in. */
-  boolean isWanted(LockMode mode) {
-    return (wantedByWaiters & mode.bit()) != 0;
-  }
-
   /** How long a newcomer would wait, as far as the queue has been seen to move. */
   long expectedWaitNanos(int step) {
-    return key == null || isWanted(LockMode.INCREMENT) ? 0 : placeFor(step) * turnNanos;
+    return key == null ? 0 : placeFor(step) * turnNanos;
   }
 
   /**
@@ -224,7 +219,7 @@ final class Lock {
       blockedByHolds |= mode.blocked();
     }
     hold.uses++;
-    if (mode == LockMode.CHANGE || mode == LockMode.CHANGE_KEY || mode == LockMode.APPLY) {
+    if (mode == LockMode.CHANGE || mode == LockMode.CHANGE_KEY) {
       changes++;
     }
     holder.add(step, hold);

@@ -414,7 +414,7 @@ public final class LockedRows {
         : RowKey.stampOf(row) == RowKey.stampOf(found);
   }
 
-  public Row deletionOf(Row row) {
+  private Row deletionOf(Row row) {
     return new Row(row.id(), run.stamp(), true, row.values());
   }
 }

@@ -508,31 +508,13 @@ public final class Locks {
   /** Whether the holder has this key in a way that would keep increments from being added to it. */
   public synchronized boolean keepsIncrementsOff(Holder holder, RowKey key) {
     Lock lock = keys.get(key);
-    return holder.holdsKeys && lock != null && (lock.blockedBy(holder) & LockMode.APPLY.bit()) != 0;
+    return holder.holdsKeys
+        && lock != null
+        && (lock.blockedBy(holder) & LockMode.INCREMENT.bit()) != 0;
   }
 
   public synchronized boolean isIncrementedByOthers(Holder holder, RowKey key) {
     return headroom.isReservedByOthers(holder, key);
-  }
-
-  /** Whether an ordinary write to the key would have to wait for an increment. */
-  public synchronized boolean isIncremented(RowKey key) {
-    Lock lock = keys.get(key);
-    return lock != null && (headroom.isReserved(key) || lock.isWanted(LockMode.INCREMENT));
-  }
-
-  /**
-   * From now on it may commit these at any time. False, and it may not, if another has a row alone.
-   */
-  public synchronized boolean noteSealed(Holder holder, List<Increment> increments) {
-    for (Increment increment : increments) {
-      Lock lock = keys.get(increment.key());
-      if (lock == null || lock.obstacle(holder, LockMode.SEAL) != null) {
-        return false;
-      }
-    }
-    increments.forEach(increment -> headroom.setSealed(increment.key(), true));
-    return true;
   }
 
   /** Whether an ordinary write to the key would have to wait for another. */
@@ -583,22 +565,6 @@ public final class Locks {
         release(use.hold());
       }
     }
-  }
-
-  /** Whether another may commit an increment of the key without asking here first. */
-  public synchronized boolean isSealedByOthers(Holder holder, RowKey key) {
-    return headroom.isSealed(key) && headroom.isReservedByOthers(holder, key);
-  }
-
-  /** For when a barrier has voided the key's seals. */
-  public synchronized void noteUnsealed(RowKey key) {
-    headroom.setSealed(key, false);
-  }
-
-  /** For an increment that another writer may have sealed. */
-  synchronized void reserveAgain(Holder holder, int step, Increment increment) {
-    reserve(holder, step, increment);
-    headroom.setSealed(increment.key(), true);
   }
 
   synchronized Map<Integer, Headroom.Reach> reserve(Holder holder, int step, Increment increment) {

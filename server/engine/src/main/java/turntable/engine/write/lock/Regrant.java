@@ -72,7 +72,7 @@ public final class Regrant {
       return true;
     }
     Increment increment = Increment.of(part, writer.layout());
-    writer.locks().reserveAgain(holder, requireNonNull(part.grant()).step(), increment);
+    writer.locks().reserve(holder, requireNonNull(part.grant()).step(), increment);
     return handedOver || !writer.locks().isIncrementedByOthers(holder, increment.key());
   }
 

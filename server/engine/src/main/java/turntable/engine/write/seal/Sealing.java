@@ -68,9 +68,8 @@ public final class Sealing {
     }
     TableWriter writer = locking.writer();
     List<Increment> sums = sumsOf(parts, writer);
-    // The base was read first. So whoever takes a row alone after this puts its barrier behind it.
-    if (bytes >= MAX_BYTES_AHEAD
-        || (sums.isEmpty() ? bytes == 0 : !writer.locks().noteSealed(locking.holder(), sums))) {
+
+    if (bytes >= MAX_BYTES_AHEAD || (sums.isEmpty() && bytes == 0)) {
       return null;
     }
     Definition.Table definition = run.view().committed().definition();
@@ -86,13 +85,12 @@ public final class Sealing {
   }
 
   private static List<Increment> sumsOf(List<StagedPart> parts, TableWriter writer) {
-    return parts.getLast().kind() == StagedPart.Kind.ROWS
-        ? List.of()
-        : Increment.sumsOf(StagedPart.pendingIncrements(parts), writer.layout());
+    return Increment.sumsOf(StagedPart.pendingIncrements(parts), writer.layout());
   }
 
   private static boolean isListed(StagedPart part) {
     return part.kind() == StagedPart.Kind.ROWS
+        || part.kind() == StagedPart.Kind.SETTLED
         || part.kind() == StagedPart.Kind.LOCKS
         || part.kind() == StagedPart.Kind.INCREMENT;
   }
@@ -135,7 +133,7 @@ public final class Sealing {
     if (!sums.isEmpty()) {
       sums.forEach(sum -> locking.acquire(sum.key(), LockMode.SEAL, true));
       sums.forEach(locking::awaitPredecessors);
-      writer.locks().noteSealed(locking.holder(), sums);
+
       if (writer.locks().tenureOf(locking.holder()) != request.tenure()) {
         throw new AgainException(Reply.Why.TENURE_ENDED);
       }
