@@ -1,5 +1,7 @@
 package turntable.kernel.aggregate;
 
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.ValueMeter;
 import turntable.kernel.vector.Form;
@@ -27,8 +29,13 @@ final class Accumulators implements States {
     this.environment = environment;
     collects =
         function.intrinsic() == AggregateFunction.Intrinsic.NONE
-            && (Form.of(function.result()) == Form.BOXED
+            && ((Form.of(function.result()) == Form.BOXED && !isInterval(function.result()))
                 || Functions.kind(function.name()) == Functions.Kind.ORDERED_SET);
+  }
+
+  /** The one boxed type whose aggregates keep only a total. */
+  private static boolean isInterval(SqlType type) {
+    return type.kind() == TypeKind.INTERVAL && !type.array();
   }
 
   @Override

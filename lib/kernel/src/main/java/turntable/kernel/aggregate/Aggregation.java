@@ -1,5 +1,11 @@
 package turntable.kernel.aggregate;
 
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Exprs;
+import turntable.sql.SqlState;
+import turntable.sql.SqlException;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +30,7 @@ import turntable.sql.type.SqlType;
  *
  * @param arrangement with DISTINCT or ORDER BY: the order of rows made of the group number, the
  *     arguments and the sort keys
+ * @param repeatable whether its expressions may be computed twice for a row
  */
 public record Aggregation(
     AggregateFunction function,
@@ -32,7 +39,7 @@ public record Aggregation(
     boolean distinct,
     List<Evaluator> sortKeys,
     Ordering arrangement,
-    List<SqlType> groupAndArgumentTypes) {
+    List<SqlType> groupAndArgumentTypes, boolean repeatable) {
   public static Aggregation compile(AggregateCall call, Compiler compiler) {
     List<SqlType> types = new ArrayList<>(List.of(SqlType.INT8));
     call.arguments().forEach(argument -> types.add(argument.type()));
@@ -52,8 +59,10 @@ public record Aggregation(
         filter == null ? null : compiler.compile(filter),
         call.distinct(),
         sortKeys,
-        new Ordering(keys),
-        types);
+        new Ordering(keys), types,
+        Stream.of(call.arguments().stream(), call.order().stream().map(SortKey::value), Stream.ofNullable(filter))
+            .flatMap(each -> each)
+            .noneMatch(expr -> Exprs.any(expr, node -> Compiler.isVolatile(node) || (Exprs.subquery(node) instanceof Plan query && Plans.anyExpression(query, Compiler::isVolatile)))));
   }
 
   States newStates(Run run) {
@@ -65,31 +74,43 @@ public record Aggregation(
         : states;
   }
 
-  void add(States states, Rows all, int[] allGroups, int groupCount, Run run) {
+  void add(States states, Rows rows, int[] groups, int groupCount, Run run) {
+    Runnable addition;
+    try {
+      addition = prepare(states, rows, groups, groupCount, run);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.OUT_OF_MEMORY || rows.size() == 1 || !repeatable) {
+        throw e;
+      }
+      // The values on the way may fit for fewer rows at a time.
+      int half = rows.size() / 2;
+      add(states, rows.slice(0, half), Arrays.copyOf(groups, half), groupCount, run);
+      add(states, rows.slice(half, rows.size() - half), Arrays.copyOfRange(groups, half, rows.size()), groupCount, run);
+      return;
+    }
+    addition.run();
+  }
+
+  /** Computes the arguments, and leaves the states as they are until the result is run. */
+  private Runnable prepare(States states, Rows all, int[] allGroups, int groupCount, Run run) {
     Selection passed = filter == null ? null : Selection.whereTrue(filter.evaluate(all, run));
     Rows rows = passed == null ? all : passed.of(all);
     int[] groups = passed == null ? allGroups : passed.of(allGroups);
     if (rows.size() == 0) {
-      return;
+      return () -> {};
     }
     if (states instanceof ExactSums sums) {
       if (arguments.getFirst() instanceof ColumnValue(int column)) {
-        sums.add(groups, groupCount, rows.source(column), rows.places(column), rows.size());
-        return;
+        return () -> sums.add(groups, groupCount, rows.source(column), rows.places(column), rows.size());
       }
-      for (Piece piece : arguments.getFirst().pieces(rows, run)) {
-        states.add(
-            piece.sameRowsOf(groups),
-            groupCount,
-            new Vector[] {piece.values()},
-            piece.values().size());
-      }
-    } else {
-      List<Evaluator> inputs =
-          sortKeys.isEmpty()
-              ? arguments
-              : Stream.concat(arguments.stream(), sortKeys.stream()).toList();
-      states.add(groups, groupCount, Evaluator.evaluateAll(inputs, rows, run), rows.size());
+      List<Piece> pieces = arguments.getFirst().pieces(rows, run);
+      return () ->
+          pieces.forEach(piece ->
+              states.add(piece.sameRowsOf(groups), groupCount, new Vector[] {piece.values()}, piece.values().size()));
     }
+    List<Evaluator> inputs =
+        sortKeys.isEmpty() ? arguments : Stream.concat(arguments.stream(), sortKeys.stream()).toList();
+    Vector[] values = Evaluator.evaluateAll(inputs, rows, run);
+    return () -> states.add(groups, groupCount, values, rows.size());
   }
 }

@@ -97,14 +97,14 @@ public record HashJoin(JoinSpec spec, Operator probe, Operator build) implements
   private static RowStream spilled(
       JoinSpec spec, Run run, RowStream probes, List<Spool> spools, int level) {
     if (spec.keyTypes().isEmpty() || level == Partitions.MAX_LEVEL) {
-      return byBlocks(spec, run, probes, spools);
+      return new BlockJoin(spec, run, probes, spools).rows();
     }
-    Partitions buildParts = new Partitions(run, spec.keyTypes(), level);
+    Partitions buildParts = new Partitions(run, spec.keyTypes(), level).spreadingNulls(!spec.nullsMatch());
     for (Spool spool : spools) {
       spool.read().forEach(buildParts::add);
       spool.discard();
     }
-    Partitions probeParts = new Partitions(run, spec.keyTypes(), level);
+    Partitions probeParts = new Partitions(run, spec.keyTypes(), level).spreadingNulls(!spec.nullsMatch());
     probes.forEach(probeParts::add);
     return RowStream.concat(
         IntStream.range(0, Partitions.COUNT)
@@ -112,19 +112,5 @@ public record HashJoin(JoinSpec spec, Operator probe, Operator build) implements
                 RowStream.deferred(() ->
                     join(spec, run, probeParts.drain(i), List.of(buildParts.drain(i)), level + 1)))
             .toList());
-  }
-
-  /** For rows that no hash can part: reads the whole build side again for each probe batch. */
-  private static RowStream byBlocks(JoinSpec spec, Run run, RowStream probes, List<Spool> spools) {
-    if (spec.mode() != JoinMode.INNER) {
-      throw Reservation.exhausted("the rows of one key in an outer join");
-    }
-    return probes
-        .flatMap(rows ->
-            RowStream.concat(spools.stream().map(Spool::read).toList())
-                .flatMap(block ->
-                    new JoinTable(spec, List.of(block.toBatch()), new Reservation(run))
-                        .probe(rows, run)))
-        .then(() -> spools.forEach(Spool::discard));
   }
 }

@@ -129,7 +129,7 @@ final class JoinTable {
     memory.release();
   }
 
-  private RowStream leftovers() {
+  RowStream leftovers() {
     if (!spec.mode().tracksBuildRows()) {
       return RowStream.EMPTY;
     }

@@ -67,6 +67,11 @@ final class Probe implements RowStream {
     return null;
   }
 
+  /** Whether a probe row has met a build row so far. An inner join does not keep track. */
+  boolean hasMatched(int probe) {
+    return matched[probe];
+  }
+
   private Pairs candidates() {
     int capacity =
         (int)

@@ -26,12 +26,20 @@ public final class Partitions {
   private final List<TypeCodec> codecs;
   private final int level;
   private final @Nullable SpillFile[] files = new SpillFile[COUNT];
+ private boolean spreadsNulls;
+ private int nextForNulls;
 
   /** The keys are the rows' first columns. Each {@code level} hashes differently. */
   public Partitions(Run run, List<SqlType> keyTypes, int level) {
     this.run = run;
     this.codecs = keyTypes.stream().map(Types::codec).toList();
     this.level = level;
+  }
+
+  /** For rows that meet no other if a key is NULL. No hash could part those, so they take turns. */
+  public Partitions spreadingNulls(boolean spread) {
+    spreadsNulls = spread;
+    return this;
   }
 
   public void add(Rows rows) {
@@ -63,6 +71,12 @@ public final class Partitions {
   }
 
   private int partitionOf(Rows rows, int row) {
+    for (int key = 0; spreadsNulls && key < codecs.size(); key++) {
+      if (rows.column(key).get(row) == null) {
+        nextForNulls = (nextForNulls + 1) % COUNT;
+        return nextForNulls;
+      }
+    }
     return Math.floorMod(hash(rows, row, codecs, level), COUNT);
   }
 

@@ -1,5 +1,7 @@
 package turntable.sql.memory;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import turntable.net.Deadline;
 import turntable.sql.SqlException;
@@ -17,6 +19,9 @@ public final class Charge implements AutoCloseable {
   private final MemoryAccount account;
   private final String purpose;
   private final AtomicLong held = new AtomicLong();
+
+  /** The statement or session that last added to it, while it holds anything. */
+  private volatile @Nullable WorkMemory owner;
 
   Charge(MemoryAccount account, String purpose) {
     this.account = account;
@@ -39,6 +44,11 @@ public final class Charge implements AutoCloseable {
     return take(bytes, account.spillLimit());
   }
 
+  /** For what any number of clients may hold at once, and so must leave short statements their part. */
+  public boolean addIfRoom(long bytes) {
+    return take(bytes, account.largestCharge());
+  }
+
   /** For what must stay in memory. It never waits. */
   public boolean tryAdd(long bytes) {
     return take(bytes, isSmall(bytes) ? account.capacity() : account.largestCharge());
@@ -47,8 +57,7 @@ public final class Charge implements AutoCloseable {
   /** As {@link #tryAdd}, but throws 53200 if it could never fit, and 40001 if it might later. */
   public void add(long bytes) {
     if (!tryAdd(bytes)) {
-      requireThatItCouldFit(held.get() + bytes);
-      throw busy();
+      throw refusal(bytes, account.largestCharge());
     }
   }
 
@@ -61,7 +70,7 @@ public final class Charge implements AutoCloseable {
     requireThatItCouldFit(held.get() + bytes);
     Patience patience = new Patience(deadline, () -> {});
     if (newcomer) {
-      settle(bytes, account.awaitFirst(bytes, account.largestCharge(), false, patience));
+      settle(bytes, account.largestCharge(), account.awaitFirst(bytes, account.largestCharge(), false, patience));
     } else {
       addMore(bytes, patience);
     }
@@ -72,14 +81,51 @@ public final class Charge implements AutoCloseable {
     boolean _ = take(bytes, Long.MAX_VALUE);
   }
 
-  /** Throws 53200 unless an idle node would have room for a charge of this size. */
+  /** Throws 53200 unless an idle node would have room for this size, beside its owner's others. */
   public void requireThatItCouldFit(long bytes) {
-    if (bytes > account.largestCharge()) {
-      throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory")
-          .with(
-              'D',
-              "The node has no memory for %s: one piece of work may hold %d MB."
-                  .formatted(purpose, account.largestCharge() >> 20));
+    if (bytes + heldBesides() > account.largestCharge()) {
+      throw tooLarge();
+    }
+  }
+
+  private SqlException tooLarge() {
+    return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory")
+        .with(
+            'D',
+            "The node has no memory for %s: one session's work may hold %d MB."
+                .formatted(purpose, account.largestCharge() >> 20));
+  }
+
+  /** A node is never quite idle, so work that needs nearly all of the limit gains nothing by a retry. */
+  private SqlException refusal(long more, long limit) {
+    return held.get() + more + heldBesides() > limit - limit / 16 ? tooLarge() : busy();
+  }
+
+  /** What the other charges of this thread's statement or session hold of the same account. */
+  private long heldBesides() {
+    WorkMemory asker = WorkMemory.current();
+    long bytes = 0;
+    for (Charge other : asker == null ? Set.<Charge>of() : asker.charges) {
+      bytes += !other.equals(this) && other.account.equals(account) ? other.bytes() : 0;
+    }
+    return bytes;
+  }
+
+  private void noteTaken(long bytes) {
+    held.addAndGet(bytes);
+    WorkMemory asker = WorkMemory.current();
+    if (asker != null && !asker.equals(owner)) {
+      disown();
+      owner = asker;
+      asker.charges.add(this);
+    }
+  }
+
+  private void disown() {
+    WorkMemory last = owner;
+    if (last != null) {
+      owner = null;
+      last.charges.remove(this);
     }
   }
 
@@ -91,34 +137,28 @@ public final class Charge implements AutoCloseable {
 
   void awaitTurn(long bytes, boolean halted, boolean query, Patience patience) {
     long limit = account.turnLimit();
-    settle(
-        bytes,
-        halted
+    settle(bytes, limit, halted
             ? account.awaitHalted(bytes, limit, query, patience)
             : account.awaitFirst(bytes, limit, query, patience));
   }
 
   void addTurnFirst(long bytes, Patience patience) {
-    settle(bytes, account.awaitMore(held.get() + 1, bytes, account.turnLimit(), patience));
+    settle(bytes, account.turnLimit(), account.awaitMore(held.get() + 1, bytes, account.turnLimit(), patience));
   }
 
   void addMore(long bytes, Patience patience) {
-    settle(bytes, account.awaitMore(held.get(), bytes, account.largestCharge(), patience));
+    settle(bytes, account.largestCharge(), account.awaitMore(held.get(), bytes, account.largestCharge(), patience));
   }
 
-  private void settle(long bytes, boolean taken) {
-    if (!taken) {
-      throw busy();
-    }
-    held.addAndGet(bytes);
+  private void settle(long bytes, long limit, boolean taken) { if (!taken) { throw refusal(bytes, limit); } noteTaken(bytes);
   }
 
   /** Gives back this much, or all that is held if that is less. */
   public void remove(long bytes) {
     long before = held.getAndUpdate(now -> now - Math.min(now, bytes));
     if (before > 0) {
-      account.giveBack(Math.min(before, bytes));
-    }
+      account.giveBack(Math.min(before, bytes)); }
+ if (before <= bytes) { disown(); }
   }
 
   @Override
@@ -132,8 +172,7 @@ public final class Charge implements AutoCloseable {
 
   private boolean take(long bytes, long limit) {
     boolean taken = account.take(bytes, limit);
-    if (taken) {
-      held.addAndGet(bytes);
+    if (taken) { noteTaken(bytes);
     }
     return taken;
   }

@@ -1,5 +1,7 @@
 package turntable.sql.memory;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -40,6 +42,9 @@ public final class WorkMemory {
   private volatile Runnable pause;
   private final Allowance allowance;
   private final boolean confined;
+
+  /** Every charge that has grown under it and is not empty, its own included. */
+  final Set<Charge> charges = ConcurrentHashMap.newKeySet();
 
   // Guarded by this.
   private long state;

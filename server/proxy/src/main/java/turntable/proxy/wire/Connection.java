@@ -1,5 +1,6 @@
 package turntable.proxy.wire;
 
+import turntable.sql.memory.Charge;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -34,6 +35,9 @@ public final class Connection {
    */
   private static final int MAX_QUEUED_BYTES = 1 << 19;
 
+  /** It pauses at this much unless the account has room for the whole queue. */
+  private static final int FREE_QUEUED_BYTES = 1 << 14;
+
   /** What a queued message costs besides its body. */
   private static final int MESSAGE_OVERHEAD_BYTES = 96;
 
@@ -46,7 +50,8 @@ public final class Connection {
 
   private final Queue<Message> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final Replies replies = new Replies(this::send);
+  private final Charge queueRoom;
+ private final Replies replies = new Replies(this::send);
 
   /**
    * The thread that last waited here: the session's own, or during COPY one that pulls its rows.
@@ -75,6 +80,7 @@ public final class Connection {
       MemoryAccount account,
       Consumer<Connection> serve) {
     this.account = account;
+ this.queueRoom = account.open("queued messages");
     this.channel = channel;
     this.tls = tls;
     this.server = EagerThreads.unstarted("session", () -> serve.accept(this));
@@ -160,7 +166,11 @@ public final class Connection {
     if (next.isCharged()) {
       inHand.add(next);
     }
-    if (queuedBytes.addAndGet(-cost(next)) < MAX_QUEUED_BYTES / 2 && paused) {
+    long queued = queuedBytes.addAndGet(-cost(next));
+    if (queued == 0 && queueRoom.bytes() > 0) {
+      queueRoom.close();
+    }
+    if (paused && queued < queueLimit() / 2) {
       channel.eventLoop().execute(this::throttle);
     }
     return next;
@@ -170,7 +180,7 @@ public final class Connection {
   public long bytesToWorkOn() {
     long bytes = 0;
     for (Message message : inHand) {
-      bytes += (Framer.COPIES - 1L) * message.length();
+      bytes += message.length() > Framer.MAX_LIGHT_BYTES ? (Framer.COPIES - 1L) * message.length() : 0;
     }
     return bytes;
   }
@@ -200,7 +210,7 @@ public final class Connection {
     }
     release();
     finish(new ConnectionEnded(null));
-    channel.eventLoop().execute(() -> inbox.forEach(Message::release));
+    channel.eventLoop().execute(() -> { inbox.forEach(Message::release); queueRoom.close(); });
     var _ = channel.writeAndFlush(replies.drain()).addListener(ChannelFutureListener.CLOSE);
     if (!channel.isWritable()) {
       var _ = channel.close();
@@ -243,8 +253,12 @@ public final class Connection {
    */
   private void throttle() {
     paused = true;
-    paused = queuedBytes.get() >= MAX_QUEUED_BYTES;
+    paused = queuedBytes.get() >= queueLimit();
     channel.config().setAutoRead(!paused);
+  }
+
+  private int queueLimit() {
+    return queueRoom.bytes() > 0 ? MAX_QUEUED_BYTES : FREE_QUEUED_BYTES;
   }
 
   private static int cost(Message message) {
@@ -278,8 +292,12 @@ public final class Connection {
     private void enqueue(Message message) {
       saidGoodbye = message.type() == 'X';
       received = ++count;
+      if (queuedBytes.get() + cost(message) >= FREE_QUEUED_BYTES && queueRoom.bytes() == 0) {
+        boolean _ = queueRoom.addIfHalfFree(MAX_QUEUED_BYTES);
+      }
+      long queued = queuedBytes.addAndGet(cost(message));
       inbox.add(message);
-      if (queuedBytes.addAndGet(cost(message)) >= MAX_QUEUED_BYTES && !paused) {
+      if (queued >= queueLimit() && !paused) {
         throttle();
       }
     }

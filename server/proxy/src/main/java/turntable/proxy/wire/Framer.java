@@ -19,7 +19,10 @@ final class Framer {
   private static final int MAX_UNAUTHENTICATED_BYTES = 10_000;
 
   /** Smaller messages are not worth counting against the account. */
-  private static final int MAX_FREE_BYTES = 1 << 18;
+  private static final int MAX_FREE_BYTES = 1 << 14;
+
+  /** A longer message makes its statement heavy, and must leave room for its copies. */
+  static final int MAX_LIGHT_BYTES = 1 << 18;
 
   /** How many copies of a message may exist while it is worked on, itself included. */
   static final int COPIES = 6;
@@ -89,7 +92,7 @@ final class Framer {
     }
     Charge charge = account.open("a message of " + length + " bytes");
     charge.requireThatItCouldFit((long) length * COPIES);
-    if (!charge.addIfHalfFree(length)) {
+    if (!(length <= MAX_LIGHT_BYTES ? charge.addIfRoom(length) : charge.addIfHalfFree(length))) {
       throw charge.busy();
     }
     return charge;
