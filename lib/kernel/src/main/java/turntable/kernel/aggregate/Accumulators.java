@@ -1,7 +1,5 @@
 package turntable.kernel.aggregate;
 
-import turntable.sql.type.TypeKind;
-import turntable.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.ValueMeter;
 import turntable.kernel.vector.Form;
@@ -11,6 +9,8 @@ import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.Functions;
 import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /** The function's own accumulator for each group, given every row in order. */
 final class Accumulators implements States {

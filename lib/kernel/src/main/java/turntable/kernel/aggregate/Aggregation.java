@@ -1,12 +1,7 @@
 package turntable.kernel.aggregate;
 
-import turntable.sql.plan.Plans;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Exprs;
-import turntable.sql.SqlState;
-import turntable.sql.SqlException;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +14,14 @@ import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.sort.Ordering;
 import turntable.kernel.vector.Vector;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
 import turntable.sql.type.SqlType;
 
@@ -39,7 +39,8 @@ public record Aggregation(
     boolean distinct,
     List<Evaluator> sortKeys,
     Ordering arrangement,
-    List<SqlType> groupAndArgumentTypes, boolean repeatable) {
+    List<SqlType> groupAndArgumentTypes,
+    boolean repeatable) {
   public static Aggregation compile(AggregateCall call, Compiler compiler) {
     List<SqlType> types = new ArrayList<>(List.of(SqlType.INT8));
     call.arguments().forEach(argument -> types.add(argument.type()));
@@ -59,10 +60,21 @@ public record Aggregation(
         filter == null ? null : compiler.compile(filter),
         call.distinct(),
         sortKeys,
-        new Ordering(keys), types,
-        Stream.of(call.arguments().stream(), call.order().stream().map(SortKey::value), Stream.ofNullable(filter))
+        new Ordering(keys),
+        types,
+        Stream.of(
+                call.arguments().stream(),
+                call.order().stream().map(SortKey::value),
+                Stream.ofNullable(filter))
             .flatMap(each -> each)
-            .noneMatch(expr -> Exprs.any(expr, node -> Compiler.isVolatile(node) || (Exprs.subquery(node) instanceof Plan query && Plans.anyExpression(query, Compiler::isVolatile)))));
+            .noneMatch(expr -> Exprs.any(expr, Aggregation::hasEffect)));
+  }
+
+  private static boolean hasEffect(Expr node) {
+    Plan query = Exprs.subquery(node);
+    return query == null
+        ? Compiler.isVolatile(node)
+        : Plans.anyExpression(query, Compiler::isVolatile);
   }
 
   States newStates(Run run) {
@@ -85,7 +97,12 @@ public record Aggregation(
       // The values on the way may fit for fewer rows at a time.
       int half = rows.size() / 2;
       add(states, rows.slice(0, half), Arrays.copyOf(groups, half), groupCount, run);
-      add(states, rows.slice(half, rows.size() - half), Arrays.copyOfRange(groups, half, rows.size()), groupCount, run);
+      add(
+          states,
+          rows.slice(half, rows.size() - half),
+          Arrays.copyOfRange(groups, half, rows.size()),
+          groupCount,
+          run);
       return;
     }
     addition.run();
@@ -101,15 +118,22 @@ public record Aggregation(
     }
     if (states instanceof ExactSums sums) {
       if (arguments.getFirst() instanceof ColumnValue(int column)) {
-        return () -> sums.add(groups, groupCount, rows.source(column), rows.places(column), rows.size());
+        return () ->
+            sums.add(groups, groupCount, rows.source(column), rows.places(column), rows.size());
       }
       List<Piece> pieces = arguments.getFirst().pieces(rows, run);
       return () ->
           pieces.forEach(piece ->
-              states.add(piece.sameRowsOf(groups), groupCount, new Vector[] {piece.values()}, piece.values().size()));
+              states.add(
+                  piece.sameRowsOf(groups),
+                  groupCount,
+                  new Vector[] {piece.values()},
+                  piece.values().size()));
     }
     List<Evaluator> inputs =
-        sortKeys.isEmpty() ? arguments : Stream.concat(arguments.stream(), sortKeys.stream()).toList();
+        sortKeys.isEmpty()
+            ? arguments
+            : Stream.concat(arguments.stream(), sortKeys.stream()).toList();
     Vector[] values = Evaluator.evaluateAll(inputs, rows, run);
     return () -> states.add(groups, groupCount, values, rows.size());
   }

@@ -3,18 +3,11 @@ package turntable.kernel.join;
 import java.util.BitSet;
 import java.util.List;
 import turntable.kernel.eval.Selection;
-import turntable.kernel.hash.KeyTable;
-import turntable.kernel.runtime.KeyHint;
-import turntable.kernel.runtime.Operator;
-import turntable.kernel.runtime.Parallel;
 import turntable.kernel.runtime.Reservation;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
-import turntable.kernel.spill.Partitions;
 import turntable.kernel.spill.Spool;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.Batches;
 
 /**
  * Joins a build side that is too large for memory and that no hash can part. It makes a table of
@@ -41,7 +34,8 @@ final class BlockJoin {
 
   RowStream rows() {
     RowStream blocks = RowStream.concat(builds.stream().map(Spool::read).toList());
-    return RowStream.concat(List.of(blocks.flatMap(this::join), RowStream.deferred(this::probesOwed)))
+    return RowStream.concat(
+            List.of(blocks.flatMap(this::join), RowStream.deferred(this::probesOwed)))
         .then(() -> {
           builds.forEach(Spool::discard);
           probes.discard();
@@ -62,14 +56,22 @@ final class BlockJoin {
         };
     JoinTable table =
         new JoinTable(
-            new JoinSpec(mode, spec.keyTypes(), spec.nullsMatch(), spec.probeTypes(), spec.buildTypes(), spec.residual()),
+            new JoinSpec(
+                mode,
+                spec.keyTypes(),
+                spec.nullsMatch(),
+                spec.probeTypes(),
+                spec.buildTypes(),
+                spec.residual()),
             List.of(block.toBatch()),
             new Reservation(run));
     place = 0;
     return RowStream.concat(
         List.of(
             probes.read().flatMap(rows -> probe(table, rows)),
-            spec.mode().tracksBuildRows() ? RowStream.deferred(table::leftovers) : RowStream.EMPTY));
+            spec.mode().tracksBuildRows()
+                ? RowStream.deferred(table::leftovers)
+                : RowStream.EMPTY));
   }
 
   private RowStream probe(JoinTable table, Rows rows) {

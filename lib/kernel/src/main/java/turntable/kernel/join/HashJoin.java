@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Operator;
 import turntable.kernel.runtime.Parallel;
-import turntable.kernel.runtime.Reservation;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
@@ -99,12 +98,14 @@ public record HashJoin(JoinSpec spec, Operator probe, Operator build) implements
     if (spec.keyTypes().isEmpty() || level == Partitions.MAX_LEVEL) {
       return new BlockJoin(spec, run, probes, spools).rows();
     }
-    Partitions buildParts = new Partitions(run, spec.keyTypes(), level).spreadingNulls(!spec.nullsMatch());
+    Partitions buildParts =
+        new Partitions(run, spec.keyTypes(), level).spreadingNulls(!spec.nullsMatch());
     for (Spool spool : spools) {
       spool.read().forEach(buildParts::add);
       spool.discard();
     }
-    Partitions probeParts = new Partitions(run, spec.keyTypes(), level).spreadingNulls(!spec.nullsMatch());
+    Partitions probeParts =
+        new Partitions(run, spec.keyTypes(), level).spreadingNulls(!spec.nullsMatch());
     probes.forEach(probeParts::add);
     return RowStream.concat(
         IntStream.range(0, Partitions.COUNT)

@@ -26,8 +26,8 @@ public final class Partitions {
   private final List<TypeCodec> codecs;
   private final int level;
   private final @Nullable SpillFile[] files = new SpillFile[COUNT];
- private boolean spreadsNulls;
- private int nextForNulls;
+  private boolean spreadsNulls;
+  private int nextForNulls;
 
   /** The keys are the rows' first columns. Each {@code level} hashes differently. */
   public Partitions(Run run, List<SqlType> keyTypes, int level) {

@@ -1,8 +1,8 @@
 package turntable.sql.memory;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -44,7 +44,9 @@ public final class Charge implements AutoCloseable {
     return take(bytes, account.spillLimit());
   }
 
-  /** For what any number of clients may hold at once, and so must leave short statements their part. */
+  /**
+   * For what any number of clients may hold at once, and so must leave short statements their part.
+   */
   public boolean addIfRoom(long bytes) {
     return take(bytes, account.largestCharge());
   }
@@ -70,7 +72,10 @@ public final class Charge implements AutoCloseable {
     requireThatItCouldFit(held.get() + bytes);
     Patience patience = new Patience(deadline, () -> {});
     if (newcomer) {
-      settle(bytes, account.largestCharge(), account.awaitFirst(bytes, account.largestCharge(), false, patience));
+      settle(
+          bytes,
+          account.largestCharge(),
+          account.awaitFirst(bytes, account.largestCharge(), false, patience));
     } else {
       addMore(bytes, patience);
     }
@@ -96,7 +101,10 @@ public final class Charge implements AutoCloseable {
                 .formatted(purpose, account.largestCharge() >> 20));
   }
 
-  /** A node is never quite idle, so work that needs nearly all of the limit gains nothing by a retry. */
+  /**
+   * A node is never quite idle, so work that needs nearly all of the limit gains nothing by a
+   * retry.
+   */
   private SqlException refusal(long more, long limit) {
     return held.get() + more + heldBesides() > limit - limit / 16 ? tooLarge() : busy();
   }
@@ -137,28 +145,44 @@ public final class Charge implements AutoCloseable {
 
   void awaitTurn(long bytes, boolean halted, boolean query, Patience patience) {
     long limit = account.turnLimit();
-    settle(bytes, limit, halted
+    settle(
+        bytes,
+        limit,
+        halted
             ? account.awaitHalted(bytes, limit, query, patience)
             : account.awaitFirst(bytes, limit, query, patience));
   }
 
   void addTurnFirst(long bytes, Patience patience) {
-    settle(bytes, account.turnLimit(), account.awaitMore(held.get() + 1, bytes, account.turnLimit(), patience));
+    settle(
+        bytes,
+        account.turnLimit(),
+        account.awaitMore(held.get() + 1, bytes, account.turnLimit(), patience));
   }
 
   void addMore(long bytes, Patience patience) {
-    settle(bytes, account.largestCharge(), account.awaitMore(held.get(), bytes, account.largestCharge(), patience));
+    settle(
+        bytes,
+        account.largestCharge(),
+        account.awaitMore(held.get(), bytes, account.largestCharge(), patience));
   }
 
-  private void settle(long bytes, long limit, boolean taken) { if (!taken) { throw refusal(bytes, limit); } noteTaken(bytes);
+  private void settle(long bytes, long limit, boolean taken) {
+    if (!taken) {
+      throw refusal(bytes, limit);
+    }
+    noteTaken(bytes);
   }
 
   /** Gives back this much, or all that is held if that is less. */
   public void remove(long bytes) {
     long before = held.getAndUpdate(now -> now - Math.min(now, bytes));
     if (before > 0) {
-      account.giveBack(Math.min(before, bytes)); }
- if (before <= bytes) { disown(); }
+      account.giveBack(Math.min(before, bytes));
+    }
+    if (before <= bytes) {
+      disown();
+    }
   }
 
   @Override
@@ -172,7 +196,8 @@ public final class Charge implements AutoCloseable {
 
   private boolean take(long bytes, long limit) {
     boolean taken = account.take(bytes, limit);
-    if (taken) { noteTaken(bytes);
+    if (taken) {
+      noteTaken(bytes);
     }
     return taken;
   }

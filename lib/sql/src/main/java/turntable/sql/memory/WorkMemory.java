@@ -1,10 +1,10 @@
 package turntable.sql.memory;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -54,6 +54,19 @@ class WorkMemoryTest {
   }
 
   @Test
+  void workThatIsInItsOwnWayIsNotToldToTryAgain() {
+    Charge first = account.open("one cursor");
+    Charge second = account.open("another");
+    WorkMemory session = impatient();
+    session.during(() -> first.add(80 * MB));
+    assertThatThrownBy(() -> session.during(() -> second.add(40 * MB))).hasMessage("out of memory");
+    assertThatThrownBy(() -> impatient().during(() -> second.add(40 * MB)))
+        .hasMessageContaining("other work holds");
+    first.close();
+    session.during(() -> second.add(40 * MB));
+  }
+
+  @Test
   void aQueryThatIsAlwaysHeavyWaitsBeforeItStarts() {
     Habit habit = new Habit();
     for (int run = 0; run < 10; run++) {

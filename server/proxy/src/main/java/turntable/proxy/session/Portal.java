@@ -9,9 +9,12 @@ import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.ValueSizes;
 
 /** A statement with its parameters, made by Bind or by DECLARE. */
 final class Portal {
+  private static final int COPIES = 3;
+
   private final Prepared statement;
   private final String text;
   private final List<@Nullable Object> parameters;
@@ -32,6 +35,15 @@ final class Portal {
     this.parameters = parameters;
     this.formats = formats;
     this.cancellation = cancellation;
+  }
+
+  /** What it keeps beside rows. Its run has copies of its parameters, and its plan of its text. */
+  long bytes() {
+    long bytes = text.length();
+    for (Object parameter : parameters) {
+      bytes += ValueSizes.of(parameter);
+    }
+    return COPIES * bytes;
   }
 
   Prepared statement() {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.MemoryAccount;
 
 /**
  * A session's portals and cursors, which share their names. They end with their transaction unless
@@ -18,9 +19,11 @@ final class Portals {
   /** Each may keep a query open on an engine. */
   private static final int MAX_PORTALS = 1000;
 
-  private record Numbered(long number, Portal portal) {}
+  private record Numbered(long number, Portal portal, long bytes) {}
 
   private final Map<String, Numbered> byName = new HashMap<>();
+  private final Holdings memory = new Holdings(MemoryAccount.ofHeap(), "this session's cursors");
+  private long bytes;
   private long opened;
   private long openedBeforeTransaction;
 
@@ -40,7 +43,11 @@ final class Portals {
       close(name);
     }
     requireFree(name);
-    byName.put(name, new Numbered(opened++, portal));
+    // The unnamed one has only the message that made it, and is replaced by the next.
+    Numbered added = new Numbered(opened++, portal, name.isEmpty() ? 0 : portal.bytes());
+    byName.put(name, added);
+    bytes += added.bytes();
+    memory.require(bytes);
   }
 
   @Nullable Portal find(String name) {
@@ -61,8 +68,14 @@ final class Portals {
   void close(String name) {
     Numbered closed = byName.remove(name);
     if (closed != null) {
-      closed.portal().close();
+      close(closed);
     }
+  }
+
+  private void close(Numbered removed) {
+    removed.portal().close();
+    bytes -= removed.bytes();
+    memory.shrinkTo(bytes);
   }
 
   List<SessionInfo.CursorInfo> list() {
@@ -121,7 +134,7 @@ final class Portals {
         .removeIf(each -> {
           boolean closing = test.test(each);
           if (closing) {
-            each.portal().close();
+            close(each);
           }
           return closing;
         });

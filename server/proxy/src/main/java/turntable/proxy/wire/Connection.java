@@ -1,6 +1,5 @@
 package turntable.proxy.wire;
 
-import turntable.sql.memory.Charge;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -23,6 +22,7 @@ import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.net.Trace;
 import turntable.sql.SqlException;
+import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
 
 /** One client's socket, as the thread that serves it sees it. That thread's calls block. */
@@ -51,7 +51,7 @@ public final class Connection {
   private final Queue<Message> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Charge queueRoom;
- private final Replies replies = new Replies(this::send);
+  private final Replies replies = new Replies(this::send);
 
   /**
    * The thread that last waited here: the session's own, or during COPY one that pulls its rows.
@@ -80,7 +80,7 @@ public final class Connection {
       MemoryAccount account,
       Consumer<Connection> serve) {
     this.account = account;
- this.queueRoom = account.open("queued messages");
+    this.queueRoom = account.open("queued messages");
     this.channel = channel;
     this.tls = tls;
     this.server = EagerThreads.unstarted("session", () -> serve.accept(this));
@@ -180,7 +180,8 @@ public final class Connection {
   public long bytesToWorkOn() {
     long bytes = 0;
     for (Message message : inHand) {
-      bytes += message.length() > Framer.MAX_LIGHT_BYTES ? (Framer.COPIES - 1L) * message.length() : 0;
+      bytes +=
+          message.length() > Framer.MAX_LIGHT_BYTES ? (Framer.COPIES - 1L) * message.length() : 0;
     }
     return bytes;
   }
@@ -210,7 +211,12 @@ public final class Connection {
     }
     release();
     finish(new ConnectionEnded(null));
-    channel.eventLoop().execute(() -> { inbox.forEach(Message::release); queueRoom.close(); });
+    channel
+        .eventLoop()
+        .execute(() -> {
+          inbox.forEach(Message::release);
+          queueRoom.close();
+        });
     var _ = channel.writeAndFlush(replies.drain()).addListener(ChannelFutureListener.CLOSE);
     if (!channel.isWritable()) {
       var _ = channel.close();

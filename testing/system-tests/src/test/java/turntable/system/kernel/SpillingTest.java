@@ -47,6 +47,7 @@ class SpillingTest {
         "SELECT g, last_value(v) OVER w, min(g) OVER w FROM %1$s WINDOW w AS (ORDER BY v GROUPS BETWEEN 1 PRECEDING AND 2 FOLLOWING EXCLUDE GROUP) ORDER BY g",
         "SELECT g %% 61, cardinality(array_agg(s)), md5(string_agg(s, ',' ORDER BY g DESC)), count(*) FROM %1$s GROUP BY 1 ORDER BY 1",
         "SELECT g %% 61, array_agg(DISTINCT v) FILTER (WHERE g %% 61 BETWEEN 9 AND 40), percentile_cont(0.5) WITHIN GROUP (ORDER BY v) FROM %1$s GROUP BY 1 ORDER BY 1",
+        "SELECT count(*), count(b.g), sum(a.g) FROM (SELECT g, s, CASE WHEN g < 9 THEN g END AS r FROM %1$s) a FULL JOIN (SELECT g, s, CASE WHEN g > 4 AND g < 20 THEN g END AS r FROM %1$s) b ON a.r = b.r",
         "SELECT count(*), sum(g) FROM %1$s WHERE g * 3001 NOT IN (SELECT g * 6002 FROM %1$s)",
         "SELECT g, s || v IN (SELECT s || k FROM %1$s), s || v NOT IN (SELECT s || v FROM %1$s WHERE k > 0) FROM %1$s ORDER BY g",
         "SELECT g, (s, v) NOT IN (SELECT s, v + g %% 2 FROM %1$s) FROM %1$s WHERE k = 1 ORDER BY g"
@@ -58,6 +59,39 @@ class SpillingTest {
           .isEqualTo(TextRows.of(oracle, sql));
       assertThat(spill.resolve("files")).as("made for the first temporary file").exists();
       assertThat(little.reservedBytes()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*), count(b.g), sum(a.g), sum(b.g) FROM %2$s a LEFT JOIN %1$s b ON %3$s",
+        "SELECT count(*), count(a.g), sum(a.g), sum(b.g) FROM %2$s a RIGHT JOIN %1$s b ON %3$s",
+        "SELECT count(*), count(a.g), count(b.g), sum(a.g), sum(b.g) FROM %2$s a FULL JOIN %1$s b ON %3$s",
+        "SELECT count(*), sum(g) FROM %2$s a WHERE EXISTS (SELECT FROM %1$s b WHERE a.k = b.k)",
+        "SELECT count(*), sum(g) FROM %2$s a WHERE NOT EXISTS (SELECT FROM %1$s b WHERE a.k = b.k)",
+        "SELECT count(*), sum(g) FROM %1$s b WHERE EXISTS (SELECT FROM %2$s a WHERE a.k = b.k)",
+        "SELECT count(*), sum(g) FROM %1$s b WHERE NOT EXISTS (SELECT FROM %2$s a WHERE a.k = b.k)"
+      })
+  void oneKeysRowsNeedNotFit(String query, @TempDir Path spill) throws SQLException {
+    String sameKey = "(SELECT g, g / 100000 AS k FROM generate_series(1, 12000) g)";
+    String fewOfIt =
+        "(SELECT g, CASE WHEN g % 1000 = 0 THEN 0 ELSE g END AS k FROM generate_series(1, 14000) g)";
+    spills(
+        query
+            .formatted(sameKey, fewOfIt, "a.k = b.k AND b.g BETWEEN a.g - 2100 AND a.g - 1500")
+            .replace("%", "%%"),
+        spill);
+  }
+
+  @Test
+  void anAggregateNeedsNoRoomForAllItsIntervalsOrItsArgumentsTexts(@TempDir Path spill)
+      throws SQLException {
+    String sql =
+        "SELECT sum(g * interval '1 s')::text, avg(g * interval '1 s')::text, max(length(repeat('x', g % 3000))) FROM generate_series(1, 30000) g";
+    try (Resources little = new Resources(400_000, spill, 0)) {
+      assertThat(new Database().query(sql, little, rows -> rows))
+          .isEqualTo(TextRows.of(oracle, sql));
     }
   }
 

@@ -76,7 +76,10 @@ public final class StagedRegion implements WrittenRegion {
   }
 
   private LockMode modeOf(@Nullable Row old, @Nullable Row row) {
-    return old != null && row != null && layout.keys(old).equals(layout.keys(row))
+    return old != null
+            && row != null
+            && old.id() == row.id()
+            && layout.keys(old).equals(layout.keys(row))
         ? LockMode.CHANGE
         : LockMode.CHANGE_KEY;
   }
