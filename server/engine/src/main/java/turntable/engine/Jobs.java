@@ -23,6 +23,7 @@ import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 
 /**
  * The requests under way on this node. Each runs on a virtual thread, and each failure becomes a
@@ -97,6 +98,7 @@ final class Jobs {
   private static Reply explain(Throwable failure) {
     return switch (failure) {
       case SqlException error -> Reply.Failed.of(error);
+      case Effort.Stopped stopped -> explain(stopped.reason());
       case AgainException again -> new Reply.Again(again.why());
       case RpcException _, BlobException _ -> {
         LOG.debug("A request could not reach the catalog or storage", failure);

@@ -10,13 +10,37 @@ public final class Effort {
   /** With steps of some nanoseconds, well under a millisecond. */
   private static final long STEPS_BETWEEN_PAUSES = 1 << 16;
 
+  /**
+   * Carries what a pause threw. Much code sets a value's error aside, or takes it to mean that a
+   * text does not bind, and some keeps the result. None of that may see a cancel.
+   */
+  public static final class Stopped extends RuntimeException {
+    private final RuntimeException reason;
+
+    private Stopped(RuntimeException reason) {
+      super(null, null, false, false);
+      this.reason = reason;
+    }
+
+    public RuntimeException reason() {
+      return reason;
+    }
+  }
+
   private long steps;
 
-  /** Throws if this thread's statement was cancelled, and gives way if it has had its turn. */
+  /**
+   * Throws {@link Stopped} if this thread's statement was cancelled, and gives way if it has had
+   * its turn.
+   */
   public static void pause() {
     WorkMemory work = WorkMemory.current();
     if (work != null) {
-      work.pause();
+      try {
+        work.pause();
+      } catch (RuntimeException reason) {
+        throw new Stopped(reason);
+      }
     }
   }
 

@@ -138,11 +138,20 @@ public final class WorkMemory {
 
   /** Makes this the current one, for the work. */
   public <T> T computing(Supplier<T> work) {
-    return ScopedValue.where(CURRENT, this).call(work::get);
+    boolean outermost = !CURRENT.isBound();
+    try {
+      return ScopedValue.where(CURRENT, this).call(work::get);
+    } catch (Effort.Stopped stopped) {
+      throw outermost ? stopped.reason() : stopped;
+    }
   }
 
   public void during(Runnable work) {
-    ScopedValue.where(CURRENT, this).run(work);
+    boolean _ =
+        computing(() -> {
+          work.run();
+          return true;
+        });
   }
 
   /** Call it before making a text or binary value of this length. It may wait, or throw. */

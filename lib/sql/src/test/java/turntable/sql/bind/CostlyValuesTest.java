@@ -72,6 +72,16 @@ class CostlyValuesTest {
   }
 
   @Test
+  void aCancelPassesCodeThatSetsAValuesErrorAside() {
+    // The binder leaves a cast that fails to the run.
+    String digits = "'[" + "1e100000,".repeat(100) + "2]'";
+    assertEnds(
+        "CASE WHEN b THEN " + digits + "::text::jsonb END",
+        PAUSES_BEFORE_CANCEL,
+        SqlState.QUERY_CANCELED);
+  }
+
+  @Test
   void aPowerOutOfRangeIsNotWorkedOut() {
     assertEnds(
         "power(1.0000001, 1e100000)", PAUSES_BEFORE_CANCEL, SqlState.NUMERIC_VALUE_OUT_OF_RANGE);

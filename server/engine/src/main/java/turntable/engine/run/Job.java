@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
@@ -46,6 +47,9 @@ public final class Job {
   /** Work checks for a cancel more often, so a longer slice may have been a wait. */
   private static final long SURELY_COMPUTING_NANOS = 20_000_000;
 
+  /** Work that has had this much is long by nature, and its turns among others are no wait. */
+  private static final long SHARING_NANOS = 100_000_000;
+
   /** An early read may prove useless, and a longer one gains next to nothing by its head start. */
   private static final long MAX_EARLY_NANOS = 3_000_000;
 
@@ -83,6 +87,10 @@ public final class Job {
   private boolean committing;
   private boolean leavesCommit;
 
+  /** Time in a queue for a thread that counts as a wait, and that no probe has been told of. */
+  private final AtomicLong starved = new AtomicLong();
+
+  private volatile BooleanSupplier queuedForThread = () -> true;
   private volatile @Nullable Thread thread;
   private volatile long sliceStart = arrived;
 
@@ -170,8 +178,13 @@ public final class Job {
       EagerThreads.giveWayIfDue();
       long resumed = System.nanoTime();
       sliceStart = resumed;
+      long queued = resumed - now;
+      if (!idle && (queued > STALL_NANOS || worked.get() < SHARING_NANOS)) {
+        starved.addAndGet(queued);
+        queued = 0;
+      }
       if (!idle && slice < SURELY_COMPUTING_NANOS) {
-        computed.addAndGet(slice + resumed - now);
+        computed.addAndGet(slice + queued);
       }
     }
   }
@@ -251,22 +264,22 @@ public final class Job {
 
   /**
    * Work, and any wait for a lock or a client, checks for a cancel all the time. A thread that is
-   * parked and does not is waiting on another node.
+   * parked and does not is waiting on another node, and one that is queued waits for this one.
    */
   private long stalledNanos() {
     Thread running = thread;
     long quiet = System.nanoTime() - sliceStart;
-    return idle
-            || queueing.isWaiting()
-            || quiet < STALL_NANOS
-            || running == null
-            || running.getState() == Thread.State.RUNNABLE
-        ? 0
-        : quiet;
+    boolean computes =
+        running != null
+            && running.getState() == Thread.State.RUNNABLE
+            && !queuedForThread.getAsBoolean();
+    long stalled = Math.max(starved.getAndSet(0), computes ? 0 : quiet);
+    return idle || queueing.isWaiting() || stalled < STALL_NANOS ? 0 : stalled;
   }
 
   public void runsOnThisThread() {
     thread = Thread.currentThread();
+    queuedForThread = EagerThreads.queueWatch();
     sliceStart = System.nanoTime() - (reads ? TIME_SLICE_NANOS - FIRST_SLICE_NANOS : 0);
   }
 

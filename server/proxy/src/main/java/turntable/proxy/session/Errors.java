@@ -13,6 +13,7 @@ import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 
 /** Keeps bad input, outages and our own bugs apart in what a client is told. */
 final class Errors {
@@ -26,6 +27,7 @@ final class Errors {
   static SqlException forClient(Throwable failure) {
     return switch (failure) {
       case SqlException error -> error;
+      case Effort.Stopped stopped -> forClient(stopped.reason());
       case ConnectionEnded ended -> throw ended;
       case StalePlanException _ -> definitionChanged();
       case RerunException rerun ->

@@ -400,6 +400,7 @@ final class Session {
     stopRunning();
     clock.pause();
     transaction.rollback();
+    transaction.memory().close();
     transaction.unlockSessionLocks();
     portals.closeAll();
     statements.discard();

@@ -107,5 +107,6 @@ final class SettingCommands {
           session.roles().setSessionUser(value, local, transaction.confirmedEntries());
       default -> settings.put(key, value, local);
     }
+    transaction.memory().chargeSettings();
   }
 }

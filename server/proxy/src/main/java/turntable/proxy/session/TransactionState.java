@@ -64,11 +64,13 @@ final class TransactionState {
       int pastSnapshot,
       boolean readOnly,
       DeferredChecks checks,
+      SessionMemory.Mark memory,
       int advisory) {}
 
   private final Services services;
   private final Settings settings;
   private final Portals portals;
+  private final SessionMemory memory;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<EntryChange> staged = new ArrayList<>();
   private final List<Deferred> atCommit = new ArrayList<>();
@@ -138,6 +140,7 @@ final class TransactionState {
     this.services = services;
     this.settings = settings;
     this.portals = portals;
+    this.memory = new SessionMemory(services.memory(), settings);
   }
 
   char status() {
@@ -554,7 +557,12 @@ final class TransactionState {
     }
   }
 
+  SessionMemory memory() {
+    return memory;
+  }
+
   void stage(EntryChange change) {
+    memory.chargeStaged(entryOf(change));
     if (RoleUse.keepsRights(change, this::entries)) {
       personal.add(change);
     }
@@ -594,17 +602,19 @@ final class TransactionState {
     return staged.isEmpty()
         ? List.of()
         : staged.stream()
-            .flatMap(change ->
-                Stream.ofNullable(
-                    change instanceof EntryChange.Create create
-                        ? create.entry()
-                        : change instanceof EntryChange.Replace replace ? replace.entry() : null))
+            .flatMap(change -> Stream.ofNullable(entryOf(change)))
             .filter(entry -> entry.kind() == Entry.Kind.INDEX)
             .map(entry -> (StoredObject.Index) StoredObject.fromBytes(entry.definition()))
             .filter(index -> index.kept() != null)
             .map(StoredObject.Index::tableId)
             .distinct()
             .toList();
+  }
+
+  private static @Nullable Entry entryOf(EntryChange change) {
+    return change instanceof EntryChange.Create create
+        ? create.entry()
+        : change instanceof EntryChange.Replace replace ? replace.entry() : null;
   }
 
   DeferredChecks checks() {
@@ -631,6 +641,7 @@ final class TransactionState {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can hold at most " + MAX_SAVEPOINTS + " savepoints");
     }
+    memory.chargeSavepoint(savepoints.isEmpty() ? null : savepoints.getLast().memory());
     savepoints.add(here(name));
   }
 
@@ -638,6 +649,7 @@ final class TransactionState {
     readOnly = savepoints.get(indexOf(name)).readOnly();
     savepoints.subList(indexOf(name), savepoints.size()).clear();
     timingBefore.tailMap(savepoints.size() + 1).clear();
+    memory.keepSavepointsTo(savepoints.isEmpty() ? null : savepoints.getLast().memory());
     work().releaseAfter(savepoints.isEmpty() ? null : savepoints.getLast().work());
   }
 
@@ -697,6 +709,7 @@ final class TransactionState {
     portals.endTransaction(committed);
     discardWork();
     settings.endTransaction(committed);
+    memory.endTransaction();
     savepoints.clear();
     atCommit.clear();
     truncated.clear();
@@ -771,6 +784,7 @@ final class TransactionState {
         pastSnapshot.size(),
         readOnly,
         checks,
+        memory.mark(),
         advisory == null ? 0 : advisory.mark());
   }
 
@@ -778,6 +792,7 @@ final class TransactionState {
     portals.closeSince(savepoint.portals());
     work().rollbackTo(savepoint.work());
     unstageFrom(savepoint.staged());
+    memory.undoTo(savepoint.memory());
     atCommit.subList(savepoint.deferred(), atCommit.size()).clear();
     truncated.subList(savepoint.truncated(), truncated.size()).clear();
     reads.forgetAfter(savepoint.reads());

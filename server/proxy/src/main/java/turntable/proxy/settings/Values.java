@@ -15,6 +15,10 @@ import turntable.sql.type.Zones;
 
 /** The settings at one moment, with those that every statement needs already read. Immutable. */
 public final class Values {
+  private static final int FIXED_BYTES = 256;
+  private static final int BYTES_PER_SETTING = 24;
+  private static final int BYTES_PER_SCHEMA = 64;
+
   private final Map<String, String> changed;
   private final ZoneId zone;
   private final List<String> searchPath;
@@ -142,6 +146,27 @@ public final class Values {
     }
     Parameter parameter = Parameters.find(key);
     return parameter == null ? null : parameter.initial();
+  }
+
+  /** About what it takes on the heap, beside the texts that it shares with {@code earlier}. */
+  public long bytesBeyond(@Nullable Values earlier) {
+    if (equals(earlier)) {
+      return 0;
+    }
+    long bytes = FIXED_BYTES;
+    for (Map.Entry<String, String> each : changed.entrySet()) {
+      boolean shared =
+          earlier != null && isSame(each.getValue(), earlier.changed.get(each.getKey()));
+      bytes +=
+          BYTES_PER_SETTING
+              + (shared ? 0 : 2L * (each.getKey().length() + each.getValue().length()));
+    }
+    return bytes + (long) BYTES_PER_SCHEMA * searchPath.size();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal text is another copy.
+  private static boolean isSame(String one, @Nullable String other) {
+    return one == other;
   }
 
   int changedCount() {

@@ -44,6 +44,16 @@ final class FramerTest {
   }
 
   @Test
+  void manyClientsCannotFillTheHeapWithMessagesOfMiddlingSize() {
+    List<Message> queued = new ArrayList<>();
+    for (int client = 0; client < 40; client++) {
+      queued.add(framer().next(message(250_000), true));
+    }
+    assertThat(queued.getFirst().body()).hasSize(250_000);
+    assertThatThrownBy(queued.getLast()::body).hasMessageContaining("other work holds the memory");
+  }
+
+  @Test
   void aStrangerMaySendLittle() {
     assertThatThrownBy(() -> framer().next(message(10_001), false))
         .hasMessage("invalid message length");

@@ -10,6 +10,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Transport;
+import turntable.sql.SqlException;
+import turntable.sql.memory.Effort;
 
 /**
  * One memory budget for everything that a node remembers of its tables. A hit takes no lock and
@@ -108,7 +110,7 @@ public final class SharedCache {
 
   /**
    * Runs one load at a time for each key, and only while what is wanted is still lacking. Those who
-   * wait on a load that fails, fail with it.
+   * wait on a load that fails, fail with it, unless the cause lay in the statement that ran it.
    */
   public <T> T inTurn(Object key, Supplier<Optional<T>> find, Supplier<T> load) {
     CompletableFuture<Boolean> mine = new CompletableFuture<>();
@@ -125,7 +127,7 @@ public final class SharedCache {
     try {
       return find.get().orElseGet(load);
     } catch (RuntimeException e) {
-      failure = e;
+      failure = e instanceof Effort.Stopped || e instanceof SqlException ? null : e;
       throw e;
     } finally {
       loading.remove(key);

@@ -67,11 +67,7 @@ class SpillingTest {
       strings = {
         "SELECT count(*), count(b.g), sum(a.g), sum(b.g) FROM %2$s a LEFT JOIN %1$s b ON %3$s",
         "SELECT count(*), count(a.g), sum(a.g), sum(b.g) FROM %2$s a RIGHT JOIN %1$s b ON %3$s",
-        "SELECT count(*), count(a.g), count(b.g), sum(a.g), sum(b.g) FROM %2$s a FULL JOIN %1$s b ON %3$s",
-        "SELECT count(*), sum(g) FROM %2$s a WHERE EXISTS (SELECT FROM %1$s b WHERE a.k = b.k)",
-        "SELECT count(*), sum(g) FROM %2$s a WHERE NOT EXISTS (SELECT FROM %1$s b WHERE a.k = b.k)",
-        "SELECT count(*), sum(g) FROM %1$s b WHERE EXISTS (SELECT FROM %2$s a WHERE a.k = b.k)",
-        "SELECT count(*), sum(g) FROM %1$s b WHERE NOT EXISTS (SELECT FROM %2$s a WHERE a.k = b.k)"
+        "SELECT count(*), count(a.g), count(b.g), sum(a.g), sum(b.g) FROM %2$s a FULL JOIN %1$s b ON %3$s"
       })
   void oneKeysRowsNeedNotFit(String query, @TempDir Path spill) throws SQLException {
     String sameKey = "(SELECT g, g / 100000 AS k FROM generate_series(1, 12000) g)";

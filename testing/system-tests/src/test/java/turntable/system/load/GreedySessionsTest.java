@@ -1,0 +1,83 @@
+package turntable.system.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import turntable.sql.memory.MemoryAccount;
+import turntable.system.EmbeddedCluster;
+import turntable.system.transactions.Client;
+
+/** What a session keeps between statements shows in its proxy's account, until it is given up. */
+@SuppressWarnings("NullAway.Init")
+class GreedySessionsTest {
+  private static final long MB = 1 << 20;
+
+  private final MemoryAccount account = MemoryAccount.ofHeap();
+  private Connection connection;
+  private Client client;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    connection = EmbeddedCluster.shared().connect();
+    client = new Client(connection, "greedy");
+    client.must("BEGIN");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    client.close();
+  }
+
+  private void assertHeldUntilRollback(long bytes) {
+
+    long held = account.used();
+    client.must("ROLLBACK");
+    assertThat(held - account.used()).isGreaterThan(bytes);
+  }
+
+  @Test
+  void settings() {
+    for (int i = 0; i < 20; i++) {
+      client.must("SELECT length(set_config('app.v" + i + "', repeat('x', 1000000), false))");
+    }
+    assertHeldUntilRollback(18 * MB);
+  }
+
+  @Test
+  void savepointsOverManySettings() {
+    client.must(
+        IntStream.range(0, 900)
+            .mapToObj(i -> "SET app.v" + i + " = 'x';")
+            .collect(Collectors.joining()),
+        "SAVEPOINT a; SET LOCAL app.v1 = 'y';".repeat(1000));
+    assertHeldUntilRollback(10 * MB);
+  }
+
+  @Test
+  void parametersOfCursors() throws SQLException {
+    for (int i = 0; i < 50; i++) {
+      try (PreparedStatement declare =
+          connection.prepareStatement("DECLARE c" + i + " CURSOR FOR SELECT length(?)")) {
+        declare.setString(1, "x".repeat(200_000));
+        declare.execute();
+      }
+    }
+    assertHeldUntilRollback(9 * MB);
+  }
+
+  @Test
+  void versionsOfADefinition() {
+    client.must("CREATE TABLE t (note text DEFAULT '" + "x".repeat(50_000) + "')");
+    for (int i = 0; i < 400; i++) {
+      client.must("ALTER TABLE t ALTER note " + (i % 2 == 0 ? "SET" : "DROP") + " NOT NULL");
+    }
+    assertHeldUntilRollback(8 * MB);
+  }
+}
