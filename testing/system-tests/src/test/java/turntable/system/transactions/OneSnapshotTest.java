@@ -14,6 +14,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import turntable.catalog.protocol.Request.Submit;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
@@ -79,11 +82,13 @@ class OneSnapshotTest {
   }
 
   private Tap.Trap holdWrite(Predicate<Request.Write> which) {
-    return firstProxy()
-        .holdRequest(message ->
-            message instanceof Request request
-                && request.work() instanceof Request.Write write
-                && which.test(write));
+    return firstProxy().holdRequest(message -> isWrite(message, which));
+  }
+
+  private static boolean isWrite(Object message, Predicate<Request.Write> which) {
+    return message instanceof Request request
+        && request.work() instanceof Request.Write write
+        && which.test(write);
   }
 
   @ParameterizedTest
@@ -116,14 +121,12 @@ class OneSnapshotTest {
   }
 
   @Test
-  void aWriteThatWaitsForARowKeepsItsSnapshotThroughACrash() {
+  void aWriteThatWaitsForARowKeepsItsSnapshotThroughACrash() throws SQLException {
     two.must("BEGIN", "UPDATE t SET v = 5 WHERE id = 1");
     CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1");
     two.awaitLockWaitOf(write);
     try (Client third = new Client(cluster.connect("proxy-2"), schema)) {
       third.must("INSERT INTO t VALUES (3, 0)");
-    } catch (SQLException e) {
-      throw new IllegalStateException(e);
     }
     ENGINE_A.forEach(cluster::stop);
     ENGINE_A.forEach(cluster::start);
@@ -168,12 +171,13 @@ class OneSnapshotTest {
     }
   }
 
-  /** Repeats the work until it sends such a write without a read point. */
-  private void awaitEarly(Runnable work, Predicate<Request.Write> which) {
-    Tap.Trap seen = holdWrite(write -> write.early() != null && which.test(write));
-    seen.open();
-    for (Deadline giveUp = Deadline.after(Duration.ofSeconds(20)); !seen.sprung().isDone(); ) {
-      assertThat(giveUp.passed()).as("every write took a read point").isFalse();
+  /** Repeats the work until the proxy sends so many writes for it without a read point. */
+  private void awaitEarly(String proxy, int writes, Runnable work) {
+    AtomicInteger sent =
+        requireNonNull(taps.get(proxy))
+            .count(message -> isWrite(message, write -> write.early() != null));
+    for (Deadline giveUp = Deadline.after(Duration.ofSeconds(20)); sent.getAndSet(0) < writes; ) {
+      assertThat(giveUp.passed()).as("its writes took read points").isFalse();
       work.run();
     }
   }
@@ -182,12 +186,42 @@ class OneSnapshotTest {
   void aTransactionInOnePieceUsesTheNamesThatItsWaitEndedWith() {
     one.must("CREATE TABLE log (id int)");
     String piece = "BEGIN; UPDATE t SET v = 1 WHERE id = 1; INSERT INTO log VALUES (%d); COMMIT";
-    awaitEarly(() -> one.must(piece.formatted(0)), write -> write.step() == 2);
+    awaitEarly("proxy-1", 2, () -> one.must(piece.formatted(0)));
     two.must("BEGIN", "UPDATE t SET v = 2 WHERE id = 1");
     CompletableFuture<String> written = one.start(piece.formatted(1));
     two.awaitLockWaitOf(written);
     two.must("ALTER SCHEMA " + schema + " RENAME TO " + schema + "_old", "COMMIT");
     assertThat(written.join()).isEqualTo("error 42P01");
+  }
+
+  @Test
+  void theNextHolderOfABusyRowSeesWhatTheLastOneInserted() throws SQLException {
+    String add = "UPDATE t SET v = v + 1 WHERE id = 1";
+    String piece = "BEGIN; " + add + "; DELETE FROM queue WHERE id = %d; COMMIT";
+    one.must("CREATE TABLE queue (id int PRIMARY KEY)");
+    try (Client next = new Client(cluster.connect("proxy-2"), schema)) {
+      awaitEarly("proxy-1", 3, () -> one.must("INSERT INTO queue VALUES (0)", piece.formatted(0)));
+      awaitEarly("proxy-2", 3, () -> next.must("INSERT INTO queue VALUES (0)", piece.formatted(0)));
+      one.must("BEGIN", "INSERT INTO queue VALUES (1)");
+      two.must("BEGIN", "SELECT FROM t WHERE id = 1 FOR UPDATE");
+      CompletableFuture<String> first = one.start(add + "; COMMIT");
+      two.awaitLockWaitOf(first);
+      Tap.Trap commit = firstProxy().holdRequest(Submit.class::isInstance);
+      two.must("ROLLBACK");
+      commit.awaitSprung();
+      // It makes the delete slow, which must not change what it sees.
+      Tap.Trap delete =
+          requireNonNull(taps.get("proxy-2"))
+              .holdRequest(message -> isWrite(message, write -> write.step() == 2));
+      CompletableFuture<String> second = next.start(piece.formatted(1));
+      delete.sprung().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+      delete.opened().completeOnTimeout(null, 400, TimeUnit.MILLISECONDS).join();
+      two.awaitLockWaitOf(second);
+      commit.open();
+      assertThat(List.of(first.join(), second.join()))
+          .noneMatch(answer -> answer.startsWith("error"));
+    }
+    assertThat(two.must("SELECT count(*) FROM queue")).isEqualTo("0");
   }
 
   @Test
