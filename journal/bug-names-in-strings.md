@@ -6,7 +6,7 @@ were dumped with no schema. A check on a whole row broke at its table's rename. 
 **Cause.** `StoredText` fixed only times and labels, and the printer told ranges apart by their last names.
 
 **Fix.** Such a string is stored with its relation's schema, and a view lists that relation among its dependencies, through which the string is read.
-A declared type is stored with its schema too, and `TypeMentions` sees it. Indexes, row types, schemas and the elements of arrays are stored by id, so they follow renames but do not stop a drop. Each is shown as the session would write it. A string in a
+A declared type is stored with its schema too, and `TypeMentions` sees it. Indexes, row types, schemas and the elements of arrays are stored by id, so they follow renames. A view also lists such an index; any other such object can still be dropped, and is then shown as a number. Each is shown as the session would write it. A string in a
 view of an earlier release is read on the view's path; one in an older default or check still uses the caller's, as the definer's was not kept. A
 whole row is stored as `t.*` and follows a rename, and an index over one is refused, as it was never built. The printer knows a range's schema.
 

@@ -42,7 +42,10 @@ public final class FunctionNames {
 
   /** The name under which the function library knows a built-in function. */
   public static String inLibrary(String name) {
-    return SYNONYMS.getOrDefault(name, name);
+    // The library has the operators too, which no call can name.
+    return Character.isJavaIdentifierPart(name.charAt(0))
+        ? SYNONYMS.getOrDefault(name, name)
+        : '"' + name + '"';
   }
 
   /** The index from which its arguments may have any type; the largest int if none may. */

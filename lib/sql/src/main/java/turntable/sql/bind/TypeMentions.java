@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -44,18 +45,28 @@ public final class TypeMentions {
 
   /** A statement that was put together from stored texts, as any session may be given it. */
   public static String closeStatement(String text) {
-    return close(text, Parser.parseStatement(text));
+    return close(text, Parser.parseStatement(text), _ -> true);
+  }
+
+  /** A stored query, with the schemas of those built-in types whose names a session hides. */
+  public static String closeFor(String query, Namespace session) {
+    return close(
+        query,
+        Parser.parseStatement(query),
+        name -> !Binder.namesBuiltIn(Identifiers.quote(name), session));
   }
 
   /** A stored expression, as it may stand in a session's statement. */
   public static String closeExpression(String text) {
-    return close(text, Parser.parseWrittenExpression(text));
+    return close(text, Parser.parseWrittenExpression(text), _ -> true);
   }
 
-  private static String close(String text, Object tree) {
+  private static String close(String text, Object tree, Predicate<String> which) {
     Map<Integer, String> edits = new HashMap<>();
     for (Object part : Spelling.parts(tree)) {
-      if (part instanceof TypeName type && type.name().schema() == null) {
+      if (part instanceof TypeName type
+          && type.name().schema() == null
+          && which.test(type.name().name())) {
         edits.put(type.name().position(), Identifiers.quote("pg_catalog", type.name().name()));
       }
     }

@@ -34,6 +34,11 @@ public final class RelationLiterals {
             .collect(Collectors.toMap(Token::position, _ -> Identifiers.literal(to))));
   }
 
+  /** The relations that it names by id. */
+  public static List<Long> ids(String text) {
+    return in(text).stream().filter(id -> id.matches("[0-9]{1,10}")).map(Long::valueOf).toList();
+  }
+
   /** The positions of the strings that stand right before a cast to regclass or its kin. */
   public static Set<Integer> positions(String text) {
     return names(text).keySet().stream().map(Token::position).collect(Collectors.toSet());

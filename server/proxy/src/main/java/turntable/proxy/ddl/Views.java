@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.ViewNeeds;
 import turntable.sql.parse.Parser;
+import turntable.sql.parse.RelationLiterals;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
@@ -176,7 +178,30 @@ final class Views {
         whole.query(),
         whole.searchPath(),
         whole.columns(),
-        needs(new Relation(0, schema.name(), "", whole)));
+        Stream.concat(needs(new Relation(0, schema.name(), "", whole)).stream(), namedById(stored))
+            .toList());
+  }
+
+  /** The indexes that a stored text's strings name. */
+  private Stream<Definition.Dependency> namedById(String stored) {
+    List<Item> named =
+        RelationLiterals.ids(stored).stream()
+            .flatMap(id -> Stream.ofNullable(editor.entries().byId(id)))
+            .filter(item -> item.entry().name().space() == Entry.Space.RELATION)
+            .toList();
+    named.forEach(editor::relyOn);
+    return named.stream()
+        .map(item -> {
+          String schema = editor.entries().schemaName(item);
+          return new Definition.Dependency(
+              item.id(),
+              schema,
+              item.name(),
+              Map.of(),
+              schema,
+              item.name(),
+              new Definition.Needs(List.of(), false));
+        });
   }
 
   /** Tells the views that read a relation where it is now. */

@@ -39,6 +39,7 @@ final class SchemaCommands {
   }
 
   Answer change(SchemaChange change, List<SqlType> types, Call call) {
+    transaction.requireWritable("a schema change");
     if (change instanceof SchemaChange.CreateDatabase
         || change instanceof SchemaChange.DropDatabase) {
       transaction.requireAlone("CREATE or DROP DATABASE");

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.RelationLiterals;
@@ -73,7 +74,11 @@ record ViewText(Definition.View view, Directory directory) {
 
   private String query(String viewName) {
     String query =
-        RelationLiterals.map(TableRenamer.rename(view.query(), this::presentForm), this::shownName);
+        RelationLiterals.map(
+            TableRenamer.rename(
+                TypeMentions.closeFor(view.query(), directory.session().namespace()),
+                this::presentForm),
+            this::shownName);
     List<String> names = view.columns().stream().map(TableColumn::name).toList();
     return names.equals(ownNames(query))
         ? query
