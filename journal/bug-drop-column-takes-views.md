@@ -7,4 +7,6 @@
 **Fix.** The binder notes each column that the text names, and whether it leans on a primary key. Columns can now change while a view reads a partition.
 One difference stays, on the safe side for `RESTRICT`: a column list on a join's alias counts as naming those columns.
 
+At first a field taken from a whole row, as in `(r).b`, was not noted, so its column could be dropped. It is now.
+
 **Test.** `cases/drops.txt`, the cases on columns and the primary key.

@@ -22,4 +22,4 @@ Each has an open case in `small-statements.txt`. None was attempted beyond readi
 
 - `deferred-old-orphan`: deferred checks go by value. Going by row needs the writer to report row ids with each key.
 - `truncate-pending-checks`: a pending check knows its table but not its partition. Refusing for the whole table would break loads that truncate one partition after another.
-- `far-dates`: the date is cast to a timestamp first, and indexes and B's rewrite rely on that cast.
+

@@ -220,7 +220,10 @@ public final class Entries {
         .anyMatch(user -> user.parent() != schema.id());
   }
 
-  /** The tables and partitions whose defaults or checks name a relation by its {@link #sqlName}. */
+  /**
+   * The tables, partitions and domains whose defaults or checks name a relation by its {@link
+   * #sqlName}.
+   */
   public List<Item> naming(String sqlName) {
     return dependents(Item.idOfName(sqlName))
         .filter(user -> isHere(user) && user.namedRelations().contains(sqlName))

@@ -17,6 +17,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.Rel;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 
 /**
@@ -161,7 +162,8 @@ public final class Item {
   }
 
   /**
-   * The relations that the defaults and checks of a table or a partition name, with their schemas.
+   * The relations that the defaults and checks of a table, a partition or a domain name, with their
+   * schemas.
    */
   public List<String> namedRelations() {
     Stream<String> texts =
@@ -169,7 +171,11 @@ public final class Item {
             ? Stream.concat(
                 defaults(table().columns()),
                 table().checks().stream().map(Definition.Check::expression))
-            : view() instanceof Definition.View view ? defaults(view.columns()) : Stream.empty();
+            : view() instanceof Definition.View view
+                ? defaults(view.columns())
+                : kind() == Entry.Kind.TYPE && type().named() instanceof NamedType.Domain domain
+                    ? Stream.ofNullable(domain.defaultExpression())
+                    : Stream.empty();
     return texts.flatMap(text -> RelationLiterals.in(text).stream()).distinct().toList();
   }
 

@@ -78,7 +78,7 @@ final class CallBinder {
     if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {
       // f(row) is another way to write row.f.
       Expr field =
-          Range.ofFields(null, CompositeBinder.fields(arguments.getFirst(), binding))
+          Range.ofFields(null, CompositeBinder.namedFields(arguments.getFirst(), binding))
               .find(name, call.position());
       if (field != null) {
         binding.slots().note(needs -> needs.name(field));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -13,6 +14,8 @@ import turntable.sql.function.Functions;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ArrayOf;
 import turntable.sql.syntax.Expression.Dimension;
@@ -20,6 +23,7 @@ import turntable.sql.syntax.Expression.FieldOf;
 import turntable.sql.syntax.Expression.RowOf;
 import turntable.sql.syntax.Expression.Subscript;
 import turntable.sql.syntax.Modification;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -261,7 +265,33 @@ final class CompositeBinder {
     Range range = scope.wholeRange(row);
     return range != null && !range.wholeRow().scalar()
         ? range.readAll()
-        : fields(scope.bind(row), scope.binding());
+        : namedFields(scope.bind(row), scope.binding());
+  }
+
+  /** Inside a view, a relation's row has the fields that it had when the view was made. */
+  static List<Field> namedFields(Expr row, Binding binding) {
+    List<Field> fields = fields(row, binding);
+    Slots slots = binding.slots();
+    Relation relation =
+        slots.inView() && row.type().named() instanceof NamedType.Row type
+            ? slots.dependencies().stream()
+                .filter(each -> each.id() == type.entryId())
+                .findFirst()
+                .orElse(null)
+            : null;
+    if (relation == null) {
+      return fields;
+    }
+    List<Definition.TableColumn> columns =
+        slots.visible(
+            relation,
+            relation.definition() instanceof Definition.View view
+                ? view.columns()
+                : WriteTarget.definition(relation).columns());
+    slots.note(needs -> needs.offer(relation, columns, Field.values(fields)));
+    return IntStream.range(0, columns.size())
+        .mapToObj(i -> new Field(columns.get(i).name(), fields.get(i).value()))
+        .toList();
   }
 
   static List<Field> fields(Expr row, Binding binding) {

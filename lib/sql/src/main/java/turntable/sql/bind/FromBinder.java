@@ -118,7 +118,9 @@ final class FromBinder {
         columns.addAll(
             binding.storedColumns(
                 slot, stored.columns().subList(visible.size(), stored.columns().size())));
-        binding.slots().note(needs -> needs.offer(relation, stored.columns(), columns));
+        binding
+            .slots()
+            .note(needs -> needs.offer(relation, stored.columns(), Exprs.references(columns)));
         yield rows(
             Slots.scan(slot, columns),
             storedRange(
@@ -152,7 +154,9 @@ final class FromBinder {
               plan.output(),
               scope.block());
         }
-        binding.slots().note(needs -> needs.offer(relation, view.columns(), plan.output()));
+        binding
+            .slots()
+            .note(needs -> needs.offer(relation, view.columns(), Exprs.references(plan.output())));
         List<Definition.TableColumn> visible = binding.slots().visible(relation, view.columns());
         yield rows(
             plan,

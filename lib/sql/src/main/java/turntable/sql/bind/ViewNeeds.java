@@ -22,7 +22,7 @@ public final class ViewNeeds {
 
   private final Map<Long, Set<Integer>> named = new HashMap<>();
   private final Set<Long> groupedByKey = new HashSet<>();
-  private final Map<Column, Source> sources = new HashMap<>();
+  private final Map<Expr, Source> sources = new HashMap<>();
 
   private ViewNeeds() {}
 
@@ -63,21 +63,21 @@ public final class ViewNeeds {
   }
 
   /** Says which values stand for a relation's columns. */
-  void offer(Relation relation, List<Definition.TableColumn> columns, List<Column> values) {
+  void offer(Relation relation, List<Definition.TableColumn> columns, List<Expr> values) {
     for (int i = 0; i < columns.size(); i++) {
       sources.put(values.get(i), new Source(relation.id(), columns.get(i).id()));
     }
   }
 
   void name(Expr value) {
-    if (value instanceof Expr.Reference(var column) && sources.get(column) instanceof Source from) {
+    if (sources.get(value) instanceof Source from) {
       columnsOf(from.relationId()).add(from.columnId());
     }
   }
 
   /** The column is selected without being grouped by, which its table's primary key allows. */
   void determine(Column column) {
-    if (sources.get(column) instanceof Source from) {
+    if (sources.get(new Expr.Reference(column)) instanceof Source from) {
       groupedByKey.add(from.relationId());
     }
   }

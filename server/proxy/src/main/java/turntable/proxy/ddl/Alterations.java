@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -48,6 +50,7 @@ import turntable.sql.syntax.SchemaChange.SetRowSecurity;
 import turntable.sql.syntax.SchemaChange.SetSchema;
 import turntable.sql.syntax.SchemaChange.SetType;
 import turntable.sql.syntax.SchemaChange.ValidateConstraint;
+import turntable.sql.type.NamedType;
 
 /** ALTER TABLE, VIEW, INDEX, SEQUENCE and SCHEMA. */
 final class Alterations {
@@ -365,12 +368,18 @@ final class Alterations {
     String from = before.sqlName(old);
     String to = editor.entries().sqlName(renamed);
     for (Item user : editor.entries().naming(from)) {
-      changeTexts(user, text -> RelationLiterals.replace(text, from, to));
+      changeTexts(editor.get(user.id()), text -> RelationLiterals.replace(text, from, to));
     }
   }
 
-  /** Those of the defaults and checks of a table or a partition. */
+  /** Those of the defaults and checks of a table, a partition or a domain. */
   private void changeTexts(Item user, UnaryOperator<String> change) {
+    if (user.kind() == Entry.Kind.TYPE && user.type().named() instanceof NamedType.Domain domain) {
+      new TypeUsers(editor)
+          .redefine(
+              user, domain.withDefault(change.apply(requireNonNull(domain.defaultExpression()))));
+      return;
+    }
     Columns.change(
         user,
         column ->

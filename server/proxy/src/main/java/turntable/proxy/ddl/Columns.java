@@ -311,12 +311,9 @@ final class Columns {
             "cannot specify USING when altering type of generated column");
       }
     } else if (column.defaultExpression() != null && !column.isIdentity()) {
-      String written = column.defaultExpression();
-      String kept =
-          type.kind() == column.type().kind() ? written : Defaults.typed(written, column.type());
-      Binder.bindDefault(
-          Parser.parseExpression(kept), column.name(), type, editor.workspace().names());
-      return column.withDefault(kept, Identity.NONE).withType(type, null);
+      return column
+          .withDefault(Defaults.retyped(column, type, editor), Identity.NONE)
+          .withType(type, null);
     }
     return column.withType(type, null);
   }

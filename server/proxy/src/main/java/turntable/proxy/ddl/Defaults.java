@@ -22,7 +22,7 @@ final class Defaults {
   /**
    * A bare string took its column's type when it was stored, and keeps it if the column's changes.
    */
-  static String typed(String stored, SqlType type) {
+  private static String typed(String stored, SqlType type) {
     return Parser.parseExpression(stored) instanceof Expression.Literal literal
             && literal.kind() == Expression.LiteralKind.STRING
         ? Identifiers.literal(literal.text()) + "::" + Types.sqlNameOfAnyLength(type)
@@ -56,5 +56,17 @@ final class Defaults {
             && !column.type().isDomain()
         ? null
         : editor.storedText().ofExpression(written.text(), null, type);
+  }
+
+  /** A column's default once it has another type, which the default must suit. */
+  static @Nullable String retyped(Definition.TableColumn column, SqlType type, Editor editor) {
+    String written = column.defaultExpression();
+    if (written == null || Types.oid(type) == Types.oid(column.type())) {
+      return written;
+    }
+    String kept = type.kind() == column.type().kind() ? written : typed(written, column.type());
+    Binder.bindDefault(
+        Parser.parseExpression(kept), column.name(), type, editor.workspace().names());
+    return kept;
   }
 }

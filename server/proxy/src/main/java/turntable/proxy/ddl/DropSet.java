@@ -198,7 +198,11 @@ final class DropSet {
     visitViews(whole.item(), _ -> true, whole);
     String name = entries.sqlName(whole.item());
     for (Item user : entries.naming(name)) {
-      visitTexts(user, text -> RelationLiterals.in(text).contains(name), whole);
+      if (user.kind() == Entry.Kind.TYPE) {
+        needs(new Part.Whole(user), whole);
+      } else {
+        visitTexts(user, text -> RelationLiterals.in(text).contains(name), whole);
+      }
     }
   }
 

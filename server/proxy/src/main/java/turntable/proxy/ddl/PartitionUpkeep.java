@@ -159,7 +159,7 @@ final class PartitionUpkeep {
     }
   }
 
-  private static Definition.TableColumn inPartition(
+  private Definition.TableColumn inPartition(
       Definition.TableColumn column, Item partition, Item old, boolean only) {
     Function<Item, Optional<Definition.TableColumn>> same =
         item -> Editor.columns(item).stream().filter(each -> each.id() == column.id()).findFirst();
@@ -177,7 +177,7 @@ final class PartitionUpkeep {
     }
     return column.withDefault(
         own != null && !own.generated() && (only || !inherited || column.isIdentity())
-            ? own.defaultExpression()
+            ? Defaults.retyped(own, column.type(), editor)
             : column.isIdentity() ? null : column.defaultExpression(),
         Definition.Identity.NONE);
   }

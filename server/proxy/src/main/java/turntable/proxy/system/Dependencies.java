@@ -76,7 +76,8 @@ final class Dependencies {
         Stream.concat(
             ofRelations(seek),
             seek.relations().flatMap(relation -> onParent(relation, seek.directory()))),
-        Stream.concat(seek.directory().types(), seek.relations()).flatMap(Dependencies::onTypes));
+        Stream.concat(seek.directory().types(), seek.relations())
+            .flatMap(user -> onTypes(user, seek.directory())));
   }
 
   private static Stream<Row> onParent(RelationInfo relation, Directory directory) {
@@ -100,13 +101,21 @@ final class Dependencies {
                     relation.kind() == 'i' ? 'P' : 'a'));
   }
 
-  private static Stream<Row> onTypes(RelationInfo user) {
+  private static Stream<Row> onTypes(RelationInfo user, Directory directory) {
     if (user.domain() instanceof NamedType.Domain domain) {
-      return domain.base().declared().stream()
-          .limit(1)
-          .map(base ->
-              new Row(
-                  ObjectIds.TYPE_CATALOG, user.id(), ObjectIds.TYPE_CATALOG, base.oid(), 0, 'n'));
+      return Stream.concat(
+          namedIn(Objects.requireNonNullElse(domain.defaultExpression(), ""), directory)
+              .map(named -> onColumn(ObjectIds.TYPE_CATALOG, user.id(), named, 0, 'n')),
+          domain.base().declared().stream()
+              .limit(1)
+              .map(base ->
+                  new Row(
+                      ObjectIds.TYPE_CATALOG,
+                      user.id(),
+                      ObjectIds.TYPE_CATALOG,
+                      base.oid(),
+                      0,
+                      'n')));
     }
     return user.kind() == 'i' || user.item() == null
         ? Stream.empty()
