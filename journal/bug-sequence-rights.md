@@ -5,7 +5,7 @@ value.
 
 **Cause.** A draw was checked as a read of a table is, and the catalogs took rights from the snapshot.
 
-**Fix.** A draw takes the caller's `USAGE` or `UPDATE`. Rights come from the newest entries. Still open: a view that selects from a sequence refuses a
-reader with no right on it.
+**Fix.** A draw takes the caller's `USAGE` or `UPDATE`. Rights come from the newest entries. A view that selects from a sequence, which refused its reader,
+reads it with its owner's right.
 
 **Test.** `cases/rights.txt`.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.function.SessionFunction;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -194,7 +195,9 @@ final class FromBinder {
     Plan drawn =
         binding.project(
             ONE_ROW,
-            List.of(new Field("drawn", CallBinder.scalar(binding, "pg_sequence_last_value", oid))));
+            List.of(
+                new Field(
+                    "drawn", binding.call(SessionFunction.SEQUENCE_DRAWN.ofSequence(), oid))));
     Expr last = new Expr.Reference(drawn.output().getFirst());
     return binding.project(
         drawn,
@@ -202,7 +205,8 @@ final class FromBinder {
             new Field(
                 "last_value",
                 new Expr.Coalesce(
-                    List.of(last, CallBinder.scalar(binding, "pg_sequence_position", oid)),
+                    List.of(
+                        last, binding.call(SessionFunction.SEQUENCE_POSITION.ofSequence(), oid)),
                     SqlType.INT8)),
             new Field("log_cnt", new Expr.Constant(0L, SqlType.INT8)),
             new Field("is_called", new Expr.Not(new Expr.IsNull(last)))));

@@ -1,7 +1,11 @@
 package turntable.sql.function;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * The functions that read the session or the system catalogs. A proxy gives their meaning, as the
@@ -64,7 +68,11 @@ public enum SessionFunction {
   SET_VALUE("setval(regclass, int8; bool): int8"),
   NEXT_VALUE("nextval(regclass): int8"),
   LAST_DRAWN("pg_sequence_last_value(regclass): int8"),
-  SEQUENCE_POSITION("pg_sequence_position(regclass): int8"),
+  /**
+   * No statement can name these two, as they leave the rights to the plan that reads a sequence.
+   */
+  SEQUENCE_DRAWN,
+  SEQUENCE_POSITION,
   CURRENT_VALUE("currval(regclass): int8"),
   LAST_VALUE("lastval(): int8");
 
@@ -85,6 +93,29 @@ public enum SessionFunction {
         .flatMap(
             role -> Stream.of(objects).map(object -> name + "(" + role + object + ", text): bool"))
         .toArray(String[]::new);
+  }
+
+  /** One that has no name in SQL, from a sequence's id to a number. */
+  public ScalarFunction ofSequence() {
+    return new ScalarFunction(
+        name(),
+        OfSequence.PARAMETERS,
+        SqlType.INT8,
+        ScalarFunction.Volatility.SESSION,
+        true,
+        ScalarFunction.Intrinsic.NONE,
+        new OfSequence(this));
+  }
+
+  private record OfSequence(SessionFunction function) implements ScalarFunction.Body {
+    static final List<SqlType> PARAMETERS = List.of(SqlType.of(TypeKind.REGCLASS));
+
+    @Override
+    public @Nullable Object apply(@Nullable Object[] arguments, Environment environment) {
+      return environment
+          .service(Evaluator.class)
+          .call(function, new Arguments(arguments, PARAMETERS, environment));
+    }
   }
 
   static boolean hasEffect(String name) {

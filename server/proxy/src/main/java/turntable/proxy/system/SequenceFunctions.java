@@ -71,9 +71,14 @@ record SequenceFunctions(Directory directory, SessionSequences session) {
     return lastDrawn(session, sequence(oid, Privilege.SELECT, Privilege.USAGE));
   }
 
-  /** Its last value, whether or not that has been given out. */
+  /** As {@link #lastDrawn(long)}, for a plan whose right to read the sequence has been checked. */
+  @Nullable Long drawn(long oid) {
+    return lastDrawn(session, find(oid));
+  }
+
+  /** Its last value, whether or not that has been given out. It checks no right either. */
   long position(long oid) {
-    return session.state(ref(sequence(oid, Privilege.SELECT, Privilege.USAGE))).last();
+    return session.state(ref(find(oid))).last();
   }
 
   /** By any session; null before the first. */
@@ -82,7 +87,7 @@ record SequenceFunctions(Directory directory, SessionSequences session) {
     return state.called() ? Long.valueOf(state.last()) : null;
   }
 
-  private RelationInfo sequence(long oid, Privilege needed, Privilege... alternatives) {
+  private RelationInfo find(long oid) {
     RelationInfo relation = directory.relation(oid);
     if (relation == null || relation.kind() != 'S') {
       throw new SqlException(
@@ -95,6 +100,11 @@ record SequenceFunctions(Directory directory, SessionSequences session) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions");
     }
+    return relation;
+  }
+
+  private RelationInfo sequence(long oid, Privilege needed, Privilege... alternatives) {
+    RelationInfo relation = find(oid);
     Item item = requireNonNull(relation.item());
     Rights rights = directory.rights();
     if (Stream.of(alternatives).noneMatch(privilege -> rights.allows(item, privilege))) {

@@ -105,6 +105,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case SET_VALUE -> sequences(a).set(a.int8(0), a.int8(1), a.count() < 3 || a.bool(2));
       case NEXT_VALUE -> sequences(a).next(a.int8(0));
       case LAST_DRAWN -> sequences(a).lastDrawn(a.int8(0));
+      case SEQUENCE_DRAWN -> sequences(a).drawn(a.int8(0));
       case SEQUENCE_POSITION -> sequences(a).position(a.int8(0));
       case CURRENT_VALUE -> sequences(a).current(a.int8(0));
       case LAST_VALUE -> sequences(a).latest();
