@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.eval.Compiler;
@@ -224,6 +225,10 @@ public final class NodePlanner {
   }
 
   private Planned planWith(Plan.With with, Demand demand) {
+    Plan direct = isDrawnForOneReader(with) ? readDirectly(with.input(), with) : null;
+    if (direct != null) {
+      return plan(direct, demand);
+    }
     Scope home = scope.at(scope.depthOf(with.definition()));
     Planned definition = in(home).exactly(with.definition());
     Operator rows = definition.operator();
@@ -232,6 +237,32 @@ public final class NodePlanner {
         Operator.serial(run -> run.once(slot, owner -> new Spool(owner, rows.open(owner))).read());
     home.share(with.id(), new Scope.Shared(home.depth(), reader, definition.traits().rows()));
     return plan(with.input(), demand);
+  }
+
+  /** In a subquery, the rows are kept for its later runs. */
+  private boolean isDrawnForOneReader(Plan.With with) {
+    return scope.depth() == 0 && Plans.anyExpression(with.definition(), Compiler::isVolatile);
+  }
+
+  /**
+   * The reader over the WITH query itself, so that a limit stops its calls. Null unless it only
+   * projects and limits those rows.
+   */
+  private static @Nullable Plan readDirectly(Plan reader, Plan.With with) {
+    if (reader instanceof Plan.SharedScan(int id, var output) && id == with.id()) {
+      List<Column> own = with.definition().output();
+      return new Plan.Project(
+          with.definition(),
+          IntStream.range(0, own.size())
+              .mapToObj(i -> new Assignment(output.get(i), new Expr.Reference(own.get(i))))
+              .toList());
+    }
+    if (!(reader instanceof Plan.Project || reader instanceof Plan.Limit)
+        || Plans.expressions(reader).stream().anyMatch(Terms::hasSubquery)) {
+      return null;
+    }
+    Plan input = readDirectly(Plans.children(reader).getFirst(), with);
+    return input == null ? null : Plans.mapChildren(reader, _ -> input);
   }
 
   private Operator planRecursive(Plan.Recursive recursive) {

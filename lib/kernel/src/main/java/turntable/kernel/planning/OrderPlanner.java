@@ -123,6 +123,11 @@ final class OrderPlanner {
         limited.with(traits.withoutSeek()), demand.filters(), demand.columns(), true);
   }
 
+  private static boolean draws(Plan.Project project) {
+    return Plans.expressions(project).stream().anyMatch(Terms::isVolatile)
+        || (project.input() instanceof Plan.Project inner && draws(inner));
+  }
+
   /**
    * The rows under a limit. Volatile calls are made for those that it skips or takes, and no more.
    */
@@ -130,8 +135,7 @@ final class OrderPlanner {
     if (rows instanceof Plan.Sort sort) {
       return sort(sort, demand, counts);
     }
-    if (!(rows instanceof Plan.Project project)
-        || Plans.expressions(project).stream().noneMatch(Terms::isVolatile)) {
+    if (!(rows instanceof Plan.Project project) || !draws(project)) {
       return planner.plan(rows, demand);
     }
     List<Plan.Assignment> computed =
