@@ -2,6 +2,7 @@ package turntable.proxy.settings;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +59,13 @@ public final class Settings {
   public record State(Values current, Values kept) {}
 
   private final Values initial;
+
+  /**
+   * The dotted names that have been set. As in PostgreSQL, one reads as empty once its value is
+   * undone.
+   */
+  private final Set<String> declared = new HashSet<>(0);
+
   private Values committed;
   private State state;
   private @Nullable Values reported;
@@ -128,7 +136,8 @@ public final class Settings {
   }
 
   public @Nullable String find(String key) {
-    return values().find(key);
+    String value = values().find(key);
+    return value == null && declared.contains(key) ? "" : value;
   }
 
   /** What RESET would restore. */
@@ -143,6 +152,9 @@ public final class Settings {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session can change at most " + MAX_CHANGED + " settings");
+    }
+    if (Parameters.find(key) == null && declared.size() < MAX_CHANGED) {
+      declared.add(key);
     }
     state = new State(current, local ? state.kept() : state.kept().with(key, value));
   }
