@@ -6,4 +6,6 @@
 
 **Fix.** `LockedOffset` widens the limit, and applies the offset to the answer. A volatile count beside an offset would be drawn twice, so it gets `0A000`.
 
-**Test.** The last two cases of `cases/rechecks.txt`.
+**Left.** The locking subquery of an `UPDATE` or `DELETE` still does not lock the rows that it steps over. Its rows are joined to the target before the writer sees them, so they have no order to apply an offset to.
+
+**Test.** The cases with `OFFSET` in `cases/rechecks.txt`.

@@ -5,8 +5,9 @@
 **Cause.** Only the value's own lock was waited for, which such writes do not take. A large insert looked at its snapshot alone.
 
 **Fix.** Before any conflict is reported, `NewestRows.awaitOccupant` waits for whoever is changing the row in the way, holding no lock, and looks at the head again.
+A load that sorts its values with the stored ones, as the indexes outgrow the cache, looks them up after all if it meets one twice; that was tried only with the thresholds lowered.
 `DO NOTHING` no longer keeps the keys that it has passed, which could deadlock.
 
-**Left.** A load of over 250,000 rows into a table whose unique indexes outgrow the cache still sorts its values with those of its snapshot. In its last round, under its claim, a large insert does not wait for a row that was committed just before.
+**Left.** In its last round, under its claim, a large insert does not wait for a row that was committed just before.
 
 **Test.** `cases/key-waits.txt`.

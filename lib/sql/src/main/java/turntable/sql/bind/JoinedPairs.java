@@ -83,11 +83,24 @@ final class JoinedPairs {
       case Plan.SameColumns same -> canPin(same.input());
       case Plan.Project project -> canPin(project.input());
       case Plan.Join join ->
-          !join.lateral()
+          (!join.lateral() || isComputedApart(join.right()))
               && join.kind() != Plan.JoinKind.FULL
               && canPin(scans(join.left(), targetSlot) ? join.left() : join.right());
       default -> false;
     };
+  }
+
+  /**
+   * Whether PostgreSQL keeps the rows of a lateral item as they are, and tests none of its terms
+   * again.
+   */
+  private static boolean isComputedApart(Plan item) {
+    return item instanceof Plan.Project project
+        ? isComputedApart(project.input())
+        : item instanceof Plan.FunctionScan
+            || item instanceof Plan.Limit
+            || item instanceof Plan.Aggregate
+            || item instanceof Plan.Sort;
   }
 
   /** The second query needs to give only the {@code needed} columns, and those of the pair. */
@@ -182,7 +195,7 @@ final class JoinedPairs {
             onLeft ? under.changes() : join.left(),
             onLeft ? join.right() : under.changes(),
             join.condition(),
-            false),
+            join.lateral()),
         new Plan.Project(rows, columns));
   }
 

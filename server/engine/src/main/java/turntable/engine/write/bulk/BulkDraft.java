@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -187,11 +188,12 @@ public final class BulkDraft implements AutoCloseable {
   private void requireVacant(Batch fields) {
     boolean mayCollide = !targetEmpty && (layout.constraints() > 1 || layout.hasPrimaryKey());
     for (int i = 0; mayCollide && i < fields.size(); i++) {
-      for (RowKey key : layout.keys(layout.row(fields, i, false))) {
+      Row row = layout.row(fields, i, false);
+      for (RowKey key : layout.keys(row)) {
         if ((key.primary() ? layout.hasPrimaryKey() : !sortsStoredValues)
             && key.findIn(run.view().own()) != null) {
           if (newest.isTaken(key, true)) {
-            throw run.blame(Constraints.duplicate(run, key), rows + i);
+            throw blame(Constraints.duplicate(run, key), row.id());
           }
           run.noteConcurrentChange();
         }
@@ -231,22 +233,38 @@ public final class BulkDraft implements AutoCloseable {
     if (inserts()
         && layout.constraints() > 1
         && (sortsStoredValues || !writer.isSurelyDistinct())) {
-      requireDistinct(change);
+      try {
+        requireDistinct(change);
+      } catch (SqlException error) {
+        if (!sortsStoredValues || error.state() != SqlState.UNIQUE_VIOLATION) {
+          throw error;
+        }
+        // The stored row may have lost the value since the snapshot. Only a look-up can tell.
+        sortsStoredValues = false;
+        forEachBatch(change, this::requireVacant);
+        requireDistinct(change);
+      }
     }
     return change;
   }
 
+  private void forEachBatch(Change change, Consumer<Batch> visitor) {
+    try (BatchStream written =
+        run.services().tables().read(change, run.view().own().definition())) {
+      for (Batch batch = written.next(); batch != null; batch = written.next()) {
+        run.job().checkCancelled();
+        visitor.accept(batch);
+      }
+    }
+  }
+
   /** The ChangeWriter checks only the primary key exactly. */
   private void requireDistinct(Change change) {
-    try (UniqueKeys keys = new UniqueKeys(run, this::blameDuplicate);
-        BatchStream written = run.services().tables().read(change, run.view().own().definition())) {
+    try (UniqueKeys keys = new UniqueKeys(run, this::blameDuplicate)) {
       if (sortsStoredValues) {
         keys.addStored(run.view().own(), run.job());
       }
-      for (Batch batch = written.next(); batch != null; batch = written.next()) {
-        run.job().checkCancelled();
-        keys.add(batch);
-      }
+      forEachBatch(change, keys::add);
       keys.requireDistinct();
     }
   }
