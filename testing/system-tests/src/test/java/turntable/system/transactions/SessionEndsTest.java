@@ -109,6 +109,9 @@ class SessionEndsTest {
         assertThat(end.passed()).isFalse();
         Thread.sleep(50);
       }
+      // A drop at this session's end could spring the next test's trap.
+      pooled.must("DISCARD ALL");
+      assertThat(pooled.run("TABLE kept")).isEqualTo("error 42P01");
     }
   }
 
