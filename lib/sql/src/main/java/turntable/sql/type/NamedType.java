@@ -1,5 +1,6 @@
 package turntable.sql.type;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.schema.Definition;
@@ -49,6 +50,13 @@ public sealed interface NamedType {
    */
   record Enumeration(long entryId, String schema, String name, List<Label> labels)
       implements Declared {
+    /** Each column stores its own copy of the labels, of which there can be thousands. */
+    private static final Interner<List<Label>> SHARED = Interner.newWeakInterner();
+
+    public Enumeration {
+      labels = SHARED.intern(List.copyOf(labels));
+    }
+
     public @Nullable Label find(String text) {
       for (Label label : labels) {
         if (label.text().equals(text)) {
@@ -64,7 +72,7 @@ public sealed interface NamedType {
     }
 
     public Enumeration with(List<Label> changed) {
-      return new Enumeration(entryId, schema, name, List.copyOf(changed));
+      return new Enumeration(entryId, schema, name, changed);
     }
 
     @Override

@@ -13,6 +13,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
+import turntable.sql.schema.DefinitionSizes;
 import turntable.sql.type.SqlType;
 
 /**
@@ -39,6 +40,8 @@ public final class PlanCache {
 
   /** More than the views and wide tables of everyday statements add. */
   private static final int LEAST_EXCESS_BYTES = 256 << 10;
+
+  private static final int USUAL_DEFINITION_BYTES = 8 << 10;
 
   private record Weighed(CachedPlan plan, int bytes) {}
 
@@ -157,9 +160,20 @@ public final class PlanCache {
     return bytes[0] > bytesOfUnshared(key.text()) + LEAST_EXCESS_BYTES ? bytes[0] : 0;
   }
 
+  /** What its unusually large definitions take, which the mirror could otherwise let go. */
+  static long definitionBytes(CachedPlan plan) {
+    return plan.written().dependencies().stream()
+        .mapToLong(relation -> DefinitionSizes.of(relation.definition()))
+        .filter(bytes -> bytes > USUAL_DEFINITION_BYTES)
+        .sum();
+  }
+
   private void put(Key key, CachedPlan plan, int bytesPerCharacter) {
     long bytes =
-        BYTES_PER_PLAN + (long) bytesPerCharacter * key.text().length() + excessBytes(key, plan);
+        BYTES_PER_PLAN
+            + (long) bytesPerCharacter * key.text().length()
+            + excessBytes(key, plan)
+            + definitionBytes(plan);
     Weighed entry = new Weighed(plan, Math.clamp(bytes, 0, Integer.MAX_VALUE));
     if (bytesPerCharacter == SHARED_BYTES_PER_CHARACTER) {
       plans.put(key, entry);

@@ -72,7 +72,12 @@ final class Templates {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
-            .weigher((Key key, Template _) -> bytesPerCharacter * key.stencil().length())
+            .weigher((Key key, Template template) ->
+                Math.clamp(
+                    (long) bytesPerCharacter * key.stencil().length()
+                        + PlanCache.definitionBytes(template.plan()),
+                    0,
+                    Integer.MAX_VALUE))
             .build();
   }
 

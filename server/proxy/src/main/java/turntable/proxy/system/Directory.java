@@ -179,7 +179,8 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         SchemaInfo.of(requireNonNull(entries.byId(item.parent()))),
         item.name(),
         kind,
-        defining.partition() == null ? defining.rel().definition() : asTable(defining),
+        defining.partition() == null ? null : asTable(defining),
+        defining,
         item);
   }
 

@@ -69,6 +69,7 @@ final class Layouts {
             name,
             kind,
             new Definition.SystemView(List.copyOf(columns)),
+            null,
             null);
     if (byId.put(id, relation) != null) {
       throw new IllegalStateException(name + " has another relation's id");

@@ -28,7 +28,8 @@ import turntable.sql.type.SqlType;
  *
  * @param kind PostgreSQL's relkind: r, v, m, S or i; or t for an enum or a domain, which is not in
  *     pg_class
- * @param definition for an index, that of its table
+ * @param made its definition, unless that is the one in {@code defining}
+ * @param defining decoded only when asked, since a list of all relations would keep each so
  * @param item null for a system relation
  */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
@@ -37,7 +38,8 @@ record RelationInfo(
     SchemaInfo schema,
     String name,
     char kind,
-    Definition definition,
+    @Nullable Definition made,
+    @Nullable Item defining,
     @Nullable Item item) {
   private static final List<TableColumn> SEQUENCE_COLUMNS =
       List.of(
@@ -47,6 +49,11 @@ record RelationInfo(
 
   static TableColumn builtIn(int id, String name, SqlType type) {
     return new TableColumn(id, name, type, true, null, Definition.Identity.NONE, null);
+  }
+
+  /** For an index, that of its table. */
+  Definition definition() {
+    return made != null ? made : requireNonNull(defining).rel().definition();
   }
 
   StoredObject.@Nullable Index index() {
@@ -128,7 +135,7 @@ record RelationInfo(
 
   /** For an index, those of its table. */
   private List<TableColumn> ownColumns() {
-    return switch (definition) {
+    return switch (definition()) {
       case Definition.Table table -> table.columns();
       case Definition.View view -> view.columns();
       case Definition.SystemView view -> view.columns();
@@ -143,7 +150,7 @@ record RelationInfo(
   }
 
   NamedType.@Nullable Domain domain() {
-    return definition instanceof Definition.Type(SqlType type)
+    return definition() instanceof Definition.Type(SqlType type)
             && type.named() instanceof NamedType.Domain domain
         ? domain
         : null;
@@ -153,7 +160,7 @@ record RelationInfo(
     if (domain() instanceof NamedType.Domain domain) {
       return domain.checks();
     }
-    return kind == 'r' && definition instanceof Definition.Table table
+    return kind == 'r' && definition() instanceof Definition.Table table
         ? table.checks().stream().filter(Definition.Check::isConstraint).toList()
         : List.of();
   }
@@ -178,7 +185,7 @@ record RelationInfo(
   }
 
   Relation asRelation() {
-    return new Relation(id, schema.name(), name, definition);
+    return new Relation(id, schema.name(), name, definition());
   }
 
   String qualifiedName() {

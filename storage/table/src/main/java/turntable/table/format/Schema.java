@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
 import turntable.sql.schema.Definition;
-import turntable.sql.type.NamedType;
+import turntable.sql.schema.DefinitionSizes;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 import turntable.table.Row;
@@ -29,8 +29,6 @@ public final class Schema {
   private static final Field ROW_ID_FIELD = new Field(ROW_ID, "_row_id", SqlType.INT8, null);
   private static final Field STAMP_FIELD = new Field(STAMP, "_stamp", SqlType.INT8, null);
   static final Field DELETED_FIELD = new Field(DELETED, "_deleted", SqlType.BOOL, false);
-
-  private static final int LABEL_BYTES = 80;
 
   private final Definition.Table definition;
   private final Field[] fields;
@@ -98,34 +96,9 @@ public final class Schema {
     return definition;
   }
 
-  /** About how much heap it keeps alive in long texts and enums, which few definitions have. */
+  /** About how much heap it keeps alive. */
   public int weight() {
-    long bytes = 0;
-    for (Definition.TableColumn column : definition.columns()) {
-      bytes += lengthOf(column.defaultExpression()) + weightOf(column.type());
-      bytes += column.missingValue() == null ? 0 : 2L * column.missingValue().length;
-    }
-    return Math.clamp(bytes + weightOf(definition.checks()), 0, Integer.MAX_VALUE);
-  }
-
-  private static long weightOf(SqlType type) {
-    return switch (type.named()) {
-      case NamedType.Enumeration known ->
-          known.labels().stream().mapToLong(label -> LABEL_BYTES + lengthOf(label.text())).sum();
-      case NamedType.Domain domain ->
-          weightOf(domain.base())
-              + lengthOf(domain.defaultExpression())
-              + weightOf(domain.checks());
-      case null, default -> 0;
-    };
-  }
-
-  private static long weightOf(List<Definition.Check> checks) {
-    return checks.stream().mapToLong(check -> lengthOf(check.expression())).sum();
-  }
-
-  private static long lengthOf(@Nullable String text) {
-    return text == null ? 0 : text.length();
+    return Math.clamp(DefinitionSizes.of(definition), 0, Integer.MAX_VALUE);
   }
 
   public int fieldCount() {
