@@ -1,9 +1,13 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.LockMode;
@@ -13,12 +17,16 @@ import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Lockable;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Statement;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 
 /**
@@ -74,15 +82,14 @@ record RelationLocks(Services services, TransactionState transaction) {
     Map<Long, LockMode> written = new HashMap<>();
     Stream.concat(Stream.of(plan), plan.steps().stream().map(CachedPlan.Step::plan))
         .map(CachedPlan::statement)
-        .forEach(statement -> {
-          Relation target = statement.target();
-          if (target != null) {
-            written.merge(
-                target.id(),
-                statement.tableMode(),
-                (one, other) -> one.covers(other) ? one : other);
-          }
-        });
+        .filter(statement -> statement.target() != null)
+        .forEach(statement ->
+            writtenBy(statement)
+                .forEach(id ->
+                    written.merge(
+                        id,
+                        statement.tableMode(),
+                        (one, other) -> one.covers(other) ? one : other)));
     Map<Item, LockMode> missing = new LinkedHashMap<>();
     for (Names.Lookup lookup : plan.lookups()) {
       Item item = lookup.found();
@@ -94,6 +101,21 @@ record RelationLocks(Services services, TransactionState transaction) {
       }
     }
     return missing;
+  }
+
+  /** Its table, and the views through which it writes or locks that. */
+  private static Stream<Long> writtenBy(Statement statement) {
+    Set<Long> views =
+        statement.bound().dependencies().stream()
+            .filter(relation -> relation.definition() instanceof Definition.View)
+            .map(Relation::id)
+            .collect(Collectors.toSet());
+    return Stream.concat(
+        Stream.of(requireNonNull(statement.target()).id()),
+        statement.bound().uses().stream()
+            .filter(use -> use.privilege() != Privilege.SELECT)
+            .map(BoundStatement.Use::relationId)
+            .filter(views::contains));
   }
 
   /**

@@ -72,7 +72,7 @@ final class Play {
             referee.note(step);
             crashes.awaitNext();
             tally.add("crashes");
-            busy(_ -> true).forEach(Session::mayStartOver);
+            interrupt(busy(_ -> true));
             sessions.forEach(session -> session.transaction.enginesCrashed());
             settle();
           }
@@ -176,10 +176,20 @@ final class Play {
     List<Session> waiting = busy(each -> each.statement().tables().contains(flip.table()));
     waiting.forEach(Session::mayLosePlace);
     if (flip.force()) {
-      waiting.forEach(Session::mayStartOver);
+      interrupt(waiting);
       sessions.forEach(session -> session.transaction.forcedOff(flip.table()));
     }
     settle();
+  }
+
+  /**
+   * A new writer cannot tell which lock a commit had, unless that was only on the rows it wrote.
+   */
+  private void interrupt(List<Session> waiting) {
+    waiting.forEach(Session::mayLosePlace);
+    if (script.statements().anyMatch(Statement::mayLockBeyondRows)) {
+      waiting.forEach(Session::mayStartOver);
+    }
   }
 
   private void compareFinal(String sql) {

@@ -26,7 +26,7 @@ final class Referee {
   private static final @Nullable String FORBIDDEN = System.getProperty("interleavings.forbid");
 
   private static final String STARTED_OVER =
-      "a write that waited through a crash or FORCE ran on a newer snapshot";
+      "a write that waited through a crash or FORCE started over behind a locker";
 
   private static final String READERS = "a cursor or a LIKE takes no lock";
 
@@ -336,10 +336,8 @@ final class Referee {
     if (rowsMayDiffer && (actual == null || !actual.isError(Answer.REFUSED))) {
       return parted(STARTED_OVER);
     }
-    if (session.transaction.meetsNewDefinition(statement)
-        && statement.startsWith("DECLARE", "FETCH")) {
-      return parted(
-          "PostgreSQL's cursor shows a table that was rewritten after its snapshot as empty");
+    if (session.transaction.readsNewDefinition(statement) && !isJudgedBySnapshot(session)) {
+      return parted("PostgreSQL reads a table that was rewritten after the snapshot as empty");
     }
     if (sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
         && !statement.isPlainRead()

@@ -46,10 +46,11 @@ final class Session {
     expected = null;
   }
 
-  /** A statement that waits through a crash or a forced flip is run again, on a newer snapshot. */
+  /**
+   * A statement that waits through a crash or a forced flip may start over, on a newer snapshot.
+   */
   void mayStartOver() {
     mayHaveStartedOver = true;
-    mayLosePlace();
   }
 
   /** A statement that waits through any flip asks the new writer for its lock. */

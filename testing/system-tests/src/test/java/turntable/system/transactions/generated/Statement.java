@@ -83,6 +83,12 @@ record Statement(int session, String sql) implements Step {
     return startsWith("LOCK") || redefines();
   }
 
+  boolean mayLockBeyondRows() {
+    return locksTable()
+        || contains(" FOR ", "CONFLICT", "MERGE", "DELETE")
+        || targets().equals(FAMILY);
+  }
+
   boolean redefines() {
     return startsWith("ALTER TABLE", "TRUNCATE", "DROP", "CREATE INDEX") || replacesView();
   }

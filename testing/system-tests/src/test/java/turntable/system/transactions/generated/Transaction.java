@@ -172,6 +172,13 @@ final class Transaction {
         && !(statement.startsWith("SELECT") && statement.contains("_seq"));
   }
 
+  /** As {@link #meetsNewDefinition}, for a table that it only reads. */
+  boolean readsNewDefinition(Statement statement) {
+    return statement.startsWith("FETCH")
+        ? meetsNewDefinition(statement)
+        : !Collections.disjoint(redefinedSinceSnapshot, statement.sources());
+  }
+
   boolean meetsNewDefinition(Statement statement) {
     if (statement.startsWith("FETCH")) {
       return statements.stream()
