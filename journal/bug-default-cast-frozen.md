@@ -8,3 +8,5 @@
 each statement. A default that is stored already stays as it was computed.
 
 **Test.** `cases/stored-texts.txt`.
+
+**Independent try.** It held.

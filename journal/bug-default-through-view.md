@@ -8,3 +8,5 @@ before the domain's.
 **Fix.** A view's column has its domain's default. An insert falls back on the table's, and an update on NULL.
 
 **Test.** `cases/stored-texts.txt`.
+
+**Independent try.** It held for nested views, a row in `SET`, an upsert and an identity.

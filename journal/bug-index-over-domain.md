@@ -10,3 +10,5 @@ never read, and the controller has them built again after the upgrade. Until the
 run that a flush or compaction writes. `turntable check` names values that several rows have under a unique key, which costs it a scan for each key.
 
 **Tests.** `cases/computed-indexes.txt`; `IndexTest.anIndexThatThrowsDoesNotStopAFlush` and `checkFindsRowsThatShareAUniqueKey`. `DamagedIndexesTest` opens what bb3bc28b stored.
+
+**Independent try.** It held for domains over domains, arrays of domains, and a primary key with `INCLUDE` and a condition.

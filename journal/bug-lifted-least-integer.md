@@ -7,3 +7,5 @@
 **Fix.** A number whose type depends on its sign is not lifted once a minus has stayed in the text.
 
 **Test.** `cases/single-values.txt`.
+
+**Independent try.** It held for five forms.

@@ -11,3 +11,7 @@ view of an earlier release is read on the view's path; one in an older default o
 whole row is stored as `t.*` and follows a rename, and an index over one is refused, as it was never built. The printer knows a range's schema.
 
 **Test.** `cases/stored-texts.txt`.
+
+**Independent try.** It found that arrays of `regclass` used the caller's path, and that an index or a type in a string could be dropped. Those are
+mended. It also found that `nextval('q'::text)`, which PostgreSQL looks up at each call, is fixed like any other name. That is open: an engine can
+only draw from a sequence that is known when the statement is bound.

@@ -13,3 +13,5 @@ A cursor also kept the text of its first zone. `ZoneChanges` shows its `timestam
 makes from an instant is still that of the first.
 
 **Test.** `cases/prepared-literals.txt`, and `DeclaredTypesTest` for Parse.
+
+**Independent try.** It held for arrays, `timetz`, `UPDATE`, `WITH`, swapped labels and `regclass`.

@@ -10,3 +10,5 @@ for an expression, each literal gets a cast instead. An index that is stored alr
 (`RowExpression.isFixed`). One whose operators changed agrees with its rows, and its first meaning cannot be known.
 
 **Tests.** `cases/computed-indexes.txt`; `IndexTest.anIndexThatDependsOnTheSessionServesNoRead`. `DamagedIndexesTest` opens what bb3bc28b stored.
+
+**Independent try.** It held for `IN`, `BETWEEN`, `CASE`, `COALESCE`, `real`, `char`, a partitioned table and a dump.

@@ -7,3 +7,5 @@
 **Fix.** A rewrite passes the stored values on. `ADD COLUMN` gives the new column's expression itself.
 
 **Test.** `cases/stored-texts.txt`.
+
+**Independent try.** It held.

@@ -12,3 +12,6 @@ every generated column again under the caller's path, and definitions are shown 
 It costs one more parse of each such statement.
 
 **Test.** `cases/stored-texts.txt`. `DamagedIndexesTest` opens what bb3bc28b stored.
+
+**Independent try.** It held under a schema that hid seven built-in types, in views, refreshes, checks, defaults, indexes, foreign keys' actions,
+partitions and a dump. A view that is shown as written still had bare names there; it now has their schema.
