@@ -10,3 +10,5 @@ One difference stays, on the safe side for `RESTRICT`: a column list on a join's
 At first a field taken from a whole row, as in `(r).b`, was not noted, so its column could be dropped. It is now.
 
 **Test.** `cases/drops.txt`, the cases on columns and the primary key.
+
+**An independent try** held in 12 of 13 places. A window that no function uses was missed, and is now noted.

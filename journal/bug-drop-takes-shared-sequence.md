@@ -8,3 +8,5 @@
 An older sequence is taken to belong to the identity, or else the first column, that draws from it; its real column was never stored.
 
 **Test.** `cases/drops.txt`, the cases on sequences, and `StoredDependenciesTest`.
+
+**An independent try** held, with identities, checks, views, other schemas, `DETACH` and dumps.

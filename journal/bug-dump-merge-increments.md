@@ -7,3 +7,5 @@
 **Fix.** `StorageOptions` checks options as PostgreSQL does, and shows only those that it would. `turntable.routes` now shows the setting, which a dump leaves out.
 
 **Test.** `cases/storage-options.txt`.
+
+**An independent try** was not made yet.

@@ -7,3 +7,5 @@
 **Fix.** A partition needs no right on its table.
 
 **Test.** `cases/partition-parts.txt`, "a partition needs no right on its table".
+
+**An independent try** was not made yet.

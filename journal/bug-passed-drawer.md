@@ -8,3 +8,5 @@
 It costs about 20 bytes for each sequence in a commit, and new alternatives in the catalog's log and snapshot.
 
 **Test.** `SilentSequenceUsersTest`, for a transaction and for a lone write.
+
+**An independent try** was not made yet.

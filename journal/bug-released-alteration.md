@@ -7,3 +7,5 @@
 **Fix.** The new command `UseCountedSequence` refuses such a request, and the statement gets `40001`. Older log entries replay as before.
 
 **Test.** `SilentSequenceUsersTest.aRestartThatWasPassedCannotGoOn`.
+
+**An independent try** was not made yet.

@@ -8,3 +8,5 @@
 The later commit gets `40001`, where PostgreSQL commits both; a statement on its own is run again. Objects that were stranded before are not mended.
 
 **Test.** `RenameRacesTest`.
+
+**An independent try** held: 20 races in both orders stranded nothing.

@@ -8,3 +8,5 @@
 A partition that an older release left without its index stays so in dumps, until the table's index is made again.
 
 **Test.** `cases/partition-parts.txt`.
+
+**An independent try** held, with three equal indexes, sub-partitions and dumps.

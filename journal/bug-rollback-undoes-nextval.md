@@ -7,3 +7,5 @@
 **Fix.** A `Lock` shares the value beneath it. Only stated options or a restart make an alteration.
 
 **Test.** `cases/sequences.txt`.
+
+**An independent try** held, also under savepoints.

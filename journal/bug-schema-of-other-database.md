@@ -7,3 +7,5 @@
 **Fix.** The name of a schema or a database has one part. Names in strings are checked against the database.
 
 **Test.** `cases/drops.txt`, "a schema's name has one part".
+
+**An independent try** held, in 15 statements.

@@ -7,3 +7,5 @@
 **Fix.** A view lists what its own text names (`ViewNeeds`). For an older list the text is bound to tell. The definition format is now version 4.
 
 **Test.** `cases/drops.txt`, and `StoredDependenciesTest` on definitions that bb3bc28b wrote.
+
+**An independent try** held.

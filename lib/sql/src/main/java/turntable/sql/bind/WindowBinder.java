@@ -66,7 +66,15 @@ final class WindowBinder {
         throw error("window \"" + window.name() + "\" is already defined")
             .at(window.spec().position());
       }
+      scope.binding().slots().note(_ -> nameColumns(window.spec(), scope));
     }
+  }
+
+  /** A view needs what a window names, even if no function uses that window. */
+  private static void nameColumns(WindowSpec spec, Scope scope) {
+    Scope select = scope.in(Clause.SELECT);
+    select.bind(spec.partition());
+    spec.order().forEach(key -> select.bind(key.value()));
   }
 
   static Expr function(String name, FunctionCall call, Scope scope) {
