@@ -10,6 +10,6 @@ Under `LIMIT` the first query runs again without the rows that dropped out. A `M
 
 **Cost.** Joining writes carry more columns, and they and sorted locking reads have one more query to rewrite and compile.
 
-**Left.** A locking read with a plain `LATERAL` subquery, and the conditions of an `EXISTS` other than equalities, are still evaluated afresh.
+**Left.** A locking read with a plain `LATERAL` subquery, and the conditions of an `EXISTS` other than equalities, are still evaluated afresh. A read that locks several tables still runs again on a new snapshot if a later table's row has changed.
 
 **Test.** `cases/rechecks.txt`.

@@ -54,6 +54,22 @@ public record Invocation(
   }
 
   public Invocation guardedBy(EngineGuard other, @Nullable Engine forcedTo) {
+    return with(forcedTo, other, watched, cursor);
+  }
+
+  public Invocation watching(WatchedKeys keys) {
+    return with(forced, guard, keys, cursor);
+  }
+
+  public Invocation fetching(LockingCursor from) {
+    return with(forced, guard, watched, from);
+  }
+
+  private Invocation with(
+      @Nullable Engine forcedTo,
+      EngineGuard other,
+      WatchedKeys keys,
+      @Nullable LockingCursor from) {
     return new Invocation(
         parameters,
         binary,
@@ -65,39 +81,7 @@ public record Invocation(
         supplied,
         draws,
         other,
-        watched,
-        cursor);
-  }
-
-  public Invocation watching(WatchedKeys keys) {
-    return new Invocation(
-        parameters,
-        binary,
-        zone,
-        transactionTime,
-        statementTime,
-        forced,
-        cancellation,
-        supplied,
-        draws,
-        guard,
         keys,
-        cursor);
-  }
-
-  public Invocation fetching(LockingCursor from) {
-    return new Invocation(
-        parameters,
-        binary,
-        zone,
-        transactionTime,
-        statementTime,
-        forced,
-        cancellation,
-        supplied,
-        draws,
-        guard,
-        watched,
         from);
   }
 }
