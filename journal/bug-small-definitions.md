@@ -24,4 +24,3 @@ Each has an open case in `small-statements.txt`. None was attempted beyond readi
 
 - `deferred-old-orphan`: deferred checks go by value. Going by row needs the writer to report row ids with each key.
 - `truncate-pending-checks`: a pending check knows its table but not its partition. Refusing for the whole table would break loads that truncate one partition after another.
-- `new-label` (part of B54): columns and plans hold copies of an enum, and nothing marks a label in them as uncommitted.

@@ -72,9 +72,9 @@ final class WindowBinder {
 
   /** A view needs what a window names, even if no function uses that window. */
   private static void nameColumns(WindowSpec spec, Scope scope) {
-    Scope select = scope.in(Clause.SELECT);
-    select.bind(spec.partition());
-    spec.order().forEach(key -> select.bind(key.value()));
+    Scope inner = scope.in(Clause.WINDOW);
+    inner.bind(spec.partition());
+    spec.order().forEach(key -> inner.bind(key.value()));
   }
 
   static Expr function(String name, FunctionCall call, Scope scope) {
