@@ -1,0 +1,11 @@
+# Everyday queries failed with `53200` on an idle cluster (B110)
+
+**Showed.** The sum of a million intervals, a left join on a column that is mostly NULL, and an aggregate over a function that makes 20 kB for each row.
+
+**Cause.** Any boxed result was taken for a collection. NULL keys all went to one partition, which only an inner join could take by blocks. An aggregate never split its batch.
+
+**Fix.** Intervals are not collected. NULL keys are spread over the partitions, and `BlockJoin` serves every kind of join. An aggregate halves a batch whose values do not fit.
+
+**Test.** `SpillingTest`, `BlockJoinTest`.
+
+**Not done.** A join's own condition, and an aggregate with a volatile argument, still take whole batches.

@@ -1,0 +1,9 @@
+# Views and procedures waited up to five minutes for a frozen controller (B112)
+
+**Showed.** A read of `turntable.blockers` did not return, even at its `statement_timeout`.
+
+**Cause.** `ControllerClient` had a limit of its own.
+
+**Fix.** It waits as an `Errand`: under the statement's cancellation and deadline, while the controller is in the fleet. Only a survey that is seen to get on puts the deadline off.
+
+**Test.** `SilencesTest.noStatementWaitsOutASilentControllerOrIndexBuilder`.

@@ -1,0 +1,10 @@
+# Index statements waited 30 seconds or more in a fault (B113)
+
+**Showed.** `CREATE INDEX`, `ADD UNIQUE` and a `COMMIT` after either waited out frozen blob nodes or a frozen catalog.
+
+**Cause.** `IndexBuilding` had 30 seconds for each step, and `IndexCommand` restarted the deadline in each round.
+
+**Fix.** Each step is an `Errand` under the statement's deadline, which only the build's progress puts off. At the deadline a committed index answers with its warning, and
+one that is still being checked gets `40001`.
+
+**Test.** `SilencesTest.noStatementWaitsOutASilentControllerOrIndexBuilder`.

@@ -1,0 +1,12 @@
+# `40001` with an effect: the index was made, or the advisory lock held (B15)
+
+**Showed.** With the catalog silent just after the commit, `CREATE INDEX` got `40001` and the index existed. `pg_advisory_lock` got `40001` and kept its lock.
+
+**Cause.** `IndexCommand` read the catalog again after its commit, to find the table. A session's lock was counted before the commit of its trace, which can be refused.
+
+**Fix.** The table is noted before the commit, and whatever fails after one is a warning, or else `08007` by way of `Effect`. A refused statement, or implicit
+transaction, restores the session's lock counts. A lock that it has freed cannot be restored, and that makes the error `08007`.
+
+**Test.** `SilencesTest.aRefusalHasNoEffectThoughTheCatalogFallsSilentLate`, `EffectTest`.
+
+**Left as it is.** Inside `BEGIN`, locks that earlier statements took outlast a refused transaction, as in PostgreSQL. So do `PREPARE` and a sequence's draws.

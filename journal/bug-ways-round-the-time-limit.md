@@ -1,0 +1,10 @@
+# A held cursor and a verified table escaped a role's time limit (B91)
+
+**Showed.** Both ran for as long as they liked, and ignored a cancel.
+
+**Cause.** The implicit commit, which reads a held cursor, ran under no limit. The comparison for a verified table made a cancellation of its own.
+
+**Fix.** The statement's clock covers its commit, and a comparison that a client waits for has the client's cancellation and memory limit. So `statement_timeout` now covers
+an implicit commit too, which in PostgreSQL it does not.
+
+**Test.** `RoleLimitsTest.aTimeLimitCoversPlanningTheCommitAndAComparison`.
