@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import turntable.kernel.runtime.Run;
 import turntable.kernel.Resources;
-import turntable.kernel.spill.Spool;
 import turntable.kernel.runtime.RowStream;
-import turntable.kernel.vector.Vectors;
-import turntable.sql.type.SqlType;
-import turntable.sql.pack.FixedZone;
-import turntable.kernel.vector.Vector;
 import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.spill.Spool;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
+import turntable.sql.pack.FixedZone;
+import turntable.sql.type.SqlType;
 
 class BlockJoinTest {
   private static final List<SqlType> TYPES = List.of(SqlType.INT8, SqlType.INT8);
@@ -35,7 +35,10 @@ class BlockJoinTest {
         keys.add(random.nextInt(10) == 0 ? null : random.nextLong(150));
         numbers.add(row);
       }
-      batches.add(new Rows(new Vector[] {Vectors.of(SqlType.INT8, keys), Vectors.of(SqlType.INT8, numbers)}, 20));
+      batches.add(
+          new Rows(
+              new Vector[] {Vectors.of(SqlType.INT8, keys), Vectors.of(SqlType.INT8, numbers)},
+              20));
     }
     return batches;
   }
@@ -49,7 +52,11 @@ class BlockJoinTest {
     stream.forEach(rows -> {
       for (int row = 0; row < rows.size(); row++) {
         int at = row;
-        lines.add(IntStream.range(0, rows.width()).mapToObj(i -> String.valueOf(rows.column(i).get(at))).toList().toString());
+        lines.add(
+            IntStream.range(0, rows.width())
+                .mapToObj(i -> String.valueOf(rows.column(i).get(at)))
+                .toList()
+                .toString());
       }
     });
     return lines.stream().sorted().toList();
@@ -65,7 +72,8 @@ class BlockJoinTest {
       side(2).forEach(build::add);
       assertThat(sorted(new BlockJoin(spec, run, stream(side(1)), List.of(build)).rows()))
           .isNotEmpty()
-          .isEqualTo(sorted(HashJoin.join(spec, run, stream(side(1)), List.of(stream(side(2))), 0)));
+          .isEqualTo(
+              sorted(HashJoin.join(spec, run, stream(side(1)), List.of(stream(side(2))), 0)));
     }
   }
 }

@@ -38,8 +38,11 @@ import turntable.sql.schema.Relation;
 public final class FleetDispatcher implements Dispatcher {
   private static final Duration QUESTION_WAIT = Duration.ofSeconds(2);
 
-  /** Warming only saves time, so a silent node must not hold a flip up. The loading goes on. */
+  /** Warming only saves time, so a slow node must not hold a flip up. The loading goes on. */
   private static final Duration WARM_WAIT = Duration.ofMillis(500);
+
+  /** A node that does not answer a probe in this time is not waited for at all. */
+  private static final Duration WARM_SILENCE = Duration.ofMillis(100);
 
   private final Links links;
   private final SequenceAccess sequences;
@@ -165,16 +168,24 @@ public final class FleetDispatcher implements Dispatcher {
   private void warm(Relation table, Engine to, RetryBudget budget) {
     long position = links.readPoint(new long[0], budget).position();
     Member writer = links.nodes().writer(to, table.id());
-    if (writer != null) {
-      Futures.awaitFor(
-          links
-              .transport()
-              .call(
-                  writer.address(),
-                  EngineProtocol.WARM,
-                  new EngineProtocol.Warm(position, List.of(table)),
-                  budget.deadline()),
-          WARM_WAIT.toNanos());
+    if (writer == null) {
+      return;
+    }
+    Transport transport = links.transport();
+    CompletableFuture<?> warmed =
+        transport.call(
+            writer.address(),
+            EngineProtocol.WARM,
+            new EngineProtocol.Warm(position, List.of(table)),
+            budget.deadline());
+    CompletableFuture<?> heard =
+        transport.call(
+            writer.address(),
+            EngineProtocol.PROBE,
+            new EngineProtocol.Probe(0, 0, false),
+            budget.deadline());
+    if (Futures.awaitFor(heard, WARM_SILENCE.toNanos())) {
+      Futures.awaitFor(warmed, WARM_WAIT.toNanos());
     }
   }
 

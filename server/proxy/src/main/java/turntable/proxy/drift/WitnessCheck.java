@@ -321,13 +321,12 @@ final class WitnessCheck {
   private List<Answer> onNode(Member node, Watch watch, Trial.Request request) {
     CompletableFuture<Trial.Answers> reply =
         transport.call(node.address(), Trial.RUN, request, Deadline.after(LONGEST_CHECK));
-    while (!Futures.awaitFor(reply, PROBE_EVERY.toNanos())) {
-      Transport.await(
-          transport.call(
-              node.address(),
-              Trial.BUILD,
-              Method.NOTHING,
-              Deadline.after(WAIT_FOR_ONE_NODE.minus(PROBE_EVERY))));
+    while (!awaitWhileInFleet(reply, node, Deadline.after(PROBE_EVERY))) {
+      Deadline patience = Deadline.after(WAIT_FOR_ONE_NODE.minus(PROBE_EVERY));
+      CompletableFuture<Long> probe =
+          transport.call(node.address(), Trial.BUILD, Method.NOTHING, patience);
+      awaitWhileInFleet(probe, node, patience);
+      Transport.await(probe);
       watch.trialNanos.addAndGet(PROBE_EVERY.toNanos());
     }
     Trial.Answers answers = Transport.await(reply);
@@ -335,5 +334,15 @@ final class WitnessCheck {
       throw new SqlException(SqlState.BEYOND_ENGINE, answers.limit());
     }
     return answers.answers();
+  }
+
+  /** Whether the answer came by the deadline. The catalog notices a silent node sooner. */
+  private boolean awaitWhileInFleet(CompletableFuture<?> answer, Member node, Deadline deadline) {
+    while (!Futures.awaitFor(answer, FLEET_POLL.toNanos()) && !deadline.passed()) {
+      if (!catalog.fleet().members().contains(node)) {
+        throw new RpcException(RpcException.Reason.TIMED_OUT, node.name() + " has left the fleet");
+      }
+    }
+    return answer.isDone();
   }
 }
