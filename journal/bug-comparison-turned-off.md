@@ -7,3 +7,6 @@
 **Fix.** In checks, volatile functions give one fixed value (`Environment.fixedDraw`). For ties, `TieStops` runs A's side once more with a stop wherever rows really tie, and each round that does not stop is compared whole. That is one more run on the proxy for such shapes. A check cannot show how often a volatile function runs; `rewrite.Repeats` and `GeneratedDrawsTest` see to that.
 
 **Test.** `GuardTest.aVolatileCallOrATieLeavesTheWitnessCheckOn`.
+
+**Independent try.** Ten other forms held. A condition that fixed values never meet, such as `random() <> random()`, still hides its rows from the witness check.
+The fixed values now range more widely between rounds, which covers thresholds on `random()` and small ones on `nextval`.

@@ -7,3 +7,5 @@
 **Fix.** The carrier drops the domain first. An internal error in the rewriter or in a witness check now makes a blocker.
 
 **Test.** `cases/rewrites.txt`, "an array of a domain with a modifier"; `GuardTest.anInternalErrorInACheckMakesABlocker`.
+
+**Independent try.** Nine other statements held.

@@ -7,3 +7,5 @@
 **Fix.** Those forms go through the pack, or compute the offset whatever the count. An ordered `sum`, and `date_part` of a date, are slower on real Spark.
 
 **Test.** `cases/rewrites.txt`, "what an answer does not need may still fail".
+
+**Independent try.** None yet.

@@ -7,3 +7,5 @@
 **Fix.** `session.EngineWork` finds the inner statements and plans them as the session does. A shape that the controller has bound again also gets the session's values as parameters.
 
 **Test.** `EngineAOffTest.aLoggedStatementIsPlannedAsASessionPlansIt`.
+
+**Independent try.** Twelve other log lines held.

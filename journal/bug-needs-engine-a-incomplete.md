@@ -7,3 +7,5 @@
 **Fix.** It lists verified tables, such roles, forced reads, and every shape that needs A until it is dismissed. A proxy tells of such a shape again whenever it runs. The cost is that a blocker on a table that is gone for good must be dismissed by hand.
 
 **Test.** `EngineAOffTest`.
+
+**Independent try.** A verified table of another database, and a role's setting in another case, were listed.

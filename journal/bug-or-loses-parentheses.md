@@ -7,3 +7,5 @@
 **Fix.** `Sql` carries the precedence of its text, and only `Sql.and`, `Sql.or` and `Sql.operand` join texts. It costs nothing.
 
 **Test.** `cases/rewrites.txt`, "an OR keeps its parentheses".
+
+**Independent try.** Seventeen other forms held.

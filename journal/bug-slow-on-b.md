@@ -7,3 +7,5 @@
 **Fix.** `dialectb.Idioms` reads both forms as the plain ones, and the stand-in's arrays of structs are gone. So only the tests on real Spark now run those two texts as written. Volatile functions get no zone.
 
 **Test.** `cases/rewrites.txt`, "statements that end on one engine end on the other". All three were cancelled before, under a limit of 5 s.
+
+**Independent try.** Six other statements ended in time.

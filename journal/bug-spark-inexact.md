@@ -7,3 +7,5 @@
 **Fix.** `spark.engine.Inexact` makes blockers of those forms, from the stand-in's plan of the text. They run on A. The cost is that a cluster on real Spark needs A for any grouping by a float.
 
 **Test.** `RealSparkTest.whatSparkWouldAnswerOtherwiseMakesABlocker`.
+
+**Independent try.** None yet.

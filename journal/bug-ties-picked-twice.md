@@ -7,3 +7,5 @@
 **Fix.** An input that may vary (`sql.plan.Ties`: a choice among ties, or a sum of floats) is computed once, in a `WITH`. `rewrite.Repeats` counts the copies of each such node in the finished text, and makes a blocker of any that is still there twice. The cost is one spool of those rows. Real Spark would inline the `WITH`, so there it is a blocker.
 
 **Test.** `cases/rewrites.txt`, "rows that a limit picks among ties are picked once". Its `ROLLUP` failed before; its `FULL JOIN` happened to hold.
+
+**Independent try.** Six other forms held, on small tables.

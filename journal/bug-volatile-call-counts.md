@@ -9,3 +9,5 @@
 **Still open.** Any other query that stops early has drawn values for a whole batch. See [the open part](bug-draws-ahead.md).
 
 **Test.** `cases/rewrites.txt`, "a volatile operand of an aggregate" and "the rows that OFFSET steps over".
+
+**Independent try.** Grouping sets with `nextval`, and volatile limits and frame offsets, held.

@@ -7,3 +7,5 @@
 **Fix.** A key that is given by position or name is that item. Engine B never matches a volatile term by its text. An equal item that is no key still reads the first such key, as in PostgreSQL.
 
 **Test.** `cases/rewrites.txt`, "equal volatile columns stay apart".
+
+**Independent try.** Seventeen other forms held, apart from two in which PostgreSQL itself merges or repeats a call.

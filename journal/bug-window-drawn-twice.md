@@ -7,3 +7,5 @@
 **Fix.** The binder binds a volatile key once and makes it a column below the windows (`sql.plan.Hoisting`). The rewriter does the same for any computed key of a window with several calls.
 
 **Test.** `cases/rewrites.txt`, "one window is drawn once".
+
+**Independent try.** Four other forms held.

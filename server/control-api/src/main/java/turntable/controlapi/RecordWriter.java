@@ -9,6 +9,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.TableHead;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
@@ -54,6 +55,16 @@ public final class RecordWriter {
     if (!(Transport.await(catalog.commit(commit, deadline)) instanceof Outcome.Committed)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "the flip could not be recorded in time");
+    }
+  }
+
+  /** As {@link #note}, for a flip that does nothing to a table which is on that engine already. */
+  public void noteUnlessThere(
+      Engine to, long tableId, String by, String reason, Deadline deadline) {
+    long[] ids = {tableId};
+    TableHead head = Transport.await(catalog.readPoint(ids, deadline)).tables().get(tableId);
+    if (head == null || head.route().engine() != to) {
+      note(to, ids, by, reason, deadline);
     }
   }
 

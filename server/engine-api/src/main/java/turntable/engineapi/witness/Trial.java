@@ -50,11 +50,11 @@ public record Trial(List<Round> rounds, String zone, long time) {
 
   /** The parameters, and each slot's rows, as Values encodes them. */
   public record Round(byte[] parameters, List<byte[]> slots) {
-    private static final int DRAWS = 16;
+    private static final double[] DRAWS = {0x1p-20, 0x1p-20, 0.3, 0.7, 1 - 0x1p-20};
 
     /** What random() gives. It differs between rounds, so that a condition on it goes both ways. */
     double draw() {
-      return (Math.floorMod(Arrays.deepHashCode(slots.toArray()), DRAWS) + 0.5) / DRAWS;
+      return DRAWS[Math.floorMod(Arrays.deepHashCode(slots.toArray()), DRAWS.length)];
     }
   }
 

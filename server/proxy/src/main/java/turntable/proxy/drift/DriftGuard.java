@@ -324,7 +324,7 @@ public final class DriftGuard implements AutoCloseable {
       Optional<String> unknown =
           Optional.of(
               "it uses a verified table, and the engines' answers to it cannot be compared");
-      if (invocation.supplied() != null) {
+      if (invocation.supplied() != null || !DrawnValues.areOnlyPassedOn(statement.shipped())) {
         return unknown;
       }
       try {
@@ -369,9 +369,9 @@ public final class DriftGuard implements AutoCloseable {
     Relation target = statement.target();
     if (target != null && isOnB(target.id(), point)) {
       try (RetryBudget budget = RetryBudget.resume()) {
-        records.note(
+        records.noteUnlessThere(
             Engine.A,
-            new long[] {target.id()},
+            target.id(),
             Flip.AUTOMATIC,
             "a write needs engine A: " + reason,
             budget.deadline());

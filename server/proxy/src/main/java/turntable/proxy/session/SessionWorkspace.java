@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.controlapi.RecordWriter;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
@@ -212,15 +213,13 @@ final class SessionWorkspace implements Workspace {
     transaction.requireWritable("ALTER TABLE");
     Dispatcher dispatcher = session.services().dispatcher();
     try (RetryBudget budget = RetryBudget.resume()) {
-      session
-          .services()
-          .records()
-          .note(
-              to,
-              new long[] {table.id()},
-              session.settings().values().sessionUser(),
-              force ? "SET ENGINE with FORCE" : "SET ENGINE",
-              budget.deadline());
+      RecordWriter records = session.services().records();
+      String user = session.settings().values().sessionUser();
+      if (force) {
+        records.note(to, new long[] {table.id()}, user, "SET ENGINE with FORCE", budget.deadline());
+      } else {
+        records.noteUnlessThere(to, table.id(), user, "SET ENGINE", budget.deadline());
+      }
     }
     if (table.entry().definedAt() == 0) {
       transaction.atCommit().add(new TransactionState.Deferred(table.id(), to));

@@ -89,6 +89,7 @@ class GuardTest {
         "SELECT cents + 5 FROM @ WHERE id = 1 AND random() < 2",
         "SELECT cents + 5 FROM @ WHERE id = 1 AND gen_random_uuid() IS NOT NULL AND clock_timestamp() > '2001-01-01'",
         "SELECT cents + 5 FROM @ WHERE id = 1 AND nextval('@_n_seq') > 0",
+        "SELECT cents + 5 FROM @ WHERE id = 1 AND nextval('@_n_seq') > 2",
         "SELECT string_agg((cents + 5)::text, ',') FROM @ WHERE id = 1",
         "SELECT cents + 5 FROM @ ORDER BY cents LIMIT 1",
         "SELECT min(x) FROM (SELECT cents + 5 x FROM @ LIMIT 70) s",
@@ -105,6 +106,9 @@ class GuardTest {
   @ValueSource(
       strings = {
         "UPDATE @ SET cents = cents + 5, @ = gen_random_uuid() WHERE id = 1",
+        "UPDATE @ SET cents = cents + 5 WHERE id = 1 AND gen_random_uuid() <> gen_random_uuid()",
+        "UPDATE @ SET cents = cents + 5 WHERE id = 1 AND nextval('@_n_seq') > 2",
+        "UPDATE @ SET cents = CASE WHEN random() <> random() THEN cents + 5 ELSE 105 END WHERE id = 1",
         "INSERT INTO @ SELECT 9, cents + 5 FROM @ WHERE id = 1",
         "BEGIN; CREATE TEMP TABLE stage (n int); UPDATE @ SET cents = cents + 5 WHERE id = 1; COMMIT",
         "BEGIN; ALTER TABLE @ ADD note text; UPDATE @ SET cents = cents + 5 WHERE id = 1; COMMIT",

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,6 +48,8 @@ class MigrationTest {
   /** Lets a test hold a migration at a wave: warming a wave takes a permit. */
   private final Semaphore warming = new Semaphore(Integer.MAX_VALUE);
 
+  private final Set<Long> warmedWaves = new HashSet<>();
+
   private EmbeddedCluster cluster;
   private Sql sql;
 
@@ -70,8 +74,13 @@ class MigrationTest {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, Method<Q, R> method, Q request, Deadline deadline) {
-        if (request instanceof EngineProtocol.Warm) {
-          warming.acquireUninterruptibly();
+        if (request instanceof EngineProtocol.Warm warm) {
+          // A wave's requests share a position. How many there are depends on the network's speed.
+          synchronized (warmedWaves) {
+            if (warmedWaves.add(warm.position())) {
+              warming.acquireUninterruptibly();
+            }
+          }
         }
         return network.call(to, method, request, deadline);
       }
@@ -96,7 +105,7 @@ class MigrationTest {
 
   private void startAndHoldAfterTheFirstWaves() throws SQLException {
     warming.drainPermits();
-    warming.release(4);
+    warming.release(2);
     sql.run("CALL turntable.migrate('b', '*')");
     sql.await("SELECT engine FROM turntable.routes WHERE table_name = 'payments'", "b", "SELECT 1");
   }
@@ -158,6 +167,7 @@ class MigrationTest {
   @Test
   void reportsWhatHappenedToTablesThatFlipMeanwhile() throws SQLException {
     startAndHoldAfterTheFirstWaves();
+    sql.run("ALTER TABLE other_299 SET ENGINE b");
     sql.run("ALTER TABLE other_299 SET ENGINE b");
     sql.run("DELETE FROM payments WHERE id < 0 AND random() < ALL (SELECT risk FROM payments)");
     warming.release(1_000);
