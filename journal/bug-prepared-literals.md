@@ -5,7 +5,7 @@
 
 **Cause.** A prepared statement is text, and those literals are casts that run each time.
 
-**Fix.** At `PREPARE`, or the Parse of a named statement, `PreparedText` reads them, and the statement is planned with their values written in. Labels
+**Fix.** At `PREPARE`, or any Parse but that of an unnamed statement with its Bind right behind it, `PreparedText` reads them, and the statement is planned with their values written in. Labels
 are kept by rank, and spelt anew whenever it is bound again. Preparing such a statement costs a read point and one more binding. PostgreSQL reads the
 literals again when a table changes under the statement; here they stay.
 

@@ -13,7 +13,6 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.PreparedText;
 import turntable.sql.bind.TypeMentions;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
@@ -142,13 +141,15 @@ final class Planned implements Prepared {
     return plan == null
         || (!literals.isEmpty()
             && boundParameters.stream().anyMatch(type -> type.kind() == TypeKind.ENUM))
-        || plan.bound().volatility() != ScalarFunction.Volatility.IMMUTABLE
         || !plan.steps().isEmpty()
         || plan.bound().program().queries().stream()
-            .anyMatch(query ->
-                Plans.anyExpression(
-                    query,
-                    node -> node instanceof Expr.Constant && node.type().kind() == TypeKind.ENUM));
+            .anyMatch(query -> Plans.anyExpression(query, Planned::isTimeOrLabel));
+  }
+
+  private static boolean isTimeOrLabel(Expr node) {
+    return node instanceof Expr.Call call
+        ? call.function().parameters().equals(List.of(SqlType.UNKNOWN))
+        : node instanceof Expr.Constant && node.type().kind() == TypeKind.ENUM;
   }
 
   Recipe recipeAsWritten() {

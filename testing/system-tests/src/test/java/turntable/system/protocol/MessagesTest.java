@@ -37,6 +37,21 @@ final class MessagesTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> literals() {
+    return Stream.of(
+        same(
+            "an unnamed statement reads its time once",
+            query("SET TIME ZONE 'UTC'"),
+            parse("zone", "SET TIME ZONE 'Asia/Tokyo'"),
+            parse("", "SELECT extract(epoch FROM timestamptz '2020-01-01')"),
+            SYNC,
+            bind("", "zone", 0),
+            execute("", 0),
+            bind("", "", 0),
+            execute("", 0)));
+  }
+
+  @TestFactory
   Stream<DynamicTest> implicitCommits() {
     String hold =
         "DECLARE k CURSOR WITH HOLD FOR SELECT 1 / (g - 50000) FROM generate_series(1, 60000) g";
