@@ -23,4 +23,5 @@ An independent try at the fixes for partitions and sequence types held.
 Each has an open case in `small-statements.txt`. None was attempted beyond reading the code.
 
 - `deferred-old-orphan`: deferred checks go by value. Going by row needs the writer to report row ids with each key.
+  The primary key would not do: a later change of it is not reported, so a new orphan could pass.
 - `truncate-pending-checks`: a pending check knows its table but not its partition. Refusing for the whole table would break loads that truncate one partition after another.
