@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.LockHistory;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engine.run.AgainException;
@@ -166,14 +167,23 @@ public final class Writer {
    */
   private boolean missesLockedWork(Request.Write request, Locking locking, boolean held) {
     TableWriter writer = locking.writer();
+    boolean drafted = request.draft() != null;
     // Locks that keep only writers off come and go while a locking read has the table.
-    if (request.plannedAt() >= writer.locks().lockedUntil()
-        || (held && request.draft() != null && locking.tableMode() == LockMode.ROW_SHARE)) {
+    boolean suspect =
+        request.plannedAt() < writer.locks().lockedUntil()
+            && !(held && drafted && locking.tableMode() == LockMode.ROW_SHARE);
+    if (!suspect && !drafted) {
       return false;
     }
     ReadPoint point = readPointWithLocks(writer);
-    return !point.tables().containsKey(writer.tableId())
-        || point.locksOf(writer.tableId()).beyondRows().position() > request.plannedAt();
+    if (!point.tables().containsKey(writer.tableId())) {
+      return true;
+    }
+    LockHistory.Last locked = point.locksOf(writer.tableId()).beyondRows();
+    // While it drafted, the commit of a holder that a failure had cost its lock may have arrived.
+    return suspect
+        ? locked.position() > request.plannedAt()
+        : locked.otherAfter(writer.locks().tenureOf(locking.holder()), request.plannedAt());
   }
 
   private ReadPoint readPointWithLocks(TableWriter writer) {

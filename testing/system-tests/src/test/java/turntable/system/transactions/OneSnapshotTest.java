@@ -121,6 +121,23 @@ class OneSnapshotTest {
   }
 
   @Test
+  void itAlsoStartsOverIfALockersCommitArrivesLate() {
+    Tap second = requireNonNull(taps.get("proxy-2"));
+    two.must("BEGIN", "LOCK t IN EXCLUSIVE MODE", "INSERT INTO t VALUES (3, 7)");
+    Tap.Trap sent = second.holdRequest(Submit.class::isInstance);
+    CompletableFuture<String> commit = two.start("COMMIT");
+    sent.awaitSprung();
+    second.whileFrozen(() -> one.must("BEGIN", "LOCK t IN ROW SHARE MODE", "ROLLBACK"));
+    Tap.Trap drafted = holdWrite(write -> write.draft() != null);
+    CompletableFuture<String> write = one.start(PAY_ONCE.formatted(SLOW));
+    drafted.awaitSprung();
+    sent.open();
+    String locker = commit.join();
+    drafted.open();
+    assertThat(write.join()).isEqualTo(locker.startsWith("error") ? "1 rows" : "0 rows");
+  }
+
+  @Test
   void aWriteThatWaitsForARowKeepsItsSnapshotThroughACrash() throws SQLException {
     two.must("BEGIN", "UPDATE t SET v = 5 WHERE id = 1");
     CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1");

@@ -1,0 +1,14 @@
+# A write by key changed the row that replaced its own (B14)
+
+**Showed.** In 39 of 40 tries, if it waited under 10 ms.
+
+**Cause.** An early write asked for a read point only after 10 ms, and otherwise ran again on one from after the holder's commit.
+
+**Fix.** The read point is asked for as the write is sent, and a rerun uses it. The writer's own state cannot serve, as it may lack a commit that was acknowledged.
+
+**Cost.** Each lone write by key asks the catalog for a read point again, though it does not wait for it.
+
+**Test.** `OneSnapshotTest.aWriteByKeyDoesNotChangeTheRowThatReplacedItsOwn`. Two cases of `FailuresTest` had the other session commit after the write was sent, and
+expected it to see that. They now commit first, and an independent check found them as strict.
+
+**Independent try.** Held for `DELETE`, unique keys, `FOR UPDATE`, one piece, flips and unrelated DDL. One of 75 waits of 6 ms met the new row, and was not shown to have arrived before the commit.

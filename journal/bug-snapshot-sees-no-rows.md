@@ -1,0 +1,9 @@
+# `REPEATABLE READ` saw no rows in a view just filled, or a partition just detached (B26)
+
+**Showed.** `count(*)` gave 0 for a relation that never was readable and empty.
+
+**Cause.** `SnapshotDefinitions` ignored the unpopulated mark, and took a detached partition for a new table.
+
+**Fix.** Both get `40001`. A detached table carries the mark `regrouped`.
+
+**Test.** `SnapshotsTest.aRelationThatNeverWasEmptyDoesNotLookSo`.
