@@ -7,3 +7,5 @@
 **Fix.** It flattens the array.
 
 **Test.** `cases/single-values.txt`.
+
+**Independent try.** It held for `ANY` and `ALL` on a key and on an index, in a prepared `DELETE` and in an `UPDATE`.

@@ -7,3 +7,5 @@
 **Fix.** `Block.comparable` puts the first subquery that was written alike in the place of each, and `Groups` looks keys up by that form too.
 
 **Test.** `cases/single-values.txt`.
+
+**Independent try.** It found that `GROUPING` did not recognise such a key. It does now.

@@ -7,3 +7,5 @@
 **Fix.** `Planning.current` confirms the entries before it believes that error.
 
 **Test.** `cases/prepared-literals.txt`.
+
+**Independent try.** It held.

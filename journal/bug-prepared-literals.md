@@ -15,3 +15,5 @@ makes from an instant is still that of the first.
 **Test.** `cases/prepared-literals.txt`, and `DeclaredTypesTest` for Parse.
 
 **Independent try.** It held for arrays, `timetz`, `UPDATE`, `WITH`, swapped labels and `regclass`.
+It also held for scrolling and held cursors, but for a record with an instant in it. That is open: a record's text does not say which fields are
+instants.

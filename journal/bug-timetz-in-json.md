@@ -7,3 +7,5 @@
 **Fix.** It takes the type's own text.
 
 **Test.** `cases/single-values.txt`.
+
+**Independent try.** It held for five forms.

@@ -212,14 +212,8 @@ final class Groups {
     if (value instanceof Expr.Reference(var column)) {
       return over(column);
     }
-    if (keyIndexes.containsKey(value)) {
-      return item(value);
-    }
-    Expr alike =
-        keysWithSubqueries.isEmpty()
-            ? null
-            : keysWithSubqueries.get(scope.block().comparable(value));
-    if (alike != null) {
+    Expr alike = asKey(value);
+    if (keyIndexes.containsKey(alike)) {
       return item(alike);
     }
     Expr outside = Exprs.mapChildren(value, this::over);
@@ -228,6 +222,15 @@ final class Groups {
         query ->
             Plans.rewriteExpressions(
                 query, node -> node instanceof Expr.Reference(var column) ? over(column) : node));
+  }
+
+  /**
+   * The key that differs from a value only in the bindings of its subqueries, or else the value.
+   */
+  private Expr asKey(Expr value) {
+    return keysWithSubqueries.isEmpty() || keyIndexes.containsKey(value)
+        ? value
+        : keysWithSubqueries.getOrDefault(scope.block().comparable(value), value);
   }
 
   private Expr over(Column column) {
@@ -277,7 +280,8 @@ final class Groups {
     return new Plan.Project(plan, columns);
   }
 
-  private Expr grouping(List<Expr> arguments) {
+  private Expr grouping(List<Expr> written) {
+    List<Expr> arguments = Exprs.map(written, this::asKey);
     if (!keyIndexes.keySet().containsAll(arguments)) {
       throw new SqlException(
           SqlState.GROUPING_ERROR,
