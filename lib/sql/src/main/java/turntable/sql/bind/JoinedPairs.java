@@ -154,13 +154,16 @@ final class JoinedPairs {
     boolean onLeft = scans(join.left(), targetSlot);
     Plan own = onLeft ? join.left() : join.right();
     needed.addAll(Exprs.freeColumns(join.condition()));
-    Map<Integer, Expr> copies = new HashMap<>();
-    List<Column> others =
-        (onLeft ? join.right() : join.left()).output().stream().filter(needed::contains).toList();
-    others.forEach(column -> copies.put(column.id(), carry(new Expr.Reference(column))));
-    Expr condition = Exprs.substitute(join.condition(), copies);
     boolean inner = join.kind() == Plan.JoinKind.INNER;
     boolean merges = !inner && onLeft == (join.kind() == Plan.JoinKind.RIGHT);
+    Plan side = onLeft ? join.right() : join.left();
+    List<Column> others = side.output().stream().filter(needed::contains).toList();
+    Ingredients other =
+        (inner || merges) && !join.lateral()
+            ? Ingredients.of(side, needed, binding)
+            : new Ingredients(side, Map.of());
+    Map<Integer, Expr> copies = carry(others, other.recipes());
+    Expr condition = Exprs.substitute(join.condition(), copies);
     Queries under =
         merges
             // A source row whose match is gone is then not matched.
@@ -192,8 +195,8 @@ final class JoinedPairs {
     return new Queries(
         new Plan.Join(
             join.kind(),
-            onLeft ? under.changes() : join.left(),
-            onLeft ? join.right() : under.changes(),
+            onLeft ? under.changes() : other.plan(),
+            onLeft ? other.plan() : under.changes(),
             join.condition(),
             join.lateral()),
         new Plan.Project(rows, columns));
@@ -255,6 +258,19 @@ final class JoinedPairs {
 
   private Expr unchanged(Expr value) {
     return new Expr.Compare(Expr.Comparison.EQUAL, value, carry(value));
+  }
+
+  /** By id, each column as the pair gives it. */
+  private Map<Integer, Expr> carry(List<Column> columns, Map<Integer, Expr> recipes) {
+    Map<Integer, Expr> kept = new HashMap<>();
+    Map<Integer, Expr> copies = new HashMap<>();
+    for (Column column : columns) {
+      Expr recipe = recipes.getOrDefault(column.id(), new Expr.Reference(column));
+      Exprs.freeColumns(recipe)
+          .forEach(part -> kept.computeIfAbsent(part.id(), _ -> carry(new Expr.Reference(part))));
+      copies.put(column.id(), Exprs.substitute(recipe, kept));
+    }
+    return copies;
   }
 
   private Expr carry(Expr value) {
