@@ -8,4 +8,4 @@
 
 **Test.** `cases/storage-options.txt`.
 
-**An independent try** was not made yet.
+**An independent try** held, with `LIKE`, `toast.` options, `RESET`, a materialized view and a partition. An index's own options are still not dumped.

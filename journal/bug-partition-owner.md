@@ -8,4 +8,4 @@
 
 **Test.** `cases/partition-parts.txt`, "a partition needs no right on its table".
 
-**An independent try** was not made yet.
+**An independent try** held, with three owners over a table and two partitions.
