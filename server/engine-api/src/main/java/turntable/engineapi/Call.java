@@ -32,6 +32,10 @@ public record Call(
     List<EntryChange> requirements,
     List<Call.Table> tables) {
 
+  public Call over(List<Table> others) {
+    return new Call(hash, text, slots, shape, parameters, binary, zone, transactionTime, statementTime, position, alterations, requirements, others);
+  }
+
   public Table table(long id) {
     return tables.stream().filter(table -> table.id() == id).findFirst().orElseThrow();
   }

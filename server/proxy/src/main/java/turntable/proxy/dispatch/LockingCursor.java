@@ -1,5 +1,7 @@
 package turntable.proxy.dispatch;
 
+import java.util.function.Supplier;
+import turntable.engineapi.Call;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,9 @@ public final class LockingCursor {
   private final boolean limited;
 
   private @Nullable ReadPoint snapshot;
+
+  /** With the transaction's own rows as they were when it was opened. Kept only under LIMIT. */
+  private List<Call.Table> atOpening = List.of();
 
   /** Null until there is a draft with more rows than were wanted. */
   private Draft.@Nullable Proposals draft;
@@ -58,6 +63,18 @@ public final class LockingCursor {
   Scope atItsSnapshot(Scope scope) {
     snapshot = draft == null || snapshot == null ? scope.snapshot() : snapshot;
     return new Scope(scope.point(), snapshot, scope.pinned(), scope.work());
+  }
+
+  /**
+   * The call of a run that computes rows, which must not see what the transaction has written since.
+   *
+   * @param complete the same call, relying on nothing that a node has cached
+   */
+  Call toCompute(Call call, Supplier<Call> complete) {
+    if (limited && draft == null) {
+      atOpening = complete.get().tables();
+    }
+    return draft == null ? call : call.over(atOpening);
   }
 
   /** Null if a run has to compute rows first. */

@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch;
 
+import turntable.engineapi.Call;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -127,6 +128,11 @@ final class Writing {
     }
   }
 
+  private Call call(Shipment shipment, Member node) {
+    Call call = scope.call(statement, shipment, invocation, node, resend);
+    return cursor == null || draft != null ? call : cursor.toCompute(call, () -> scope.call(statement, shipment, invocation, node, true));
+  }
+
   private Request.Target target() {
     return new Request.Target(scope.head(table.id()), scope.point().position());
   }
@@ -162,8 +168,7 @@ final class Writing {
     Request.Merge merge = merge();
     int step = owner.nextStep();
     Request.Write write =
-        new Request.Write(
-            scope.call(statement, shipment, invocation, node, resend),
+        new Request.Write(call(shipment, node),
             target,
             planned.position(),
             step,
