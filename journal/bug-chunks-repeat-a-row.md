@@ -7,3 +7,5 @@
 **Fix.** `ChunkedWrite` records the ids of the rows that it has changed, at about a byte each, and after a flip reads them from its finished chunks.
 
 **Test.** The last two cases of `cases/own-writes.txt`.
+
+**An independent try.** Two rows that swap keys, met 80,000 times through a flip, held.

@@ -7,3 +7,5 @@
 **Fix.** It lists every key that fits. `Implication` proves conditions as PostgreSQL does: through `AND`, `OR`, lists, bounds and strictness.
 
 **Test.** `cases/unique-keys.txt`.
+
+**An independent try.** Other implied conditions held.

@@ -7,3 +7,5 @@
 **Fix.** If two keys treat one table in different ways and both have children, `KeyOrder` halves the parent's rows until they no longer do. Such deletes take more statements.
 
 **Test.** `cases/key-order.txt`.
+
+There has been no independent try.

@@ -12,3 +12,5 @@ and the proxy throws if rows are staged over increments that lack one. `testing/
 **Cost.** A busy row takes one interactive transaction at a time. On 144 cores Ledgerline had held 80,000 statements/s with the option and 25,000 without.
 
 **Test.** `cases/increments.txt` and `MergedIncrementsTest.anIncrementOutlastsAnUpsertInChunks`.
+
+**An independent try.** A transaction in one piece with a savepoint held.

@@ -7,3 +7,5 @@
 **Fix.** `LockedRows.takeRow` frees a key at once if the wanted row is not there. Updates, locking reads, `MERGE` and upserts all use it.
 
 **Test.** The last two cases of `cases/key-waits.txt`.
+
+**An independent try.** Two moves during one wait held.

@@ -9,3 +9,5 @@
 **Left.** The locking subquery of an `UPDATE` or `DELETE` still does not lock the rows that it steps over. Its rows are joined to the target before the writer sees them, so they have no order to apply an offset to.
 
 **Test.** The cases with `OFFSET` in `cases/rechecks.txt`.
+
+**An independent try.** Under `WITH TIES`, PostgreSQL also locks the row that it reads to test the tie. Here that one stays free.

@@ -8,3 +8,5 @@
 writes share it. A unique value that the transaction freed is now also listed for the catalog when it is taken again. No cost was measured.
 
 **Test.** `cases/own-writes.txt`.
+
+**An independent try.** Three steps with a delete, a large insert through a flip, and a key freed in an undone savepoint held.

@@ -8,8 +8,12 @@ A `MERGE` did not insert for a pair whose row was deleted, and drew all its seri
 **Fix.** Each proposal carries the joined values that it uses. `JoinedPairs` derives a second query, which reads those in place of the other tables, and `ProposalLocks` runs it on the changed rows only.
 Under `LIMIT` the first query runs again without the rows that dropped out. A `MERGE` no longer starts over.
 
+A first version carried computed columns, and so raised errors that a `CASE` guards against. `Ingredients` carries what they are made of.
+
 **Cost.** Joining writes carry more columns, and they and sorted locking reads have one more query to rewrite and compile.
 
 **Left.** A locking read with a plain `LATERAL` subquery, and the conditions of an `EXISTS` other than equalities, are still evaluated afresh. A read that locks several tables still runs again on a new snapshot if a later table's row has changed.
 
 **Test.** `cases/rechecks.txt`.
+
+**An independent try.** Outer and self joins, a view with `IN`, `VALUES`, `unnest` and an aggregate source held.

@@ -9,3 +9,5 @@
 **Left.** A row that has moved and come back, or moved and been deleted, gives no error.
 
 **Test.** `cases/moved-partitions.txt`.
+
+**An independent try.** A default partition, `DELETE` and `FOR SHARE` held.

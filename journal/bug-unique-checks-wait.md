@@ -11,3 +11,5 @@ A load that sorts its values with the stored ones, as the indexes outgrow the ca
 **Left.** In its last round, under its claim, a large insert does not wait for a row that was committed just before.
 
 **Test.** `cases/key-waits.txt`.
+
+**An independent try.** An update behind a large delete, and `MERGE`, upserts and `DO NOTHING` behind updates, held.

@@ -9,3 +9,5 @@
 **Left.** Stamps and ids rise only within one writer's block, so after a flip the order may not be the true one. Chunks of a write of over 65,536 rows stay in key order.
 
 **Test.** The first case of `cases/unique-keys.txt`.
+
+**An independent try.** Another shift held.

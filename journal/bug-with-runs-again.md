@@ -10,3 +10,5 @@ An answer that needs saved rows is not rebuilt after its writer's death; the cli
 **Cost.** A saved query is computed whole, where PostgreSQL stops at the last row that is read.
 
 **Test.** `cases/computed-once.txt`.
+
+**An independent try.** `MERGE`, a view, two steps that share a draw, and a large upsert inside `WITH` held.

@@ -33,7 +33,20 @@ public record Call(
     List<Call.Table> tables) {
 
   public Call over(List<Table> others) {
-    return new Call(hash, text, slots, shape, parameters, binary, zone, transactionTime, statementTime, position, alterations, requirements, others);
+    return new Call(
+        hash,
+        text,
+        slots,
+        shape,
+        parameters,
+        binary,
+        zone,
+        transactionTime,
+        statementTime,
+        position,
+        alterations,
+        requirements,
+        others);
   }
 
   public Table table(long id) {

@@ -1,12 +1,12 @@
 package turntable.proxy.dispatch;
 
-import java.util.function.Supplier;
-import turntable.engineapi.Call;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Request;
 import turntable.engineapi.Values;
@@ -66,7 +66,8 @@ public final class LockingCursor {
   }
 
   /**
-   * The call of a run that computes rows, which must not see what the transaction has written since.
+   * The call of a run that computes rows, which must not see what the transaction has written
+   * since.
    *
    * @param complete the same call, relying on nothing that a node has cached
    */

@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch;
 
-import turntable.engineapi.Call;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -15,6 +14,7 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
@@ -130,7 +130,9 @@ final class Writing {
 
   private Call call(Shipment shipment, Member node) {
     Call call = scope.call(statement, shipment, invocation, node, resend);
-    return cursor == null || draft != null ? call : cursor.toCompute(call, () -> scope.call(statement, shipment, invocation, node, true));
+    return cursor == null || draft != null
+        ? call
+        : cursor.toCompute(call, () -> scope.call(statement, shipment, invocation, node, true));
   }
 
   private Request.Target target() {
@@ -168,7 +170,8 @@ final class Writing {
     Request.Merge merge = merge();
     int step = owner.nextStep();
     Request.Write write =
-        new Request.Write(call(shipment, node),
+        new Request.Write(
+            call(shipment, node),
             target,
             planned.position(),
             step,

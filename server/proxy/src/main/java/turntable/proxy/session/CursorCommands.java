@@ -84,8 +84,11 @@ final class CursorCommands {
       return declare.scroll() ? Cursor.Scrolling.ALWAYS : Cursor.Scrolling.NEVER;
     }
     Query query = declare.query().tree();
-    if (!query.locking().isEmpty()) { return Cursor.Scrolling.NEVER; }
- boolean scans = query.body() instanceof Query.Select select
+    if (!query.locking().isEmpty()) {
+      return Cursor.Scrolling.NEVER;
+    }
+    boolean scans =
+        query.body() instanceof Query.Select select
             && !select.distinct()
             && select.groupBy().isEmpty()
             && select.from().size() == 1

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
 
@@ -107,13 +108,43 @@ class MergedIncrementsTest {
     assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("200");
   }
 
+  /**
+   * Sends the statements in one piece behind an increment of a busy row, so that they take turns.
+   */
+  private String inTurn(String statements) {
+    String add = "UPDATE t SET v = v + 1 WHERE id = 2";
+    one.must(add, add);
+    two.must("BEGIN", add);
+    CompletableFuture<String> answer = one.start("BEGIN; " + add + "; " + statements + " COMMIT");
+    two.awaitLockWaitOf(answer);
+    two.must("COMMIT");
+    return answer.join();
+  }
+
   @Test
   void aTransactionAddsToMoreRowsThanRideInTheLog() {
-    one.must("INSERT INTO t SELECT i, 0 FROM generate_series(3, 250) i", "BEGIN");
-    for (int id = 3; id <= 250; id++) {
-      one.must("UPDATE t SET v = v + 1 WHERE id = " + id);
-    }
-    assertThat(one.must("COMMIT", "SELECT sum(v) FROM t WHERE id > 2")).isEqualTo("248");
+    one.must("INSERT INTO t SELECT i, 0 FROM generate_series(3, 250) i");
+    String updates =
+        IntStream.rangeClosed(3, 250)
+            .mapToObj(id -> "UPDATE t SET v = v + 1 WHERE id = " + id + ";")
+            .collect(Collectors.joining());
+
+    assertThat(inTurn(updates)).isEqualTo("0 rows");
+    assertThat(one.must("SELECT sum(v) FROM t WHERE id > 2")).isEqualTo("248");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "v = v - 50, 0 rows",
+    "v = v - 51, error 23514",
+    "small = small + 383, 0 rows",
+    "small = small + 384, error 22003",
+    "money = money + 4999.49, 0 rows",
+    "money = money + 4999.50, error 22003",
+    "odd = odd + 2, error 23514"
+  })
+  void twoIncrementsInTurnKeepToTheirRowsBounds(String change, String answer) {
+    assertThat(inTurn(("UPDATE t SET " + change + " WHERE id = 1;").repeat(2))).isEqualTo(answer);
   }
 
   @Test
