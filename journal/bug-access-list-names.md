@@ -7,3 +7,5 @@
 **Fix.** They are quoted as PostgreSQL does.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** None was made.

@@ -7,3 +7,5 @@
 **Fix.** A session's scope leaves such schemas out, and is worked out again when the entries or the role change.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** None was made.

@@ -7,3 +7,5 @@
 **Fix.** A lost race is tried again. Any other failure fails the statement.
 
 **Test.** `SessionEndsTest`.
+
+**Independent try.** It held with keys, types, views and a held cursor. No fault was tried.

@@ -7,3 +7,5 @@
 **Fix.** It needs none.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** None was made.

@@ -11,3 +11,5 @@ fleet it still gives false. Cost: a commit at a proxy's first login to a further
 with sessions stays down, only `FORCE` drops that database, and it cannot be renamed.
 
 **Test.** `SessionEndsTest`.
+
+**Independent try.** Dropping and renaming a database in use were refused. No fault was tried.

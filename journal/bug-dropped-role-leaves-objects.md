@@ -8,3 +8,5 @@
 point for each commit of a schema change.
 
 **Test.** `HiddenValuesTest`, `cases/rights.txt`.
+
+**Independent try.** None was made.

@@ -7,3 +7,5 @@
 **Fix.** It shows the built-in role.
 
 **Test.** `cases/rights.txt`, `SeparateDatabasesTest`.
+
+**Independent try.** The catalogs and `pg_dump` held in both databases, beside temporary types, checks, views and indexes.

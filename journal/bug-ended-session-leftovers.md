@@ -8,3 +8,5 @@
 which is the way for a proxy that never returns, and for one that died while a lasting table rested on the schema.
 
 **Test.** `SessionEndsTest`, `SeparateDatabasesTest`, `cases/temporary.txt`.
+
+**Independent try.** None was made.

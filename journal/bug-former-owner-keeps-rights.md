@@ -7,3 +7,5 @@
 **Fix.** `Access.withOwner` passes them to the new owner. Grants that are already stored cannot be told from wanted ones, and stay.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** Nine kinds of object agreed with PostgreSQL.

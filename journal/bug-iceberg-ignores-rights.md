@@ -7,3 +7,5 @@
 **Fix.** It calls `Rights.requireReader` and `DatabaseRights.requireEntry`, as SQL does, at every request.
 
 **Test.** `IcebergRightsTest`.
+
+**Independent try.** None was made.

@@ -8,3 +8,5 @@
 The Iceberg port is still open to this: it needs the same change, with its TLS and streamed reads.
 
 **Test.** `IdleSocketsTest`, `PortsTest`.
+
+**Independent try.** None was made.

@@ -10,3 +10,5 @@ casts are empty, and cannot be refused because `pg_dump` reads them; an active s
 `t.to_json`.
 
 **Test.** `MissingFeaturesTest`, `cases/catalogs.txt`.
+
+**Independent try.** None was made.

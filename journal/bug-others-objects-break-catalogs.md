@@ -7,3 +7,5 @@
 **Fix.** Those entries are left out, and a stored text is bound with its own object's temporary schema.
 
 **Test.** `SeparateDatabasesTest`, which reads every catalog, and `cases/temporary.txt`.
+
+**Independent try.** The catalogs and `pg_dump` held in both databases, beside temporary types, checks, views and indexes.

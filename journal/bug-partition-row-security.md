@@ -7,3 +7,5 @@
 **Fix.** A partition takes it too.
 
 **Test.** `HiddenValuesTest`.
+
+**Independent try.** Reads, views, `COPY` and writes were all refused.

@@ -8,3 +8,5 @@ sequence.
 **Fix.** `SessionRoles.asOwnerOf` runs them as the owner. They cannot change role, and their settings are undone.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** Plain and concurrent refreshes, changes of owner, and cascades two deep agreed with PostgreSQL.

@@ -7,3 +7,5 @@
 **Fix.** The key is the cluster's secret, which is random.
 
 **Test.** `LoginTest`.
+
+**Independent try.** None was made.

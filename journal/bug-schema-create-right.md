@@ -7,3 +7,5 @@
 **Fix.** These check too.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** None was made.

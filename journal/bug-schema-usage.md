@@ -8,3 +8,5 @@
 strings. Stored texts need none.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** 41 forms were all refused.

@@ -9,3 +9,5 @@ value.
 reads it with its owner's right.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** Other forms agreed with PostgreSQL.

@@ -10,3 +10,5 @@ shows instead, so the statement gets PostgreSQL's `42501`; the commit still fail
 `40001` for both, which was safe but not PostgreSQL's answer.
 
 **Test.** `cases/rights.txt`, `HiddenValuesTest`.
+
+**Independent try.** Four other staged changes hid nothing.

@@ -7,3 +7,5 @@
 **Fix.** A temporary schema is a child of its database. Another session's sequence gives `0A000`.
 
 **Test.** `SeparateDatabasesTest`.
+
+**Independent try.** The catalogs and `pg_dump` held in both databases, beside temporary types, checks, views and indexes.

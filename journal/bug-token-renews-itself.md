@@ -9,3 +9,5 @@ its password only for a token that shows that it has ended. So tokens show their
 this takes.
 
 **Test.** `IcebergRightsTest`.
+
+**Independent try.** None was made.

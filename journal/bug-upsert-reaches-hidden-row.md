@@ -8,3 +8,5 @@
 cases are skipped there.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** Eight upserts through nested, renamed and subquery views, on other keys and on 30,000 rows, were all refused.

@@ -7,3 +7,5 @@
 **Fix.** It notes `SELECT`.
 
 **Test.** `cases/rights.txt`.
+
+**Independent try.** Other upserts and `MERGE` agreed with PostgreSQL.
