@@ -370,7 +370,7 @@ final class WriteRequest {
             table.definedAt(),
             run.epoch(),
             held.writer().locks().tenureOf(held.holder()),
-            LockTrace.UNCHECKED,
+            early == null ? run.request().target().position() : LockTrace.UNCHECKED,
             effect.beyondRows());
     CompletableFuture<Outcome> outcome =
         head.append(

@@ -172,7 +172,7 @@ public final class Writer {
     boolean suspect =
         request.plannedAt() < writer.locks().lockedUntil()
             && !(held && drafted && locking.tableMode() == LockMode.ROW_SHARE);
-    if (!suspect && !drafted) {
+    if (!suspect && request.target().position() == request.plannedAt()) {
       return false;
     }
     ReadPoint point = readPointWithLocks(writer);
@@ -180,7 +180,7 @@ public final class Writer {
       return true;
     }
     LockHistory.Last locked = point.locksOf(writer.tableId()).beyondRows();
-    // While it drafted, the commit of a holder that a failure had cost its lock may have arrived.
+    // Since its first request, the commit of a holder that had lost its lock may have arrived.
     return suspect
         ? locked.position() > request.plannedAt()
         : locked.otherAfter(writer.locks().tenureOf(locking.holder()), request.plannedAt());

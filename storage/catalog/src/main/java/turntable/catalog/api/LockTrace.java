@@ -13,6 +13,6 @@ package turntable.catalog.api;
  */
 public record LockTrace(
     long tableId, long definedAt, long epoch, long tenure, long since, boolean beyondRows) {
-  /** For a lone statement, whose locks guard nothing but the keys that its part lists. */
+  /** For a lone write by key, whose locks guard nothing but the keys that its part lists. */
   public static final long UNCHECKED = Long.MAX_VALUE;
 }

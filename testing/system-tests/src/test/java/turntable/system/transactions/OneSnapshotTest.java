@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import turntable.catalog.protocol.Request.Submit;
 import turntable.engineapi.Request;
@@ -120,20 +121,21 @@ class OneSnapshotTest {
     assertThat(write.join()).isEqualTo("0 rows");
   }
 
-  @Test
-  void itAlsoStartsOverIfALockersCommitArrivesLate() {
+  @ParameterizedTest
+  @ValueSource(strings = {SLOW, "generate_series(10, 10) i"})
+  void aWriteAlsoStartsOverIfALockersCommitArrivesLate(String source) {
     Tap second = requireNonNull(taps.get("proxy-2"));
     two.must("BEGIN", "LOCK t IN EXCLUSIVE MODE", "INSERT INTO t VALUES (3, 7)");
     Tap.Trap sent = second.holdRequest(Submit.class::isInstance);
     CompletableFuture<String> commit = two.start("COMMIT");
     sent.awaitSprung();
     second.whileFrozen(() -> one.must("BEGIN", "LOCK t IN ROW SHARE MODE", "ROLLBACK"));
-    Tap.Trap drafted = holdWrite(write -> write.draft() != null);
-    CompletableFuture<String> write = one.start(PAY_ONCE.formatted(SLOW));
-    drafted.awaitSprung();
+    Tap.Trap last = holdWrite(write -> write.draft() != null || !source.equals(SLOW));
+    CompletableFuture<String> write = one.start(PAY_ONCE.formatted(source));
+    last.awaitSprung();
     sent.open();
     String locker = commit.join();
-    drafted.open();
+    last.open();
     assertThat(write.join()).isEqualTo(locker.startsWith("error") ? "1 rows" : "0 rows");
   }
 
@@ -239,6 +241,25 @@ class OneSnapshotTest {
           .noneMatch(answer -> answer.startsWith("error"));
     }
     assertThat(two.must("SELECT count(*) FROM queue")).isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail("flip-reorders-waiters")
+  void aWaiterKeepsItsPlaceThroughAFlip() throws SQLException {
+    try (Client later = new Client(cluster.connect("proxy-2"), schema)) {
+      two.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
+      CompletableFuture<String> first = one.start("UPDATE t SET v = v + 1 WHERE id = 1");
+      two.awaitLockWaitOf(first);
+      Tap.Trap slow = holdWrite(write -> write.target().head().route().epoch() > 1);
+      later.must("ALTER TABLE t SET ENGINE b");
+      CompletableFuture<String> second = later.start("UPDATE t SET v = v * 10 WHERE id = 1");
+      slow.awaitSprung();
+      two.must("COMMIT");
+      var _ = second.thenRun(slow::open);
+      slow.opened().completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
+      assertThat(List.of(first.join(), second.join())).containsOnly("1 rows");
+    }
+    assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("20");
   }
 
   @Test
