@@ -66,7 +66,11 @@ final class Inexact {
         volatileCalls(input, readBy(values, Set.of()));
       }
       case Plan.With with -> {
-        requireNone(Plans.anyExpression(with.definition(), Compiler::isVolatile));
+        if (isKept(with)) {
+          volatileCalls(with.definition(), columnsRead(with, needed));
+        } else {
+          requireNone(Plans.anyExpression(with.definition(), Compiler::isVolatile));
+        }
         volatileCalls(with.input(), needed);
       }
       case Plan.SameColumns same ->
@@ -109,25 +113,46 @@ final class Inexact {
    * Spark pastes a WITH query into each of its readers, and plans each round of a recursion anew.
    */
   private static boolean runsAgain(Plan.With with) {
-    List<Plan> readers = new ArrayList<>();
-    Consumer<Plan> note =
-        node -> {
-          if (node instanceof Plan.SharedScan scan && scan.id() == with.id()) {
-            readers.add(node);
-          }
-        };
-    Plans.forEach(
-        with.input(),
-        node -> {
-          note.accept(node);
-          if (node instanceof Plan.Recursive recursive) {
-            Plans.forEach(recursive.step(), note);
-          }
-        });
-    return readers.size() > 1;
+    return !isKept(with) && (readers(with.input(), with).size() > 1 || isReadInRecursion(with));
   }
 
-  private static boolean groupsFloats(Plan node) {
+  /** Spark does compute a volatile one once, if it has several readers outside recursions. */
+  private static boolean isKept(Plan.With with) {
+    return Plans.anyExpression(with.definition(), Compiler::isVolatile)
+        && readers(with.input(), with).size() > 1
+        && !isReadInRecursion(with);
+  }
+
+  private static boolean isReadInRecursion(Plan.With with) {
+    return nodes(with.input(), Plan.Recursive.class).stream()
+        .anyMatch(recursive -> !readers(recursive.step(), with).isEmpty());
+  }
+
+  private static List<Plan.SharedScan> readers(Plan plan, Plan.With with) {
+    return nodes(plan, Plan.SharedScan.class).stream().filter(scan -> scan.id() == with.id()).toList();
+  }
+
+  /** The columns of the WITH query that the result or any expression names. */
+  private static Set<Column> columnsRead(Plan.With with, Set<Column> needed) {
+    Set<Column> read = new HashSet<>();
+    for (Plan.SharedScan scan : readers(with.input(), with)) {
+      for (int i = 0; i < scan.output().size(); i++) {
+        Column column = scan.output().get(i);
+        if (needed.contains(column) || Plans.anyExpression(with.input(), new Expr.Reference(column)::equals)) {
+          read.add(with.definition().output().get(i));
+        }
+      }
+    }
+    return read;
+  }
+
+  private static <T extends Plan> List<T> nodes(Plan plan, Class<T> kind) {
+    List<Plan> all = new ArrayList<>();
+    Plans.forEach(plan, all::add);
+    return all.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+private static boolean groupsFloats(Plan node) {
     Stream<SqlType> grouped =
         switch (node) {
           case Plan.Aggregate aggregate ->
