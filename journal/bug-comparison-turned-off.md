@@ -10,3 +10,4 @@
 
 **Independent try.** Ten other forms held. A condition that fixed values never meet, such as `random() <> random()`, still hides its rows from the witness check.
 The fixed values now range more widely between rounds, which covers thresholds on `random()` and small ones on `nextval`.
+That rest is open, as `unseen-by-witness`. Giving each call its own value needs a way to match calls between the two engines' plans, which was not built.

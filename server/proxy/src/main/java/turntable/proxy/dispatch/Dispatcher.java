@@ -45,6 +45,11 @@ public interface Dispatcher extends Runner {
    */
   Result dryRun(Statement write, Invocation invocation, ReadPoint point);
 
+  /**
+   * Whether what engine B cannot run has somewhere to go. It may wait for a node that is starting.
+   */
+  boolean hasEngineA();
+
   /** How many statements the running nodes of each engine have run. */
   Map<Engine, Long> statementCounts();
 

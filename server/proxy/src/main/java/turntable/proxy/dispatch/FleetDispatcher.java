@@ -224,6 +224,11 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
+  public boolean hasEngineA() {
+    return links.nodes().hasEngineA();
+  }
+
+  @Override
   public Map<Engine, Long> statementCounts() {
     Map<Engine, Long> counts = new EnumMap<>(Engine.class);
     for (Engine engine : Engine.values()) {

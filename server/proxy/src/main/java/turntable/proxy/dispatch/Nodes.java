@@ -1,5 +1,7 @@
 package turntable.proxy.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -10,6 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -24,6 +28,9 @@ import turntable.net.Transport;
 
 /** Chooses among the engine nodes. It stops using one that fails before the catalog has noticed. */
 final class Nodes {
+  private static final Duration WAIT_FOR_ENGINE_A = Duration.ofSeconds(5);
+  private static final Duration FLEET_POLL = Duration.ofMillis(20);
+
   /** Below this many requests at once, a node keeps its tables' reads, and its caches stay hot. */
   private static final int BUSY_REQUESTS = 16;
 
@@ -86,6 +93,7 @@ final class Nodes {
   private final Map<Engine, Outage> outages = new EnumMap<>(Engine.class);
   private final Transport transport;
   private final Catalog catalog;
+  private final AtomicReference<@Nullable Deadline> takenForOff = new AtomicReference<>();
   private final Map<Address, Health> health = new ConcurrentHashMap<>();
   private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
 
@@ -127,6 +135,24 @@ final class Nodes {
             : known.tooLong();
     outages.put(engine, new Outage(tooLong, Deadline.after(OUTAGE_GAP)));
     return tooLong.passed();
+  }
+
+  /**
+   * Whether engine A has a node, or gets one soon after it is first missed. A fleet that is
+   * starting lacks it for a moment, and a blocker must not be refused for good because of that.
+   */
+  boolean hasEngineA() {
+    while (all(Engine.A).isEmpty()) {
+      Deadline end =
+          takenForOff.updateAndGet(
+              known -> known != null ? known : Deadline.after(WAIT_FOR_ENGINE_A));
+      if (requireNonNull(end).passed()) {
+        return false;
+      }
+      LockSupport.parkNanos(FLEET_POLL.toNanos());
+    }
+    takenForOff.set(null);
+    return true;
   }
 
   List<Member> all(Engine engine) {

@@ -228,7 +228,7 @@ final class Reading {
   private @Nullable Shipment shipmentForB() {
     Shipments.ForB forB = links.shipments().forB(statement, invocation.zone());
     if (forB.blocker() != null
-        && (invocation.forced() == Engine.B || links.nodes().all(Engine.A).isEmpty())) {
+        && (invocation.forced() == Engine.B || !links.nodes().hasEngineA())) {
       throw forB.blocker();
     }
     return forB.shipment();

@@ -479,7 +479,7 @@ final class Writing {
     if (early != null) {
       throw new RerunException.NeedsReadPoint();
     }
-    if (blocker != null && (invocation.forced() != null || links.nodes().all(Engine.A).isEmpty())) {
+    if (blocker != null && (invocation.forced() != null || !links.nodes().hasEngineA())) {
       throw blocker;
     }
     if (head.definedAt() == 0) {

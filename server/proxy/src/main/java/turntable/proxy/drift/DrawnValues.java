@@ -3,6 +3,7 @@ package turntable.proxy.drift;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import turntable.kernel.eval.Compiler;
 import turntable.sql.bind.DomainCast;
 import turntable.sql.function.ScalarFunction;
@@ -28,12 +29,23 @@ final class DrawnValues {
     if (statement.volatility() != ScalarFunction.Volatility.VOLATILE) {
       return true;
     }
-    // Other queries read the saved rows as a table, where their values cannot be followed.
-    return !(statement.program() instanceof Program.Write<Plan> write
-            && write.saved().stream()
-                .anyMatch(query -> Plans.anyExpression(query, Compiler::isVolatile)))
+    return followedElsewhere(statement.program())
+            .noneMatch(query -> Plans.anyExpression(query, Compiler::isVolatile))
         && statement.program().queries().stream()
             .allMatch(query -> new DrawnValues().passOn(query));
+  }
+
+  /**
+   * The queries whose rows decide what other queries change: saved ones, and an upsert's proposals.
+   */
+  private static Stream<Plan> followedElsewhere(Program<Plan> program) {
+    if (!(program instanceof Program.Write<Plan> write)) {
+      return Stream.empty();
+    }
+    Program.OnConflict<Plan> onConflict = write.onConflict();
+    return onConflict == null || onConflict.update() == null
+        ? write.saved().stream()
+        : Stream.concat(write.saved().stream(), Stream.of(write.changes()));
   }
 
   private boolean passOn(Plan node) {

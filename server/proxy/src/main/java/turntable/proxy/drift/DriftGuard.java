@@ -52,6 +52,7 @@ public final class DriftGuard implements AutoCloseable {
   private static final Duration WAIT_BEFORE_ENGINE_A = Duration.ofSeconds(2);
 
   private final Catalog catalog;
+  private final Dispatcher dispatcher;
 
   private final Quarantines quarantines;
   private final RecordWriter records;
@@ -73,6 +74,7 @@ public final class DriftGuard implements AutoCloseable {
       RecordWriter records,
       Function<KnownShape, Statement> rebind) {
     this.catalog = catalog;
+    this.dispatcher = dispatcher;
     this.records = records;
 
     this.quarantines = quarantines;
@@ -268,17 +270,19 @@ public final class DriftGuard implements AutoCloseable {
       return admitted;
     }
 
+    private boolean mayUseA() {
+      return (statement.target() == null
+              ? invocation.forced() != Engine.B
+              : invocation.forced() == null)
+          && dispatcher.hasEngineA();
+    }
+
     private boolean admit(ReadPoint point) {
-      boolean mayUseA =
-          runs(Engine.A)
-              && (statement.target() == null
-                  ? invocation.forced() != Engine.B
-                  : invocation.forced() == null);
       Optional<String> obstacle;
       try {
         obstacle = obstacleAt(point);
       } catch (RpcException e) {
-        if (mayUseA && statement.target() == null) {
+        if (statement.target() == null && invocation.forced() != Engine.B && runs(Engine.A)) {
           return false;
         }
         throw new SqlException(
@@ -287,13 +291,13 @@ public final class DriftGuard implements AutoCloseable {
       }
       if (obstacle.isEmpty()) {
         // Dispatch is about to move the table back, as it cannot rewrite the statement.
-        if (watch.known.verdict() == Verdict.BLOCKED && mayUseA) {
+        if (watch.known.verdict() == Verdict.BLOCKED && mayUseA()) {
           noteMoveBack(statement, point, watch.known.reason());
         }
         return true;
       }
       String refusal = "engine B may not run this statement: " + obstacle.get();
-      if (!mayUseA) {
+      if (!mayUseA()) {
         throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal);
       }
       noteMoveBack(statement, point, refusal);

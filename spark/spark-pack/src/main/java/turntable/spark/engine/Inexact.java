@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -129,7 +128,9 @@ final class Inexact {
   }
 
   private static List<Plan.SharedScan> readers(Plan plan, Plan.With with) {
-    return nodes(plan, Plan.SharedScan.class).stream().filter(scan -> scan.id() == with.id()).toList();
+    return nodes(plan, Plan.SharedScan.class).stream()
+        .filter(scan -> scan.id() == with.id())
+        .toList();
   }
 
   /** The columns of the WITH query that the result or any expression names. */
@@ -138,7 +139,8 @@ final class Inexact {
     for (Plan.SharedScan scan : readers(with.input(), with)) {
       for (int i = 0; i < scan.output().size(); i++) {
         Column column = scan.output().get(i);
-        if (needed.contains(column) || Plans.anyExpression(with.input(), new Expr.Reference(column)::equals)) {
+        if (needed.contains(column)
+            || Plans.anyExpression(with.input(), new Expr.Reference(column)::equals)) {
           read.add(with.definition().output().get(i));
         }
       }
@@ -152,7 +154,7 @@ final class Inexact {
     return all.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
-private static boolean groupsFloats(Plan node) {
+  private static boolean groupsFloats(Plan node) {
     Stream<SqlType> grouped =
         switch (node) {
           case Plan.Aggregate aggregate ->

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,18 @@ class EngineAOffTest {
 
     cluster.start("controller-1");
     sql.await("SELECT table_name FROM turntable.blockers", "t", read);
+  }
+
+  @Test
+  void aBlockerWaitsForAnEngineAThatIsStarting() throws SQLException {
+    cluster.stop("engine-a-1");
+    cluster.stop("engine-a-2");
+    sql.await("SELECT count(*) FROM turntable.nodes WHERE role = 'engine-a'", "0", "SELECT 1");
+    CompletableFuture<String> read =
+        CompletableFuture.supplyAsync(
+            () -> sql.answer("SELECT count(*) FROM t WHERE " + BLOCKED.formatted("t")));
+    cluster.start("engine-a-1");
+    assertThat(read.join()).isEqualTo("0");
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import turntable.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
@@ -109,6 +110,7 @@ class GuardTest {
         "UPDATE @ SET cents = cents + 5 WHERE id = 1 AND gen_random_uuid() <> gen_random_uuid()",
         "UPDATE @ SET cents = cents + 5 WHERE id = 1 AND nextval('@_n_seq') > 2",
         "UPDATE @ SET cents = CASE WHEN random() <> random() THEN cents + 5 ELSE 105 END WHERE id = 1",
+        "INSERT INTO @ (id, cents) VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET cents = @.cents + 5 WHERE excluded.n > 2",
         "INSERT INTO @ SELECT 9, cents + 5 FROM @ WHERE id = 1",
         "BEGIN; CREATE TEMP TABLE stage (n int); UPDATE @ SET cents = cents + 5 WHERE id = 1; COMMIT",
         "BEGIN; ALTER TABLE @ ADD note text; UPDATE @ SET cents = cents + 5 WHERE id = 1; COMMIT",
@@ -129,6 +131,16 @@ class GuardTest {
     ENGINE_B.heal();
     assertThat(answer("SELECT cents FROM @ WHERE cents IN (95, 105)")).isEqualTo("105");
     assertThat(owner()).isEqualTo("a");
+  }
+
+  @Test
+  @ExpectedToFail("unseen-by-witness")
+  void aWitnessCheckSeesRowsThatNeedTwoDraws() {
+    ENGINE_B.plant("\\.cents \\+", ".cents -", false);
+    assertThat(
+            answer(
+                "SELECT cents + 5 FROM @ WHERE id = 1 AND gen_random_uuid() <> gen_random_uuid()"))
+        .isEqualTo("105");
   }
 
   @Test
