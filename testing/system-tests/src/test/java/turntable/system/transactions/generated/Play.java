@@ -53,7 +53,7 @@ final class Play {
     this.listedWaiters = listedWaiters;
     this.crashes = crashes;
     this.tally = tally;
-    referee = new Referee(sessions, tally);
+    referee = new Referee(watcher, sessions, tally);
     remaining = new ArrayList<>(script.steps());
     for (int number = 1; number <= sessions.size(); number++) {
       remaining.add(new Statement(number, "COMMIT -- at the end"));

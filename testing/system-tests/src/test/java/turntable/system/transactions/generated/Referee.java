@@ -32,6 +32,7 @@ final class Referee {
 
   private static final String LOST_PLACE = "a wait lost its place in the queue at a flip";
 
+  private final Session watcher;
   private final List<Session> sessions;
   private final Tally tally;
   private final List<String> transcript = new ArrayList<>();
@@ -39,7 +40,8 @@ final class Referee {
   /** Whether a statement may have read other values than PostgreSQL's, and stored them unseen. */
   private boolean rowsMayDiffer;
 
-  Referee(List<Session> sessions, Tally tally) {
+  Referee(Session watcher, List<Session> sessions, Tally tally) {
+    this.watcher = watcher;
     this.sessions = sessions;
     this.tally = tally;
   }
@@ -248,14 +250,27 @@ final class Referee {
     return allowed;
   }
 
-  /** Whether it needs the lock of a table that it has read, and that another has taken since. */
+  /**
+   * Whether it needs the lock of a table that it has read, and another holds ACCESS EXCLUSIVE on
+   * that in PostgreSQL. This must go once plain reads keep their locks.
+   */
   private boolean readIsTaken(Session session) {
     Statement statement = session.statement();
-    return (statement.startsWith("COMMIT")
-            ? session.transaction.mayHaveWritten()
-            : !statement.isPlainRead() && !statement.sources().isEmpty())
-        && sessions.stream()
-            .anyMatch(other -> other != session && other.transaction.excludes(session.transaction));
+    boolean commitsWrites = statement.startsWith("COMMIT") && session.transaction.mayHaveWritten();
+    return session.transaction.read(1).stream()
+        .distinct()
+        .filter(table ->
+            commitsWrites || (!statement.isPlainRead() && statement.sources().contains(table)))
+        .anyMatch(table -> isHeldExclusively(table, session));
+  }
+
+  private boolean isHeldExclusively(String table, Session apartFrom) {
+    return watcher
+        .oracle
+        .run(
+            "SELECT pid FROM pg_locks WHERE granted AND mode = 'AccessExclusiveLock' AND locktype = 'relation' AND relation = to_regclass('%s') AND pid <> %s"
+                .formatted(table, apartFrom.oracle.processId()))
+        .hasRows();
   }
 
   /** Takes Turntable's answer as right. Both servers are now in the same state. */

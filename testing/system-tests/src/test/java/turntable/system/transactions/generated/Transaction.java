@@ -95,15 +95,8 @@ final class Transaction {
         .anyMatch(statement -> statement.readsUnlocked() && statement.sources().contains(table));
   }
 
-  /** Whether it may hold ACCESS EXCLUSIVE on a table that the other has read. */
-  boolean excludes(Transaction reader) {
-    List<String> read = reader.read(1);
-    return statements.stream()
-        .anyMatch(each -> each.keepsReadersOff() && !Collections.disjoint(read, each.targets()));
-  }
-
   /** The tables that it has read, but for so many of its last statements. */
-  private List<String> read(int leftOut) {
+  List<String> read(int leftOut) {
     return statements.subList(0, statements.size() - leftOut).stream()
         .filter(statement -> !statement.startsWith("CREATE"))
         .flatMap(statement -> statement.sources().stream())
