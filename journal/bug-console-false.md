@@ -6,6 +6,6 @@
 
 **Fix.** Buttons call `steer_migration` with their row's id. Typed values are carried over. Find connects to each database. Node health has a request of its own. Each choice of a pattern must match. A write holds back only its own table.
 
-**Test.** `ConsoleTest`, in Chromium, and `EngineAOffTest.aWriteHoldsBackOnlyItsOwnTable`. The new browser steps were run only on the mended code.
+**Test.** `ConsoleTest`, in Chromium, and `EngineAOffTest.aWriteHoldsBackOnlyItsOwnTable`. On the old code the two browser stories failed at the erased form and at the blamed controller, so their later steps were not seen to fail.
 
 **Independent try.** None yet.

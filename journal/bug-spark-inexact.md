@@ -4,8 +4,8 @@
 
 **Cause.** Spark inlines, merges and prunes subqueries and windows whatever they call, and normalises float keys by a rule that cannot be turned off.
 
-**Fix.** `spark.engine.Inexact` makes blockers of those forms, from the stand-in's plan of the text. They run on A. The cost is that a cluster on real Spark needs A for any grouping by a float.
+**Fix.** `spark.engine.Inexact` makes blockers of those forms, from the stand-in's plan of the text. They run on A. A volatile `WITH` query with several readers stays allowed, since Spark computes it once. The cost is that a cluster on real Spark needs A for any grouping by a float.
 
-**Test.** `RealSparkTest.whatSparkWouldAnswerOtherwiseMakesABlocker`.
+**Test.** `RealSparkTest.whatSparkWouldAnswerOtherwiseMakesABlocker`. It was not run on the old code.
 
 **Independent try.** None yet.

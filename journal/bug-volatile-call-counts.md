@@ -8,6 +8,6 @@
 
 **Still open.** Any other query that stops early has drawn values for a whole batch. See [the open part](bug-draws-ahead.md).
 
-**Test.** `cases/rewrites.txt`, "a volatile operand of an aggregate" and "the rows that OFFSET steps over".
+**Test.** `GeneratedDrawsTest`, which fails on the old code, and passed 6,000 statements. `cases/rewrites.txt`, "a volatile operand of an aggregate" and "the rows that OFFSET steps over".
 
 **Independent try.** Grouping sets with `nextval`, and volatile limits and frame offsets, held.
