@@ -1,5 +1,6 @@
 package turntable.sql.function;
 
+import turntable.sql.memory.Effort;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -87,15 +88,24 @@ final class BinaryFunctions {
         yield Base64.getMimeEncoder(BASE64_LINE, new byte[] {'\n'}).encodeToString(bytes)
             + (fullLastLine ? "\n" : "");
       }
-      case "escape" ->
-          IntStream.range(0, bytes.length)
-              .mapToObj(i ->
-                  bytes[i] <= 0
-                      ? "\\%03o".formatted(bytes[i] & 0xff)
-                      : bytes[i] == '\\' ? "\\\\" : Character.toString(bytes[i]))
-              .collect(Collectors.joining());
+      case "escape" -> escaped(bytes);
       default -> throw unknownEncoding(format);
     };
+  }
+
+  private static String escaped(byte[] bytes) {
+    StringBuilder out = new StringBuilder();
+    Effort effort = new Effort();
+    Texts.checkLength(IntStream.range(0, bytes.length).mapToLong(i -> bytes[i] <= 0 ? 4 : 1).sum());
+    for (byte each : bytes) {
+      effort.add(1);
+      if (each <= 0) {
+        out.append('\\').append((each >> 6) & 3).append((each >> 3) & 7).append(each & 7);
+      } else {
+        out.repeat(each, each == '\\' ? 2 : 1);
+      }
+    }
+    return out.toString();
   }
 
   private static byte[] decode(String text, String format) {

@@ -1,5 +1,6 @@
 package turntable.sql.function;
 
+import turntable.sql.memory.Effort;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -161,9 +162,11 @@ final class RegexFunctions {
     Iterator<Match> chosen = (number == 0 ? all : all.limit(number).skip(number - 1)).iterator();
     StringBuilder out = new StringBuilder();
     int copied = 0;
+    Effort effort = new Effort();
     while (chosen.hasNext()) {
       Match match = chosen.next();
-      expand(a.text(2), match, out.append(a.text(0), copied, match.start(0)));
+      effort.add(a.text(2).length());
+ expand(a.text(2), match, out.append(a.text(0), copied, match.start(0)));
       copied = match.end(0);
     }
     return out.append(a.text(0), copied, a.text(0).length()).toString();

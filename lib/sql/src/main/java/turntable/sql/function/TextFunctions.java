@@ -18,7 +18,10 @@ import turntable.sql.type.TypeKind;
 
 /** String functions. Positions count code points from 1. */
 final class TextFunctions {
-  private TextFunctions() {}
+  /** Under a second. One run of 32,768 marks takes so many, and real text has runs of a few. */
+ private static final long MAX_SWAPS_OF_MARKS = 1 << 29;
+
+ private TextFunctions() {}
 
   static void register(Registry r) {
     registerJoining(r);
@@ -66,7 +69,7 @@ final class TextFunctions {
     r.add("chr(int4): text", a -> character(a.int4(0)));
     r.add(
         "normalize(text; text): text",
-        a -> java.text.Normalizer.normalize(a.text(0), normalForm(a.textOr(1, "NFC"))));
+        a -> normalize(a.text(0), normalForm(a.textOr(1, "NFC"))));
     r.nullAware("string_to_array(text, text; text): text[]", TextFunctions::toArray);
     r.put(
         "string_to_table(text, text; text): text",
@@ -263,6 +266,22 @@ final class TextFunctions {
           SqlState.PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: " + code);
     }
     return Character.toString(code);
+  }
+
+  /** Sorting a run of marks takes time in the square of its length, and has no pause. */
+  private static String normalize(String text, java.text.Normalizer.Form form) {
+    long swaps = 0;
+    int run = 0;
+    for (int at = 0; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
+      int type = Character.getType(text.codePointAt(at));
+      boolean mark = type == Character.NON_SPACING_MARK || type == Character.COMBINING_SPACING_MARK;
+      run = mark ? run + 1 : 0;
+      swaps += run;
+    }
+    if (swaps > MAX_SWAPS_OF_MARKS) {
+      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the text has too many combining marks in a row");
+    }
+    return java.text.Normalizer.normalize(text, form);
   }
 
   private static java.text.Normalizer.Form normalForm(String name) {

@@ -93,6 +93,11 @@ public final class Charge implements AutoCloseable {
     }
   }
 
+  /** The error for when {@link #addIfHalfFree}, or else {@link #addIfRoom}, has failed. */
+  public SqlException refusal(long bytes, boolean neededHalfFree) {
+    return refusal(bytes, neededHalfFree ? account.spillLimit() : account.largestCharge());
+  }
+
   private SqlException tooLarge() {
     return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory")
         .with(

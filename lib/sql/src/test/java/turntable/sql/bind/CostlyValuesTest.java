@@ -53,6 +53,9 @@ class CostlyValuesTest {
       strings = {
         "log(1 + 1e-16000, 7e1000)",
         "factorial(30000)",
+        "encode(decode(repeat('ff', 4500000), 'hex'), 'escape')",
+        "regexp_replace(repeat('a', 1000), 'a', repeat('b', 10000), 'g')",
+        "('[' || repeat('1,', 200000) || '2]')::json",
         "gcd(7::numeric ^ 90000 + 1, 3::numeric ^ 170000)",
         "repeat('a', 200000) LIKE '%' || repeat('a', 100000) || 'b'",
         "repeat('a', 200000) SIMILAR TO '%' || repeat('a', 20000) || 'b'",
@@ -92,7 +95,8 @@ class CostlyValuesTest {
     assertFails(
         "jsonb_pretty((repeat('[', 400) || repeat('1,', 30000) || '1' || repeat(']', 400))::jsonb)",
         SqlState.OUT_OF_MEMORY);
-    assertFails("'a' ~ repeat('a', 2000000)", SqlState.INVALID_REGULAR_EXPRESSION);
+    assertFails("pg_catalog.normalize(repeat(chr(769), 50000))", SqlState.PROGRAM_LIMIT_EXCEEDED);
+ assertFails("'a' ~ repeat('a', 2000000)", SqlState.INVALID_REGULAR_EXPRESSION);
   }
 
   @Test

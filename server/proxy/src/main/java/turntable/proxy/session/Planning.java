@@ -203,7 +203,7 @@ final class Planning {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       CachedPlan plan = current(statement);
       Runner runner = transaction.runner(plan.writes(), last);
-      boolean settled = runner.prepareFor(plan.statement(), session.cancellationOrNone());
+      boolean settled = runner.prepareFor(plan.statement(), session.cancellation());
       if (earlier != null
           && !settled
           && earlier.confirmed().plan().equals(plan)
@@ -259,7 +259,7 @@ final class Planning {
       return null;
     }
     Runner runner = transaction.runner(plan.writes(), last);
-    runner.prepareEarly(plan.statement(), session.cancellationOrNone());
+    runner.prepareEarly(plan.statement(), session.cancellation());
     EarlyWrite early = runner.early(plan.statement(), entries.definitionsAt());
     if (early == null || !plan.agreesWith(entries) || !plan.agreesWith(early.assumed())) {
       return null;

@@ -313,9 +313,7 @@ final class Session {
         values.traced() ? terms.tracedAs(processId + "." + ++tracedStatements) : terms);
   }
 
-  Cancellation cancellationOrNone() {
-    return cancellation();
-  }
+  
 
   /** That of the portal which is running, or else of the statement as a whole. */
   Cancellation cancellation() {

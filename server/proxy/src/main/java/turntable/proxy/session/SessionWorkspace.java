@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import turntable.sql.memory.Effort;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -136,6 +137,7 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void stage(EntryChange change) {
+ Effort.pause();
     transaction.requireWritable("a schema change");
     transaction.stage(change);
     entries = entries.with(List.of(change));

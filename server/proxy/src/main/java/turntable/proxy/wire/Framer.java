@@ -1,5 +1,6 @@
 package turntable.proxy.wire;
 
+import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -62,7 +63,7 @@ final class Framer {
         message = new Message(type, reserve(), length);
       } catch (SqlException refusal) {
         skipping = length;
-        return new Message(type, refusal);
+        return new Message(type, refusalFor(length, refusal));
       }
     }
     int count = Math.min(in.readableBytes(), length - filled);
@@ -90,12 +91,24 @@ final class Framer {
     if (length <= MAX_FREE_BYTES) {
       return null;
     }
-    Charge charge = account.open("a message of " + length + " bytes");
+    Charge charge = chargeFor(length);
     charge.requireThatItCouldFit((long) length * COPIES);
     if (!(length <= MAX_LIGHT_BYTES ? charge.addIfRoom(length) : charge.addIfHalfFree(length))) {
       throw charge.busy();
     }
     return charge;
+  }
+
+  /** Only the session's thread can tell whether what is in the way is the session's own. */
+  private Supplier<SqlException> refusalFor(int bytes, SqlException refusal) {
+    return () ->
+        refusal.state() == SqlState.SERIALIZATION_FAILURE
+            ? chargeFor(bytes).refusal(bytes, bytes > MAX_LIGHT_BYTES)
+            : refusal;
+  }
+
+  private Charge chargeFor(int bytes) {
+    return account.open("a message of " + bytes + " bytes");
   }
 
   private boolean readHeader(ByteBuf in) {

@@ -1,5 +1,6 @@
 package turntable.proxy.wire;
 
+import java.util.function.Supplier;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -14,7 +15,7 @@ public final class Message {
   private final char type;
   private final ByteBuffer body;
   private final @Nullable Charge charge;
-  private final @Nullable SqlException refusal;
+  private final @Nullable Supplier<SqlException> refusal;
 
   /** A message whose body is still to be filled, with its charge if it is large. */
   Message(char type, @Nullable Charge charge, int length) {
@@ -24,8 +25,8 @@ public final class Message {
     this.refusal = null;
   }
 
-  /** Stands in for a message that was too large. Reading it throws. */
-  Message(char type, SqlException refusal) {
+  /** Stands in for a message that was too large. Reading it throws what its reader is to be told. */
+ Message(char type, Supplier<SqlException> refusal) {
     this.type = type;
     this.body = ByteBuffer.allocate(0);
     this.charge = null;
@@ -113,7 +114,7 @@ public final class Message {
 
   private ByteBuffer require(int count) {
     if (refusal != null) {
-      throw refusal;
+      throw refusal.get();
     }
     if (count < 0 || body.remaining() < count) {
       throw violation("insufficient data left in message");

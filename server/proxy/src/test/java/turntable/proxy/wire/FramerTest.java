@@ -1,5 +1,6 @@
 package turntable.proxy.wire;
 
+import turntable.sql.memory.WorkMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +52,14 @@ final class FramerTest {
     }
     assertThat(queued.getFirst().body()).hasSize(250_000);
     assertThatThrownBy(queued.getLast()::body).hasMessageContaining("other work holds the memory");
+  }
+
+  @Test
+  void aSessionThatHasFilledTheBudgetItselfIsNotToldToTryAgain() {
+    WorkMemory session = new WorkMemory(budget, () -> {});
+    session.during(() -> budget.open("prepared statements").add(7 * MEGABYTE / 2));
+    Message refused = framer().next(message(MEGABYTE), true);
+    assertThatThrownBy(() -> session.during(refused::body)).hasMessage("out of memory");
   }
 
   @Test
