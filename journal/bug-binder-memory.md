@@ -7,3 +7,5 @@
 **Fix.** The binder charges 256 bytes for each expression, on proxies and engine nodes, and the caches weigh such a plan by its size.
 
 **Test.** `CostlyValuesTest.copiesOfAnOperandAreCharged`.
+
+**Independent try.** `CASE` and `BETWEEN SYMMETRIC` nested 24 deep, doubling `WITH` queries and subqueries, and large `CUBE`s killed no node.

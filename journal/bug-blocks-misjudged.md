@@ -11,3 +11,5 @@
 
 **A first try** also refused `LOCK` and `DECLARE` ahead of other statements before one Sync, as PostgreSQL does. The simulation's clients, and so perhaps programs, send those
 through pgJDBC, so they are accepted as before.
+
+**Independent try.** Other forms of `LOCK`, `VACUUM`, `DISCARD`, `SET TRANSACTION` and `CONCURRENTLY` held.

@@ -9,3 +9,5 @@
 **Test.** `RetryBudgetTest`.
 
 **Left as it is.** After a request's first four seconds, a step of under 100 ms counts as no wait. Many such steps on a lossy link can add up to more than ten seconds.
+
+**Independent try.** None yet.

@@ -7,3 +7,5 @@
 **Fix.** A statement's cancellation lasts through its commit, and the drop is allowed in a read-only transaction.
 
 **Test.** `MessagesTest.implicitCommits`.
+
+**Independent try.** It held.

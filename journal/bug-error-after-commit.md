@@ -8,3 +8,5 @@
 `Effect` notes each commit of a statement, and turns any later failure into `08007`. It costs such a string one more round.
 
 **Test.** `MessagesTest.implicitCommits`, `EffectTest`.
+
+**Independent try.** A failing held cursor before `UPDATE`, `INSERT`, `TRUNCATE` and `CREATE INDEX`, a failing `RETURNING` and a late time-out all held.

@@ -9,3 +9,5 @@
 **Test.** `SpillingTest`, `BlockJoinTest`.
 
 **Not done.** A join's own condition, and an aggregate with a volatile argument, still take whole batches.
+
+**Independent try.** None yet.

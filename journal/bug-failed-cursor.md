@@ -7,3 +7,5 @@
 **Fix.** A portal whose start or any move did not finish stays failed, gives `55000`, and is not held past the commit.
 
 **Test.** `MessagesTest.failedPortals`.
+
+**Independent try.** A held cursor that fails late under a savepoint held. An error in a query's first rows comes from `DECLARE` itself, where PostgreSQL raises it at `FETCH`.

@@ -7,3 +7,5 @@
 **Fix.** It waits as an `Errand`: under the statement's cancellation and deadline, while the controller is in the fleet. Only a survey that is seen to get on puts the deadline off.
 
 **Test.** `SilencesTest.noStatementWaitsOutASilentControllerOrIndexBuilder`.
+
+**Independent try.** None yet.

@@ -9,3 +9,6 @@
 **Test.** `WorkMemoryTest.workThatIsInItsOwnWayIsNotToldToTryAgain`.
 
 **Not done.** On an engine node the owner is one request. What other requests of the same session hold there still counts as other work.
+
+**Independent try.** No node died. But a session that had filled half of the account got `40001` for each large message, since that is refused on a network thread, which knows
+no owner. The session's thread now chooses the error (`FramerTest.aSessionThatHasFilledTheBudgetItselfIsNotToldToTryAgain`).

@@ -8,3 +8,5 @@
 one that is still being checked gets `40001`.
 
 **Test.** `SilencesTest.noStatementWaitsOutASilentControllerOrIndexBuilder`.
+
+**Independent try.** None yet.

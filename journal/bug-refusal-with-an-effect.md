@@ -10,3 +10,5 @@ transaction, restores the session's lock counts. A lock that it has freed cannot
 **Test.** `SilencesTest.aRefusalHasNoEffectThoughTheCatalogFallsSilentLate`, `EffectTest`.
 
 **Left as it is.** Inside `BEGIN`, locks that earlier statements took outlast a refused transaction, as in PostgreSQL. So do `PREPARE` and a sequence's draws.
+
+**Independent try.** None yet.

@@ -7,3 +7,5 @@
 **Fix.** JSON and record texts are charged as they are joined, converted arrays as they grow, patterns and templates before they are parsed, and folded values together.
 
 **Test.** `CostlyValuesTest`.
+
+**Independent try.** 38 other calls, on an engine and as constants, killed no node.

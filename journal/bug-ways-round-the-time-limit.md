@@ -8,3 +8,5 @@
 an implicit commit too, which in PostgreSQL it does not.
 
 **Test.** `RoleLimitsTest.aTimeLimitCoversPlanningTheCommitAndAComparison`.
+
+**Independent try.** It found no way round, and confirmed that difference from PostgreSQL.

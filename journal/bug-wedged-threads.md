@@ -12,4 +12,5 @@
 **A first try** had the pause throw the cancel as an `SqlException`. An independent try found that an index took it for a failing expression, and kept a NULL entry. Some thirty
 handlers set errors aside in that way, so a pause now throws `Effort.Stopped`, which passes them all.
 
-**Not done.** `normalize` of a long run of combining marks is one call into the JDK. It cannot be cancelled, though it no longer holds others up.
+**Independent try.** Of 40 other calls, `encode(..., 'escape')` and a long replacement in `regexp_replace` ran on after a cancel. Both now pause, as does the JSON parser.
+`normalize` is one call into the JDK, so it refuses very long runs of combining marks.

@@ -8,3 +8,6 @@
 every version of a definition, so thousands of changes to a large one are refused where PostgreSQL takes them.
 
 **Test.** `GreedySessionsTest`, `FramerTest.manyClientsCannotFillTheHeapWithMessagesOfMiddlingSize`.
+
+**Independent try.** No node died. But a session that had filled half of the account got `40001` for each large message, since that is refused on a network thread, which knows
+no owner. The session's thread now chooses the error (`FramerTest.aSessionThatHasFilledTheBudgetItselfIsNotToldToTryAgain`).

@@ -1,6 +1,5 @@
 package turntable.sql.function;
 
-import turntable.sql.memory.Effort;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,10 +9,10 @@ import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.Bytes;
 import turntable.sql.type.Texts;
 

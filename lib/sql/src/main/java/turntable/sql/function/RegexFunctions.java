@@ -1,6 +1,5 @@
 package turntable.sql.function;
 
-import turntable.sql.memory.Effort;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.regex.Options;
 import turntable.sql.function.regex.Regex;
 import turntable.sql.function.regex.Regex.Match;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.SqlArrays;
 import turntable.sql.type.Texts;
 
@@ -166,7 +166,7 @@ final class RegexFunctions {
     while (chosen.hasNext()) {
       Match match = chosen.next();
       effort.add(a.text(2).length());
- expand(a.text(2), match, out.append(a.text(0), copied, match.start(0)));
+      expand(a.text(2), match, out.append(a.text(0), copied, match.start(0)));
       copied = match.end(0);
     }
     return out.append(a.text(0), copied, a.text(0).length()).toString();

@@ -19,9 +19,9 @@ import turntable.sql.type.TypeKind;
 /** String functions. Positions count code points from 1. */
 final class TextFunctions {
   /** Under a second. One run of 32,768 marks takes so many, and real text has runs of a few. */
- private static final long MAX_SWAPS_OF_MARKS = 1 << 29;
+  private static final long MAX_SWAPS_OF_MARKS = 1 << 29;
 
- private TextFunctions() {}
+  private TextFunctions() {}
 
   static void register(Registry r) {
     registerJoining(r);
@@ -67,9 +67,7 @@ final class TextFunctions {
         a -> splitPart(split(a.text(0), a.text(1)), a.int4(2)));
     r.add("ascii(text): int4", a -> a.text(0).isEmpty() ? 0L : a.text(0).codePointAt(0));
     r.add("chr(int4): text", a -> character(a.int4(0)));
-    r.add(
-        "normalize(text; text): text",
-        a -> normalize(a.text(0), normalForm(a.textOr(1, "NFC"))));
+    r.add("normalize(text; text): text", a -> normalize(a.text(0), normalForm(a.textOr(1, "NFC"))));
     r.nullAware("string_to_array(text, text; text): text[]", TextFunctions::toArray);
     r.put(
         "string_to_table(text, text; text): text",
@@ -279,7 +277,8 @@ final class TextFunctions {
       swaps += run;
     }
     if (swaps > MAX_SWAPS_OF_MARKS) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the text has too many combining marks in a row");
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "the text has too many combining marks in a row");
     }
     return java.text.Normalizer.normalize(text, form);
   }

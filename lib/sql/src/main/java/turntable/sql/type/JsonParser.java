@@ -1,6 +1,5 @@
 package turntable.sql.type;
 
-import turntable.sql.memory.Effort;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -10,11 +9,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 import turntable.sql.memory.WorkMemory;
 
 /** Parses JSON strictly, either keeping its source or making it canonical. */
 final class JsonParser {
   private static final int STEPS_PER_NODE = 32;
+
   /** Far above real documents, and safe for the stack. */
   private static final int MAX_DEPTH = 500;
 
@@ -37,7 +38,8 @@ final class JsonParser {
 
   /** The length of the numbers in their canonical form, where 1e9999 has all its digits. */
   private long grown;
- private final Effort effort = new Effort();
+
+  private final Effort effort = new Effort();
 
   JsonParser(String text, boolean canonical, boolean decodes) {
     this.decodes = decodes;
@@ -60,7 +62,7 @@ final class JsonParser {
     skipSpaces();
     int start = at;
     effort.add(STEPS_PER_NODE);
- WorkMemory.expect(++nodes * NODE_BYTES + (text.length() + grown) * COPIES);
+    WorkMemory.expect(++nodes * NODE_BYTES + (text.length() + grown) * COPIES);
     if (accept('"')) {
       String value = string();
       return canonical ? Json.string(value) : new Json.Text(value, text.substring(start, at));

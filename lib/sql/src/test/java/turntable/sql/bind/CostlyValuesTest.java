@@ -96,7 +96,7 @@ class CostlyValuesTest {
         "jsonb_pretty((repeat('[', 400) || repeat('1,', 30000) || '1' || repeat(']', 400))::jsonb)",
         SqlState.OUT_OF_MEMORY);
     assertFails("pg_catalog.normalize(repeat(chr(769), 50000))", SqlState.PROGRAM_LIMIT_EXCEEDED);
- assertFails("'a' ~ repeat('a', 2000000)", SqlState.INVALID_REGULAR_EXPRESSION);
+    assertFails("'a' ~ repeat('a', 2000000)", SqlState.INVALID_REGULAR_EXPRESSION);
   }
 
   @Test

@@ -313,8 +313,6 @@ final class Session {
         values.traced() ? terms.tracedAs(processId + "." + ++tracedStatements) : terms);
   }
 
-  
-
   /** That of the portal which is running, or else of the statement as a whole. */
   Cancellation cancellation() {
     Cancellation current = running;

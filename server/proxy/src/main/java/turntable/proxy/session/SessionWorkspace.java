@@ -1,6 +1,5 @@
 package turntable.proxy.session;
 
-import turntable.sql.memory.Effort;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -36,6 +35,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.TypeMentions;
+import turntable.sql.memory.Effort;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
@@ -137,7 +137,7 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void stage(EntryChange change) {
- Effort.pause();
+    Effort.pause();
     transaction.requireWritable("a schema change");
     transaction.stage(change);
     entries = entries.with(List.of(change));

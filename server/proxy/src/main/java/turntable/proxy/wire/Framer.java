@@ -1,7 +1,7 @@
 package turntable.proxy.wire;
 
-import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;

@@ -1,7 +1,7 @@
 package turntable.proxy.wire;
 
-import java.util.function.Supplier;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -25,8 +25,10 @@ public final class Message {
     this.refusal = null;
   }
 
-  /** Stands in for a message that was too large. Reading it throws what its reader is to be told. */
- Message(char type, Supplier<SqlException> refusal) {
+  /**
+   * Stands in for a message that was too large. Reading it throws what its reader is to be told.
+   */
+  Message(char type, Supplier<SqlException> refusal) {
     this.type = type;
     this.body = ByteBuffer.allocate(0);
     this.charge = null;

@@ -1,6 +1,5 @@
 package turntable.proxy.wire;
 
-import turntable.sql.memory.WorkMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import turntable.sql.memory.MemoryAccount;
+import turntable.sql.memory.WorkMemory;
 
 final class FramerTest {
   private static final int MEGABYTE = 1 << 20;

@@ -14,6 +14,7 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs fixed seeds. {@code -Dsimulation.first=N -Dsimulation.count=M} runs others, or replays one.
@@ -71,6 +72,16 @@ class ClusterSimulationTest {
         });
   }
 
+  /** About one seed in five shows it, and which ones changes with any change of the product. */
+  @Test
+  @ExpectedToFail("slow-to-adapt")
+  void writesLeaveAnEngineNodeThatStutters() throws Exception {
+    for (long first = 0; first < 60; first += 4) {
+      String line = simulate(Drills.class, first, 4, "STUTTER ENGINE_A").getLast();
+      assertThat(Integer.parseInt(line.split(" ", -1)[3])).isLessThan(200);
+    }
+  }
+
   @Test
   void rareOrdersOfEventsEndWell() throws Exception {
     assertThat(simulate(Scenarios.class, 0, 2))
@@ -91,6 +102,11 @@ class ClusterSimulationTest {
 
   private List<String> simulate(Class<?> main, long first, long count)
       throws IOException, InterruptedException {
+    return simulate(main, first, count, System.getProperty("simulation.only", ".*"));
+  }
+
+  private List<String> simulate(Class<?> main, long first, long count, String drills)
+      throws IOException, InterruptedException {
     Path agent = agentJar();
     Path output = directory.resolve("output");
     Process jvm =
@@ -107,6 +123,7 @@ class ClusterSimulationTest {
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:hashCode=2",
                 "-Djdk.trackAllThreads=false",
+                "-Dsimulation.only=" + drills,
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
                 "-cp",
                 System.getProperty("java.class.path"),
