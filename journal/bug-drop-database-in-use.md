@@ -12,4 +12,4 @@ with sessions stays down, only `FORCE` drops that database, and it cannot be ren
 
 **Test.** `SessionEndsTest`.
 
-**Independent try.** Dropping and renaming a database in use were refused. No fault was tried.
+**Independent try.** Dropping and renaming a database in use were refused, also with its user's proxy paused for 12 seconds.

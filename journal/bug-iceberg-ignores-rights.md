@@ -8,4 +8,4 @@
 
 **Test.** `IcebergRightsTest`.
 
-**Independent try.** None was made.
+**Independent try.** Loads and earlier keys were refused after each of six ways of taking the right away.
