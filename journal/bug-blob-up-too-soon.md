@@ -11,3 +11,6 @@ each group. `blob add` and `blob remove` end only after a round that changes not
 **Cost.** `node start` of an empty node takes as long as the copy. Removing a live node waits while another is dead.
 
 **Test.** `ReplacingNodesTest`.
+
+**An independent try.** Old disks, emptied folders and an empty disk beside a dead peer held. A refill goes by names, so a node whose files are all there but damaged
+is up at once; `check` finds those. Removal was not tried.

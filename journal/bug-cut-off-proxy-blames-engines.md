@@ -9,3 +9,5 @@
 **Cost.** A real cut between such a proxy and one writer is acted on up to 3 s later, or once the proxy's link is sound.
 
 **Test.** `LimpingNodesTest`: the last two failed before. It was seen once under load, and that run was not repeated.
+
+It has had no independent try.

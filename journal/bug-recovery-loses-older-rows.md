@@ -9,3 +9,5 @@
 **Cost.** Up to one more copy of the data, and no room from dropping older tables, until the member is started or removed.
 
 **Test.** `ReplacedFilesTest.filesThatAnAbsentMemberNamesStayUntilItIsBack`.
+
+It has had no independent try.

@@ -11,3 +11,5 @@ its version again at the version's own position, which any member may answer.
 **Cost.** A compaction or a build that another build overtakes is done again. One more read point for each export and each step of a build.
 
 **Test.** `ReplacedFilesTest`: all three failed before.
+
+It has had no independent try.

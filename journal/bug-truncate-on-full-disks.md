@@ -8,3 +8,5 @@
 A full tail takes a truncation.
 
 **Test.** `ReplicatedStoreTest.aFullDiskStillTakesWhatLeadsToFreeSpace`, `RoomTest`, `LongTailTest`.
+
+It has had no independent try.

@@ -14,3 +14,8 @@ modest size, a mirror's decoded forms are soft references. `KeyLimit` refuses ke
 A cluster whose entries' bare bytes exceed a heap still needs a larger `memory_mb` to start.
 
 **Test.** `RoomTest`, `DurableBoundsTest`, `cases/long-keys.txt`.
+
+**Tries.** Clusters that the last release had filled until its proxies died, with comments and with enum columns, start, read and drop. The second at first still killed a
+proxy, because plans and system views kept every decoded copy of the labels; these are now shared (`SharedLabelsTest`), and plans are weighed with their definitions. An independent try found that a
+full catalog could not drop a view, whose lock needs a table that is made at first use: that commit now passes the room. A `REVOKE` that makes an entry larger is still refused
+when the catalog is full. Keys held in twelve forms. Very wide tables were not tried up to the bound.

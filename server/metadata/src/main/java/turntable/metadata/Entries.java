@@ -313,6 +313,7 @@ public final class Entries {
           EntryChange.RequireUnaltered _,
           EntryChange.RequireName _,
           EntryChange.RequireUnchangedUnder _,
+          EntryChange.BeyondRoom _,
           EntryChange.KeepSequence _ ->
           false;
     };
@@ -345,6 +346,7 @@ public final class Entries {
                 EntryChange.RequireUnaltered _,
                 EntryChange.RequireName _,
                 EntryChange.RequireUnchangedUnder _,
+                EntryChange.BeyondRoom _,
                 EntryChange.KeepSequence _ ->
                 result;
           };

@@ -333,6 +333,7 @@ final class StagedWork {
           EntryChange.RequireUnaltered _,
           EntryChange.RequireName _,
           EntryChange.RequireUnchangedUnder _,
+          EntryChange.BeyondRoom _,
           EntryChange.RequireUnchanged _ -> {}
     }
   }

@@ -91,6 +91,7 @@ final class AdvisoryTable {
                   0,
                   StoredObject.tableBytes(DEFINITION)),
               engine));
+      work.stage(new EntryChange.BeyondRoom());
       work.commit();
     } catch (StalePlanException _) {
       // Another session has made it.

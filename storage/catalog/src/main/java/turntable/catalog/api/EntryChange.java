@@ -34,4 +34,10 @@ public sealed interface EntryChange {
 
   /** Changes nothing, but no child or grandchild of the entry may be newer than this position. */
   record RequireUnchangedUnder(long id, long definitionsAt) implements EntryChange {}
+
+  /**
+   * Lets the commit pass the {@link Room}, for the few entries without which nothing can be
+   * dropped.
+   */
+  record BeyondRoom() implements EntryChange {}
 }

@@ -211,6 +211,7 @@ public final class CatalogState {
             EntryChange.RequireUnaltered _,
             EntryChange.RequireName _,
             EntryChange.RequireUnchangedUnder _,
+            EntryChange.BeyondRoom _,
             EntryChange.KeepSequence _ -> {}
       }
     }

@@ -70,7 +70,7 @@ final class Entries {
     for (int i = 0; rejected == null && i < changes.size(); i++) {
       rejected = apply(changes.get(i), position, before);
     }
-    if (rejected == null && room != null) {
+    if (rejected == null && room != null && !changes.contains(new EntryChange.BeyondRoom())) {
       rejected = checkRoom(room, before, weight > weightBefore, recordBytes > recordBytesBefore);
     }
     if (rejected != null) {
@@ -134,6 +134,7 @@ final class Entries {
                               && isUnder(entry, id))
               ? new Rejected(Reason.SCHEMA, id)
               : null;
+      case EntryChange.BeyondRoom _ -> null;
       case EntryChange.RequireUnchanged(long since) ->
           definitionsAt <= since ? null : new Rejected(Reason.SCHEMA, 0);
       case EntryChange.RequireNoChildren(long id) ->

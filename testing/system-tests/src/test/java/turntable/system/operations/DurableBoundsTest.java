@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,13 +38,10 @@ final class DurableBoundsTest {
   }
 
   @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
-  @AfterEach
-  void everyNodeIsUp() {
-    assertThat(cluster.status().get("nodes")).allMatch(node -> node.get("up").asBoolean());
+  static void noNodeHasDied() {
+    try (ProcessCluster stopped = cluster) {
+      assertThat(stopped.status().get("nodes")).allMatch(node -> node.get("up").asBoolean());
+    }
   }
 
   @Test
@@ -53,9 +49,10 @@ final class DurableBoundsTest {
     Path description = root.resolve("cluster/cluster.json");
     String roomy = Files.readString(description);
     String comment = " is '" + "x".repeat(4 << 20) + "'";
-    try (Connection session = cluster.connect("proxy-1");
+    try (Connection session = cluster.connect();
         Statement sql = session.createStatement()) {
-      sql.execute("create schema wordy; create table wordy.kept as select 7 as n");
+      sql.execute(
+          "create schema wordy; create table wordy.kept as select 7 as n; create view seen as select 1 as n");
       assertNoRoom(sql, "comment on table wordy.kept is '" + "x".repeat(9 << 20) + "'");
       for (int i = 0; i < 18; i++) {
         sql.execute("create table wordy.t" + i + " (); comment on table wordy.t" + i + comment);
@@ -67,11 +64,12 @@ final class DurableBoundsTest {
         roomy.replaceFirst("(?s)(\"controller-1\".*?\"memory_mb\" ?: ?)\\d+", "$1256"));
     cluster.turntable("node", "stop", "controller-1").checked();
     cluster.turntable("node", "start", "controller-1").checked();
-    try (Connection session = cluster.connect("proxy-1");
+    try (Connection session = cluster.connect();
         Statement sql = session.createStatement()) {
       assertNoRoom(sql, "create table one_more ()");
       sql.execute("insert into wordy.kept values (8); truncate wordy.t0");
       assertThat(Psql.query(cluster, "select sum(n) from wordy.kept")).isEqualTo("15");
+      sql.execute("drop view seen");
       sql.execute("drop schema wordy cascade");
       sql.execute("create table one_more ()");
     }
@@ -85,7 +83,7 @@ final class DurableBoundsTest {
 
   @Test
   void anIndexOnLongComputedValuesIsBuilt() throws SQLException {
-    try (Connection session = cluster.connect("proxy-1");
+    try (Connection session = cluster.connect();
         Statement sql = session.createStatement()) {
       sql.execute(
           "create table words as select g as k, md5(g::text) as s from generate_series(1, 2100) g");
@@ -103,7 +101,7 @@ final class DurableBoundsTest {
     Psql.query(cluster, "create table filed as select generate_series(1, 5000) as n");
     cluster.turntable("node", "stop", "blob-1").checked();
     cluster.turntable("node", "stop", "blob-2").checked();
-    Files.move(Path.of(cluster.node("blob-1").get("data_dir").asText()), root.resolve("old-disk"));
+    Files.move(root.resolve("cluster/data/blob-1"), root.resolve("old-disk"));
     assertThat(cluster.turntable("node", "start", "blob-1").checked()).doesNotContain("is up");
     assertThat(cluster.node("blob-1").get("up").asBoolean()).isFalse();
     assertThat(cluster.turntable("node", "start", "blob-2").checked()).contains("blob-2 is up.");
