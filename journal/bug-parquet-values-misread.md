@@ -8,3 +8,6 @@
 **Fix.** A string is read as `COPY` reads text. That integer gives `22008`.
 
 **Test.** `ParquetRowsTest.valuesAreExactOrRefused` and `FileTypeTest.refusesTheLeastIntegerAsATime`.
+
+**Independent try.** Reading the other decoders showed that the least 32-bit integer, as a date, also loaded as `-infinity`. It now gives `22008`
+(`FileTypeTest.refusesTheLeastIntegerAsADate`). Only a binary column takes the short way into `bytea`; no further files were loaded.

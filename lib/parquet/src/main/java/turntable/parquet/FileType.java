@@ -149,15 +149,7 @@ record FileType(Kind kind, UnaryOperator<Object> decode) {
     return switch (type) {
       case UTF8, ENUM, JSON -> ofBytes(element, Kind.STRING, value -> value);
       case DECIMAL -> decimal(element, element.getScale());
-      // DuckDB writes its infinities as the greatest number and its negation.
-      case DATE ->
-          ofIntegers(
-              element,
-              Kind.DATE,
-              days ->
-                  days == Integer.MAX_VALUE
-                      ? Long.MAX_VALUE
-                      : days <= -Integer.MAX_VALUE ? Long.MIN_VALUE : days);
+      case DATE -> date(element);
       case TIME_MILLIS -> time(element, Kind.TIME, TimeUnit.MILLISECONDS);
       case TIME_MICROS -> time(element, Kind.TIME, TimeUnit.MICROSECONDS);
       case TIMESTAMP_MILLIS -> time(element, Kind.TIMESTAMPTZ, TimeUnit.MILLISECONDS);
@@ -216,6 +208,21 @@ record FileType(Kind kind, UnaryOperator<Object> decode) {
       return TimeUnit.NANOSECONDS;
     }
     throw SqlException.unsupported("a Parquet time in an unknown unit");
+  }
+
+  /** DuckDB writes its infinities as the greatest number and its negation. */
+  static @Nullable FileType date(SchemaElement element) {
+    return ofIntegers(
+        element,
+        Kind.DATE,
+        days -> {
+          if (days <= Integer.MIN_VALUE) {
+            throw new SqlException(
+                SqlState.DATETIME_FIELD_OVERFLOW,
+                "a date is the least 32-bit integer, which some writers use for a missing one");
+          }
+          return days == Integer.MAX_VALUE ? Long.MAX_VALUE : days == -Integer.MAX_VALUE ? Long.MIN_VALUE : days;
+        });
   }
 
   static @Nullable FileType time(SchemaElement element, Kind kind, TimeUnit unit) {

@@ -32,6 +32,15 @@ class FileTypeTest {
         .isEqualTo(micros);
   }
 
+  @Test
+  void refusesTheLeastIntegerAsADate() {
+    FileType type = FileType.date(new SchemaElement("day").setType(Type.INT32));
+    assertThat(type.decode().apply((long) -Integer.MAX_VALUE)).isEqualTo(Long.MIN_VALUE);
+    assertThatThrownBy(() -> type.decode().apply((long) Integer.MIN_VALUE))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.state().code()).isEqualTo("22008"));
+  }
+
   /** That is how pandas marks a missing time. */
   @Test
   void refusesTheLeastIntegerAsATime() {
