@@ -9,3 +9,6 @@
 **Test.** `cases/storage-options.txt`.
 
 **An independent try** held, with `LIKE`, `toast.` options, `RESET`, a materialized view and a partition. An index's own options are still not dumped.
+
+A second try, with 15 odd options, broke it: `fillfactor = '010'`, `'090'` or `090`, and a scale factor of `'1e-400'`, were accepted, and the dump
+then lost the table. Numbers are now read as PostgreSQL reads them: octal in a string, and without leading zeros outside one.

@@ -164,6 +164,8 @@ final class StatementParser {
       return in.next().text();
     }
     String sign = in.acceptAny("-", "+").equals("-") ? "-" : "";
-    return sign + in.expect(Token.Kind.NUMBER).text();
+    String number = in.expect(Token.Kind.NUMBER).text();
+    // An integer loses its leading zeros, which in a string would make it octal.
+    return sign + (number.matches("\\d{1,9}") ? Integer.valueOf(number).toString() : number);
   }
 }

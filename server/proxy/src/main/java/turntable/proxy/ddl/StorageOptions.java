@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.settings.Options;
@@ -22,6 +23,7 @@ public final class StorageOptions {
   private static final String TOAST = "toast.";
   private static final int ANY = Integer.MAX_VALUE;
   private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)(e[-+]?\\d+)?");
+  private static final Pattern INTEGER = Pattern.compile("[-+]?(\\d+|0x[0-9a-f]+)");
   private static final Pattern FLAG =
       Pattern.compile("t|tr|tru|true|y|ye|yes|on|1|f|fa|fal|fals|false|n|no|of|off|0");
 
@@ -57,19 +59,34 @@ public final class StorageOptions {
 
   private StorageOptions() {}
 
+  /** As in C, a leading zero makes an integer octal. */
   private static Predicate<String> whole(int least, int most) {
-    return NUMBER
-        .asMatchPredicate()
-        .and(text -> {
-          double value = Math.rint(Double.parseDouble(text));
-          return value >= least && value <= most;
-        });
+    return written -> {
+      String text = written.strip();
+      try {
+        double value = INTEGER.matcher(text).matches() ? (double) Long.decode(text) : Math.rint(decimal(text));
+        return value >= least && value <= most;
+      } catch (NumberFormatException _) {
+        return false;
+      }
+    };
   }
 
   private static Predicate<String> real(int most) {
-    return NUMBER
-        .asMatchPredicate()
-        .and(text -> Double.parseDouble(text) >= 0 && Double.parseDouble(text) <= most);
+    return text -> {
+      double value = decimal(text.strip());
+      return value >= 0 && value <= most;
+    };
+  }
+
+  /** NaN if it is no number, or too small for a double. */
+  private static double decimal(String text) {
+    Matcher number = NUMBER.matcher(text);
+    if (!number.matches()) {
+      return Double.NaN;
+    }
+    double value = Double.parseDouble(text);
+    return Math.abs(value) < Double.MIN_NORMAL && Double.parseDouble(number.group(1)) != 0 ? Double.NaN : value;
   }
 
   /** As they are stored: {@code name=value}. */
