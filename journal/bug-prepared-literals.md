@@ -5,7 +5,7 @@
 
 **Cause.** A prepared statement is text, and those literals are casts that run each time.
 
-**Fix.** At `PREPARE`, or any Parse but that of an unnamed statement with its Bind right behind it, `PreparedText` reads them, and the statement is planned with their values written in. Labels
+**Fix.** At `PREPARE` or Parse, `PreparedText` reads them, and the statement is planned with their values written in. Labels
 are kept by rank, and spelt anew whenever it is bound again. Preparing such a statement costs a read point and one more binding. PostgreSQL reads the
 literals again when a table changes under the statement; here they stay.
 
@@ -17,3 +17,6 @@ makes from an instant is still that of the first.
 **Independent try.** It held for arrays, `timetz`, `UPDATE`, `WITH`, swapped labels and `regclass`.
 It also held for scrolling and held cursors, but for a record with an instant in it. That is open: a record's text does not say which fields are
 instants.
+
+At first an unnamed statement with its Bind right behind it was left out, though it can be bound again. That shortcut is gone (`MessagesTest.literals`),
+so a driver's one-off statement with such a literal pays for the extra binding too. That cost was not measured.

@@ -90,11 +90,8 @@ final class ExtendedQuery {
       session.statements().close(name);
     }
     owesDescription = false;
-    // Drivers send a Bind right behind the Parse of a statement that they run only once.
-    Message next = session.connection().preview();
-    boolean kept = !name.isEmpty() || next == null || next.type() != 'B';
     Prepared statement =
-        statements.prepare(text, List.copyOf(declared), kept, planned -> foresee(name, planned));
+        statements.prepare(text, List.copyOf(declared), planned -> foresee(name, planned));
     session.statements().put(name, statement);
     justParsed = statement instanceof Planned planned ? planned : null;
     followedAt = session.connection().taken();

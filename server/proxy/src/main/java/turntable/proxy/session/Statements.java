@@ -62,12 +62,10 @@ final class Statements {
 
   /**
    * For a Parse message. {@code foreseen} gives the call that is about to follow, if it is known.
-   * {@code kept} says that the statement may run later.
    */
   Prepared prepare(
       String text,
       List<SqlType> declared,
-      boolean kept,
       Function<Planned, @Nullable Call> foreseen) {
     Prepared prepared = transaction.failed() ? null : planning.find(text, declared);
     if (prepared == null) {
@@ -81,7 +79,7 @@ final class Statements {
               ? new Prepared.Empty(text, declared)
               : prepare(text, script.getFirst().tree(), declared);
     }
-    if (kept && prepared instanceof Planned planned) {
+    if (prepared instanceof Planned planned) {
       prepared = planning.toKeep(planned, declared);
     }
     if (prepared instanceof Planned planned

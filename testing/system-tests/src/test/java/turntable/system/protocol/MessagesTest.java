@@ -48,6 +48,16 @@ final class MessagesTest {
             bind("", "zone", 0),
             execute("", 0),
             bind("", "", 0),
+            execute("", 0)),
+        same(
+            "an unnamed statement that is bound at once keeps its time",
+            query("SET TIME ZONE 'UTC'"),
+            parse("zone", "SET TIME ZONE 'Asia/Tokyo'"),
+            run("SELECT extract(epoch FROM timestamptz '2020-01-01')"),
+            SYNC,
+            bind("", "zone", 0),
+            execute("", 0),
+            bind("", "", 0),
             execute("", 0)));
   }
 
