@@ -37,6 +37,11 @@ public interface Namespace {
     return false;
   }
 
+  /** Whether this names an index that belongs to no constraint. */
+  default boolean isPlainIndex(String schema, String name) {
+    return false;
+  }
+
   /** For the stored texts of an object in this schema, which may be another session's. */
   default Namespace forObjectIn(String schema) {
     return this;

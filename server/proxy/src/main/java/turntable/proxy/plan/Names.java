@@ -96,6 +96,13 @@ public final class Names implements Namespace {
   }
 
   @Override
+  public boolean isPlainIndex(String schema, String name) {
+    Item item = scope.find(entries, schema, name);
+    lookups.add(new Lookup(schema, name, item));
+    return item != null && item.object() instanceof StoredObject.Index index && !index.isConstraint();
+  }
+
+  @Override
   public boolean isAlias(Relation relation) {
     return aliases.contains(relation);
   }
