@@ -5,10 +5,14 @@
 **Cause.** It asked whether the plan used the column.
 
 **Fix.** The binder notes each column that the text names, and whether it leans on a primary key. Columns can now change while a view reads a partition.
-One difference stays, on the safe side for `RESTRICT`: a column list on a join's alias counts as naming those columns.
 
 At first a field taken from a whole row, as in `(r).b`, was not noted, so its column could be dropped. It is now.
 
 **Test.** `cases/drops.txt`, the cases on columns and the primary key.
 
 **An independent try** held in 12 of 13 places. A window that no function uses was missed, and is now noted.
+
+A second try broke it with a column list on a join's alias, which counted as naming those columns, so `CASCADE` took views and materialized views that
+PostgreSQL keeps. The list goes by place, so `Gaps` now says where the dropped columns were, through nested joins. The printer uses it too, for a
+table's own list as well, where it had shifted the names. Of 47 more forms of view, 38 held. Seven cannot be made (`0A000`), and two met
+[another bug](bug-unnest-of-rows.md).

@@ -122,14 +122,15 @@ final class FromBinder {
         binding
             .slots()
             .note(needs -> needs.offer(relation, stored.columns(), Exprs.references(columns)));
+        Gaps gaps = binding.slots().gaps(relation, visible);
         yield rows(
             Slots.scan(slot, columns),
             storedRange(
                     binding.slots().asWritten(relation),
-                    binding.slots().withoutDropped(table.alias(), relation, visible),
+                    Range.withoutDropped(table.alias(), gaps),
                     columns.subList(0, visible.size()),
                     scope.block())
-                .withOwn(named(stored.columns(), columns)),
+                .withOwn(named(stored.columns(), columns)).with(gaps),
             false,
             scope);
       }
@@ -159,13 +160,14 @@ final class FromBinder {
             .slots()
             .note(needs -> needs.offer(relation, view.columns(), Exprs.references(plan.output())));
         List<Definition.TableColumn> visible = binding.slots().visible(relation, view.columns());
+        Gaps gaps = binding.slots().gaps(relation, visible);
         yield rows(
             plan,
             Range.ofRelation(
                     binding.slots().asWritten(relation),
-                    binding.slots().withoutDropped(table.alias(), relation, visible),
+                    Range.withoutDropped(table.alias(), gaps),
                     named(visible, plan.output()))
-                .withOwn(named(view.columns(), plan.output())),
+                .withOwn(named(view.columns(), plan.output())).with(gaps),
             false,
             scope);
       }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
@@ -56,16 +57,13 @@ final class JoinBinder {
     }
     Plan plan = join(kind, left, right, Exprs.and(conditions));
     List<Field> fields = Stream.of(merged, leftFields, rightFields).flatMap(List::stream).toList();
-    if (join.alias() != null) {
-      // The alias names columns by their places, which must then stay.
-      scope
-          .binding()
-          .slots()
-          .named(fields.subList(0, Math.min(fields.size(), join.alias().columns().size())));
-      return new Rows(plan, List.of(Range.aliased(join.alias(), fields)), lateral);
+    Gaps gaps = gaps(merged, sides);
+    FromItem.Alias alias = Range.withoutDropped(join.alias(), gaps);
+    if (alias != null) {
+      return new Rows(plan, List.of(Range.aliased(alias, fields).with(gaps)), lateral);
     }
     List<Range> ranges = new ArrayList<>(sides.stream().map(Range::qualifiedOnly).toList());
-    ranges.add(Range.ofFields(null, fields));
+    ranges.add(Range.ofFields(null, fields).with(gaps));
     return new Rows(
         plan,
         join.usingAlias() == null
@@ -73,6 +71,14 @@ final class JoinBinder {
             : Range.concat(
                 ranges, List.of(Range.ofFields(join.usingAlias(), merged).qualifiedOnly())),
         lateral);
+  }
+
+  private static Gaps gaps(List<Field> merged, List<Range> sides) {
+    List<@Nullable String> names = new ArrayList<>();
+    sides.stream()
+        .filter(Range::bare)
+        .forEach(side -> names.addAll(side.gaps().spread(side.fields().stream().map(Field::name).toList())));
+    return Gaps.ofJoin(merged.stream().map(Field::name).toList(), names);
   }
 
   static Rows cross(Rows left, Rows right) {

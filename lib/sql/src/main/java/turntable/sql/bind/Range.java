@@ -30,7 +30,8 @@ record Range(
     List<Field> hidden,
     boolean bare,
     WholeRow wholeRow,
-    Runnable onRead) {
+    Runnable onRead,
+    Gaps gaps) {
   /**
    * How to tell a row from the NULL that an outer join puts in its place.
    *
@@ -52,7 +53,7 @@ record Range(
   }
 
   static Range ofFields(@Nullable String name, List<Field> fields) {
-    return new Range(name, null, fields, fields, List.of(), true, WholeRow.PLAIN, () -> {});
+    return new Range(name, null, fields, fields, List.of(), true, WholeRow.PLAIN, () -> {}, Gaps.NONE);
   }
 
   static Range aliased(FromItem.Alias alias, List<Field> fields) {
@@ -70,27 +71,36 @@ record Range(
         List.of(),
         true,
         new WholeRow(null, false, false, relation),
-        () -> {});
+        () -> {}, Gaps.NONE);
   }
 
   Range withOwn(List<Field> present) {
-    return new Range(name, schema, fields, present, hidden, bare, wholeRow, onRead);
+    return new Range(name, schema, fields, present, hidden, bare, wholeRow, onRead, gaps);
+  }
+
+  Range with(Gaps dropped) {
+    return new Range(name, schema, fields, own, hidden, bare, wholeRow, onRead, dropped);
+  }
+
+  /** The alias without the names that it gave to columns since dropped. */
+  static FromItem.@Nullable Alias withoutDropped(FromItem.@Nullable Alias alias, Gaps gaps) {
+    return alias == null ? null : new FromItem.Alias(alias.name(), gaps.skip(alias.columns()));
   }
 
   Range with(WholeRow row) {
-    return new Range(name, schema, fields, own, hidden, bare, row, onRead);
+    return new Range(name, schema, fields, own, hidden, bare, row, onRead, gaps);
   }
 
   Range hiding(Field field) {
-    return new Range(name, schema, fields, own, List.of(field), bare, wholeRow, onRead);
+    return new Range(name, schema, fields, own, List.of(field), bare, wholeRow, onRead, gaps);
   }
 
   Range whenRead(Runnable action) {
-    return new Range(name, schema, fields, own, hidden, bare, wholeRow, action);
+    return new Range(name, schema, fields, own, hidden, bare, wholeRow, action, gaps);
   }
 
   Range qualifiedOnly() {
-    return new Range(name, schema, fields, own, hidden, false, wholeRow, onRead);
+    return new Range(name, schema, fields, own, hidden, false, wholeRow, onRead, gaps);
   }
 
   Range optional() {

@@ -32,7 +32,6 @@ import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
-import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.SqlType;
 
@@ -162,21 +161,9 @@ final class Slots {
             .toList();
   }
 
-  /** Inside a view, an alias without the names that it gave to columns since dropped. */
-  FromItem.@Nullable Alias withoutDropped(
-      FromItem.@Nullable Alias alias, Relation relation, List<Definition.TableColumn> visible) {
+  Gaps gaps(Relation relation, List<Definition.TableColumn> visible) {
     Definition.Dependency seen = seen(relation);
-    if (seen == null || alias == null) {
-      return alias;
-    }
-    List<Integer> ids = seen.columns().keySet().stream().sorted().toList();
-    return new FromItem.Alias(
-        alias.name(),
-        visible.stream()
-            .map(column -> ids.indexOf(column.id()))
-            .filter(place -> place < alias.columns().size())
-            .map(alias.columns()::get)
-            .toList());
+    return seen == null ? Gaps.NONE : Gaps.ofRelation(seen.columns().keySet(), visible);
   }
 
   Namespace namespace() {

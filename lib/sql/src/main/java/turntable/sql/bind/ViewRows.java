@@ -121,7 +121,7 @@ final class ViewRows {
     Range range =
         Range.ofRelation(
                 binding.slots().asWritten(source),
-                binding.slots().withoutDropped(from.alias(), source, visible),
+                Range.withoutDropped(from.alias(), binding.slots().gaps(source, visible)),
                 named(visible, under.fields()))
             .withOwn(named(columns, under.fields()));
     Scope scope = Scope.root(binding).with(List.of(range));

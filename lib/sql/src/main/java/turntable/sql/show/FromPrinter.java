@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.Gaps;
 import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
 import turntable.sql.function.TableFunction;
@@ -159,7 +160,8 @@ final class FromPrinter {
                         source.writtenNames().get(column.id()), column.name(), column.type(), ""))
                 .toList(),
             source.name(),
-            forced);
+            forced,
+            Gaps.ofRelation(source.writtenNames().keySet(), source.columns()));
       }
       case FromItem.Derived derived -> {
         QueryPrinter.Printed query =
@@ -178,16 +180,22 @@ final class FromPrinter {
     };
   }
 
+  private Printed named(
+      FromItem item, String text, List<Slot> own, @Nullable String ownName, Map<String, String> forced) {
+    return named(item, text, own, ownName, forced, Gaps.NONE);
+  }
+
   /** Adds the alias and the list of columns that the item needs, and makes its range. */
   private Printed named(
       FromItem item,
       String text,
       List<Slot> own,
       @Nullable String ownName,
-      Map<String, String> forced) {
+      Map<String, String> forced,
+      Gaps gaps) {
     FromItem.Alias alias = alias(item);
     String name = requireNonNull(rangeNames.get(item));
-    Iterator<String> aliases = (alias == null ? List.<String>of() : alias.columns()).iterator();
+    Iterator<String> aliases = (alias == null ? List.<String>of() : gaps.skip(alias.columns())).iterator();
     List<Slot> columns = new ArrayList<>();
     for (Slot slot : own) {
       columns.add(
@@ -232,7 +240,7 @@ final class FromPrinter {
                 name,
                 columns,
                 true,
-                item instanceof FromItem.Named table ? table.name().schema() : null)));
+                item instanceof FromItem.Named table ? table.name().schema() : null, gaps)));
   }
 
   private Printed functions(
@@ -337,13 +345,18 @@ final class FromPrinter {
     Level.bareColumns(sides).stream()
         .filter(slot -> !own.containsKey(slot.written()))
         .forEach(columns::add);
+    List<@Nullable String> written = new ArrayList<>();
+    sides.stream()
+        .filter(Level.Range::bare)
+        .forEach(side -> written.addAll(side.gaps().spread(side.columns().stream().flatMap(slot -> Stream.ofNullable(slot.written())).toList())));
+    Gaps gaps = Gaps.ofJoin(own.keySet(), written);
     if (join.alias() != null) {
-      return named(join, "(" + text + ")", columns, null, forced);
+      return named(join, "(" + text + ")", columns, null, forced, gaps);
     }
     sides.forEach(side ->
         ranges.add(
-            new Level.Range(side.written(), side.name(), side.columns(), false, side.schema())));
-    ranges.add(new Level.Range(null, "", columns, true));
+            new Level.Range(side.written(), side.name(), side.columns(), false, side.schema(), side.gaps())));
+    ranges.add(new Level.Range(null, "", columns, true, null, gaps));
     return new Printed(pretty ? text : "(" + text + ")", ranges);
   }
 

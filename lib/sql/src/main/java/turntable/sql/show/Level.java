@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.bind.Gaps;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.show.Shown.Form;
 import turntable.sql.syntax.QualifiedName;
@@ -31,9 +32,10 @@ final class Level {
       String name,
       List<Slot> columns,
       boolean bare,
-      @Nullable String schema) {
+      @Nullable String schema,
+      Gaps gaps) {
     Range(@Nullable String written, String name, List<Slot> columns, boolean bare) {
-      this(written, name, columns, bare, null);
+      this(written, name, columns, bare, null, Gaps.NONE);
     }
   }
 
