@@ -9,3 +9,6 @@ zone counted 16 payments on a day that had 24.
 are dropped. A unique one is still enforced, but serves no read. Queries that used one now scan.
 
 **Test.** `IndexTest.anIndexThatDependsOnTheSessionServesNoRead`. `DamagedIndexesTest` opens what bb3bc28b stored.
+
+**Independent try.** It held. Nine more stored indexes are left out, and are now in the test. Of 40 expressions, `CREATE INDEX` accepts none that
+PostgreSQL refuses. It refuses `age` of two instants, which PostgreSQL accepts. No further cluster was made with 0.1.0.

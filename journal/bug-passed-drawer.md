@@ -9,4 +9,5 @@ It costs about 20 bytes for each sequence in a commit, and new alternatives in t
 
 **Test.** `SilentSequenceUsersTest`, for a transaction and for a lone write.
 
-**An independent try** was not made yet.
+**An independent try** held, for draws by `UPDATE`, `MERGE`, `WITH`, a large insert, `CREATE TABLE AS`, a new column, a cursor, `setval` and a
+savepoint that was rolled back, and for a second draw after the pause. They are now in the test. `COPY` was not tried.

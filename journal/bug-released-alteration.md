@@ -8,4 +8,5 @@
 
 **Test.** `SilentSequenceUsersTest.aRestartThatWasPassedCannotGoOn`.
 
-**An independent try** was not made yet.
+**An independent try** held, for a change of step, savepoints that were released or rolled back, and `TRUNCATE ... RESTART IDENTITY`. They are now in
+the test.

@@ -10,3 +10,5 @@ The later commit gets `40001`, where PostgreSQL commits both; a statement on its
 **Test.** `RenameRacesTest`.
 
 **An independent try** held: 20 races in both orders stranded nothing.
+
+**Open.** The `40001` is the known issue `rename-beside-definition`. Texts hold names, so both could commit only if the later one were made again.

@@ -221,7 +221,9 @@ record FileType(Kind kind, UnaryOperator<Object> decode) {
                 SqlState.DATETIME_FIELD_OVERFLOW,
                 "a date is the least 32-bit integer, which some writers use for a missing one");
           }
-          return days == Integer.MAX_VALUE ? Long.MAX_VALUE : days == -Integer.MAX_VALUE ? Long.MIN_VALUE : days;
+          return days == Integer.MAX_VALUE
+              ? Long.MAX_VALUE
+              : days == -Integer.MAX_VALUE ? Long.MIN_VALUE : days;
         });
   }
 

@@ -280,6 +280,15 @@ class IndexTest {
                 List.of(
                     computing("c2::date", null),
                     computing("date_trunc('day', c2)", null),
+                    computing("c2::text", null),
+                    computing("extract(hour FROM c2)", null),
+                    computing("c2 + interval '1 day'", null),
+                    computing("ARRAY[c2]::date[]", null),
+                    computing("to_jsonb(c2)", null),
+                    computing("c1 + 4", "c2 < now()"),
+                    computing("c1 + 5", "c2 > date '2024-03-01'"),
+                    computing("c1 + 6", "c2 = ANY ('{2024-03-01}')"),
+                    computing("c1 + 7", "c2 IN ('2024-03-01', '2024-03-02')"),
                     computing("c1 + 1", "c2 < 'today'"),
                     computing("c1 + 2", "c2 < '2024-03-01'"),
                     computing("c1 + 3", "c2 < '2024-03-01 00:00+02'"))));

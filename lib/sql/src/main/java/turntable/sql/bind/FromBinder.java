@@ -130,7 +130,8 @@ final class FromBinder {
                     Range.withoutDropped(table.alias(), gaps),
                     columns.subList(0, visible.size()),
                     scope.block())
-                .withOwn(named(stored.columns(), columns)).with(gaps),
+                .withOwn(named(stored.columns(), columns))
+                .with(gaps),
             false,
             scope);
       }
@@ -167,7 +168,8 @@ final class FromBinder {
                     binding.slots().asWritten(relation),
                     Range.withoutDropped(table.alias(), gaps),
                     named(visible, plan.output()))
-                .withOwn(named(view.columns(), plan.output())).with(gaps),
+                .withOwn(named(view.columns(), plan.output()))
+                .with(gaps),
             false,
             scope);
       }

@@ -77,7 +77,8 @@ final class JoinBinder {
     List<@Nullable String> names = new ArrayList<>();
     sides.stream()
         .filter(Range::bare)
-        .forEach(side -> names.addAll(side.gaps().spread(side.fields().stream().map(Field::name).toList())));
+        .forEach(side ->
+            names.addAll(side.gaps().spread(side.fields().stream().map(Field::name).toList())));
     return Gaps.ofJoin(merged.stream().map(Field::name).toList(), names);
   }
 

@@ -53,7 +53,8 @@ record Range(
   }
 
   static Range ofFields(@Nullable String name, List<Field> fields) {
-    return new Range(name, null, fields, fields, List.of(), true, WholeRow.PLAIN, () -> {}, Gaps.NONE);
+    return new Range(
+        name, null, fields, fields, List.of(), true, WholeRow.PLAIN, () -> {}, Gaps.NONE);
   }
 
   static Range aliased(FromItem.Alias alias, List<Field> fields) {
@@ -71,7 +72,8 @@ record Range(
         List.of(),
         true,
         new WholeRow(null, false, false, relation),
-        () -> {}, Gaps.NONE);
+        () -> {},
+        Gaps.NONE);
   }
 
   Range withOwn(List<Field> present) {

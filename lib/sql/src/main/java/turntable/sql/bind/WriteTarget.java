@@ -265,7 +265,11 @@ final class WriteTarget {
     return partition()
         .map(view -> view.keys().stream())
         .orElseGet(() ->
-            Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream().filter(key -> !binding.slots().namespace().isPlainIndex(relation.schema(), key.name()))));
+            Stream.concat(
+                Stream.ofNullable(table.primaryKey()),
+                table.uniqueKeys().stream()
+                    .filter(key ->
+                        !binding.slots().namespace().isPlainIndex(relation.schema(), key.name()))));
   }
 
   private Optional<Definition.View> partition() {

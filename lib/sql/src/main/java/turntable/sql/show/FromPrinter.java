@@ -181,7 +181,11 @@ final class FromPrinter {
   }
 
   private Printed named(
-      FromItem item, String text, List<Slot> own, @Nullable String ownName, Map<String, String> forced) {
+      FromItem item,
+      String text,
+      List<Slot> own,
+      @Nullable String ownName,
+      Map<String, String> forced) {
     return named(item, text, own, ownName, forced, Gaps.NONE);
   }
 
@@ -195,7 +199,8 @@ final class FromPrinter {
       Gaps gaps) {
     FromItem.Alias alias = alias(item);
     String name = requireNonNull(rangeNames.get(item));
-    Iterator<String> aliases = (alias == null ? List.<String>of() : gaps.skip(alias.columns())).iterator();
+    Iterator<String> aliases =
+        (alias == null ? List.<String>of() : gaps.skip(alias.columns())).iterator();
     List<Slot> columns = new ArrayList<>();
     for (Slot slot : own) {
       columns.add(
@@ -240,7 +245,8 @@ final class FromPrinter {
                 name,
                 columns,
                 true,
-                item instanceof FromItem.Named table ? table.name().schema() : null, gaps)));
+                item instanceof FromItem.Named table ? table.name().schema() : null,
+                gaps)));
   }
 
   private Printed functions(
@@ -348,14 +354,21 @@ final class FromPrinter {
     List<@Nullable String> written = new ArrayList<>();
     sides.stream()
         .filter(Level.Range::bare)
-        .forEach(side -> written.addAll(side.gaps().spread(side.columns().stream().flatMap(slot -> Stream.ofNullable(slot.written())).toList())));
+        .forEach(side ->
+            written.addAll(
+                side.gaps()
+                    .spread(
+                        side.columns().stream()
+                            .flatMap(slot -> Stream.ofNullable(slot.written()))
+                            .toList())));
     Gaps gaps = Gaps.ofJoin(own.keySet(), written);
     if (join.alias() != null) {
       return named(join, "(" + text + ")", columns, null, forced, gaps);
     }
     sides.forEach(side ->
         ranges.add(
-            new Level.Range(side.written(), side.name(), side.columns(), false, side.schema(), side.gaps())));
+            new Level.Range(
+                side.written(), side.name(), side.columns(), false, side.schema(), side.gaps())));
     ranges.add(new Level.Range(null, "", columns, true, null, gaps));
     return new Printed(pretty ? text : "(" + text + ")", ranges);
   }

@@ -64,7 +64,8 @@ public final class StorageOptions {
     return written -> {
       String text = written.strip();
       try {
-        double value = INTEGER.matcher(text).matches() ? (double) Long.decode(text) : Math.rint(decimal(text));
+        double value =
+            INTEGER.matcher(text).matches() ? (double) Long.decode(text) : Math.rint(decimal(text));
         return value >= least && value <= most;
       } catch (NumberFormatException _) {
         return false;
@@ -86,7 +87,9 @@ public final class StorageOptions {
       return Double.NaN;
     }
     double value = Double.parseDouble(text);
-    return Math.abs(value) < Double.MIN_NORMAL && Double.parseDouble(number.group(1)) != 0 ? Double.NaN : value;
+    return Math.abs(value) < Double.MIN_NORMAL && Double.parseDouble(number.group(1)) != 0
+        ? Double.NaN
+        : value;
   }
 
   /** As they are stored: {@code name=value}. */

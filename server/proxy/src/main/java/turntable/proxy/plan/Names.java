@@ -99,7 +99,9 @@ public final class Names implements Namespace {
   public boolean isPlainIndex(String schema, String name) {
     Item item = scope.find(entries, schema, name);
     lookups.add(new Lookup(schema, name, item));
-    return item != null && item.object() instanceof StoredObject.Index index && !index.isConstraint();
+    return item != null
+        && item.object() instanceof StoredObject.Index index
+        && !index.isConstraint();
   }
 
   @Override

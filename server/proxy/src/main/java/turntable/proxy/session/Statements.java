@@ -64,9 +64,7 @@ final class Statements {
    * For a Parse message. {@code foreseen} gives the call that is about to follow, if it is known.
    */
   Prepared prepare(
-      String text,
-      List<SqlType> declared,
-      Function<Planned, @Nullable Call> foreseen) {
+      String text, List<SqlType> declared, Function<Planned, @Nullable Call> foreseen) {
     Prepared prepared = transaction.failed() ? null : planning.find(text, declared);
     if (prepared == null) {
       List<Sourced<Statement>> script = parse(text);

@@ -10,7 +10,11 @@ final class DamagedCluster {
   private DamagedCluster() {}
 
   static EmbeddedCluster restore(Path root) throws Exception {
-    Archives.unpack(Path.of("src/test/stored/damaged/bb3bc28b.zip"), root);
+    return restore("bb3bc28b.zip", root);
+  }
+
+  static EmbeddedCluster restore(String archive, Path root) throws Exception {
+    Archives.unpack(Path.of("src/test/stored/damaged", archive), root);
     ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
     new Backup(root.resolve("backup")).restoreAsNew(directory, Layouts.smallest(), "not a secret");
     return new EmbeddedCluster(directory.root());

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of a rename and a definition that has the old name in it, only the first commits. */
 class RenameRacesTest extends TwoClients {
@@ -69,6 +70,15 @@ class RenameRacesTest extends TwoClients {
   void aDefaultThatComesBackIsNewAgain() {
     one.must(sql(DEFAULT), "ALTER TABLE own ALTER id DROP DEFAULT");
     secondIsRefused(DEFAULT, "ALTER SEQUENCE @.s RENAME TO r");
+  }
+
+  @Test
+  @ExpectedToFail("rename-beside-definition")
+  void aViewFollowsASchemaThatWasRenamedBeforeItsCommit() {
+    one.must("BEGIN", sql(VIEW));
+    other.must(sql(RENAME));
+    assertThat(one.run("COMMIT")).doesNotStartWith("error");
+    assertThat(one.must("SELECT count(*) FROM v")).isEqualTo("0");
   }
 
   @Test

@@ -79,6 +79,50 @@ class SilentSequenceUsersTest {
     assertThat(other.must("COMMIT", "INSERT INTO t (v) VALUES (0) RETURNING id")).isEqualTo("11");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SAVEPOINT a; SELECT nextval('s'); ROLLBACK TO a; INSERT INTO t VALUES (currval('s'))",
+        "INSERT INTO t SELECT nextval('s') FROM generate_series(1, 30000)",
+        "UPDATE t SET id = DEFAULT WHERE v = 1",
+        "MERGE INTO t USING (SELECT 0 AS v) n ON t.v = n.v WHEN NOT MATCHED THEN INSERT (v) VALUES (0)",
+        "WITH w AS (INSERT INTO t (v) VALUES (0) RETURNING id) SELECT id FROM w",
+        "CREATE TABLE n AS SELECT nextval('s')",
+        "ALTER TABLE t ADD late bigint DEFAULT nextval('s')",
+        "DECLARE c CURSOR FOR SELECT nextval('s'); FETCH c; CLOSE c; INSERT INTO t VALUES (lastval())",
+        "SELECT setval('s', 11); INSERT INTO t VALUES (11)"
+      })
+  void noKindOfDrawCommitsAfterARestart(String draw) {
+    silent.must("BEGIN", draw);
+    taps.get("proxy-1").whileFrozen(() -> other.must("ALTER SEQUENCE s RESTART 11"));
+    assertThat(silent.run("COMMIT")).isEqualTo("error 40001");
+  }
+
+  @Test
+  void aLaterDrawDoesNotExcuseOneThatWasPassed() {
+    silent.must("BEGIN", "INSERT INTO t (v) VALUES (0)");
+    taps.get("proxy-1").whileFrozen(() -> other.must("ALTER SEQUENCE s RESTART 11"));
+    silent.run("INSERT INTO t (v) VALUES (0)");
+    silent.run("COMMIT");
+    assertThat(other.must("SELECT count(*) FROM t")).isEqualTo("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER SEQUENCE s INCREMENT -1",
+        "SAVEPOINT a; ALTER SEQUENCE s RESTART; RELEASE a",
+        "ALTER SEQUENCE s RESTART 3; SAVEPOINT a; ALTER SEQUENCE s RESTART 5; ROLLBACK TO a",
+        "ALTER SEQUENCE s OWNED BY t.id; TRUNCATE t RESTART IDENTITY"
+      })
+  void noKindOfAlterationThatWasPassedSetsTheSequenceBack(String alteration) {
+    silent.must("BEGIN", alteration);
+    taps.get("proxy-1").whileFrozen(() -> other.must("SELECT nextval('s')"));
+    assertThat(silent.run("SELECT setval('s', 2)")).isEqualTo("error 40001");
+    silent.must("ROLLBACK");
+    assertThat(other.must("SELECT nextval('s')")).isEqualTo("12");
+  }
+
   @Test
   void aLoneWriteThatWasPassedKeepsNoOldValue() {
     other.must("INSERT INTO t (id, v) VALUES (0, -1)", "BEGIN", "UPDATE t SET v = -1 WHERE v = -1");
