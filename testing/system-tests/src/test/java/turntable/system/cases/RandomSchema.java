@@ -132,7 +132,11 @@ final class RandomSchema {
   private String addColumn() {
     String table = table("rp");
     boolean few = oracle.must("SELECT count(*) < 2 FROM " + table).equals("t");
-    return "ALTER TABLE %s ADD %s".formatted(table, few ? column() : "c" + ++names + " " + type());
+    String column = column();
+    while (!few && column.matches(".*(serial|IDENTITY|nextval).*")) {
+      column = column();
+    }
+    return "ALTER TABLE %s ADD %s".formatted(table, column);
   }
 
   private String column() {
