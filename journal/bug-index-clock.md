@@ -5,8 +5,8 @@
 **Cause.** `IndexBuilding` had 30 seconds for each step, and `IndexCommand` restarted the deadline in each round.
 
 **Fix.** Each step is an `Errand` under the statement's deadline, which only the build's progress puts off. At the deadline a committed index answers with its warning, and
-one that is still being checked gets `40001`.
+one that is still being checked gets `40001`. Builds of 48 and 93 seconds, on 12 million rows, still finish.
 
 **Test.** `SilencesTest.noStatementWaitsOutASilentControllerOrIndexBuilder`.
 
-**Independent try.** None yet.
+**Independent try.** The promise check saw one `DROP INDEX CONCURRENTLY` refused after 11.7 s [on a lossy link](bug-deadline-of-a-batch.md).

@@ -3,8 +3,12 @@ package turntable.proxy.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import turntable.engineapi.Futures;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 
 class RetryBudgetTest {
   @Test
@@ -15,6 +19,21 @@ class RetryBudgetTest {
       budget.goOnToNext();
     }
     assertThat(budget.deadline()).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail("many-short-waits")
+  void shortWaitsAddUp() {
+    RetryBudget budget = new RetryBudget();
+    budget.excuse(TimeLimits.DOUBTED.toNanos());
+    long before = budget.deadline().nanoTime();
+    budget.during(() -> {
+      for (int i = 0; i < 20; i++) {
+        RetryBudget.waitFor(_ -> Futures.awaitFor(new CompletableFuture<>(), 20_000_000));
+      }
+    });
+    assertThat(Duration.ofNanos(budget.deadline().nanoTime() - before))
+        .isLessThan(Duration.ofMillis(15));
   }
 
   @Test
