@@ -1,32 +1,21 @@
 package turntable.system.transactions;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,50 +28,11 @@ import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Network;
-import turntable.system.EmbeddedCluster;
 
 /** Proxies and writers that stall or die at the worst moment. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@SuppressWarnings("NullAway.Init")
-class FailuresTest {
+class FailuresTest extends TappedCluster {
   private static final List<String> CATALOG = List.of("catalog-1", "catalog-2", "catalog-3");
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
-
-  private final Map<String, Tap> taps = new ConcurrentHashMap<>();
-  private EmbeddedCluster cluster;
-  private String schema;
-  private Client one;
-  private Client two;
-
-  @BeforeAll
-  void start(@TempDir Path root) {
-    cluster =
-        new EmbeddedCluster(
-            root, (name, network) -> taps.compute(name, (_, _) -> new Tap(network)));
-  }
-
-  @AfterAll
-  void stop() {
-    cluster.close();
-  }
-
-  @BeforeEach
-  void createTable() throws SQLException {
-    schema = "failures_" + UUID.randomUUID().toString().substring(0, 8);
-    one = new Client(cluster.connect("proxy-1"), schema);
-    two = new Client(cluster.connect("proxy-2"), schema);
-    one.must("CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 0), (2, 0)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    one.close();
-    two.close();
-  }
-
-  private Tap tap(String node) {
-    return requireNonNull(taps.get(node));
-  }
 
   private String history() {
     return two.must(

@@ -1,29 +1,18 @@
 package turntable.system.transactions;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.StringReader;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,54 +21,19 @@ import org.postgresql.PGConnection;
 import turntable.catalog.protocol.Request.Submit;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
-import turntable.system.EmbeddedCluster;
 
 /**
  * A statement keeps its snapshot and its locks from its first request to its end, or starts over.
  */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@SuppressWarnings("NullAway.Init")
-class OneSnapshotTest {
+class OneSnapshotTest extends TappedCluster {
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
   private static final String PAY_ONCE =
       "INSERT INTO t SELECT i, 7 FROM %s WHERE NOT EXISTS (SELECT FROM t WHERE v = 7)";
   private static final String SLOW = "pg_sleep(0.3), generate_series(10, 10) i";
   private static final String LARGE = "generate_series(10, 3000) i";
 
-  private final Map<String, Tap> taps = new ConcurrentHashMap<>();
-  private EmbeddedCluster cluster;
-  private String schema;
-  private Client one;
-  private Client two;
-
-  @BeforeAll
-  void start(@TempDir Path root) {
-    cluster =
-        new EmbeddedCluster(
-            root, (name, network) -> taps.compute(name, (_, _) -> new Tap(network)));
-  }
-
-  @AfterAll
-  void stop() {
-    cluster.close();
-  }
-
-  @BeforeEach
-  void createTable() throws SQLException {
-    schema = "snapshot_" + UUID.randomUUID().toString().substring(0, 8);
-    one = new Client(cluster.connect("proxy-1"), schema);
-    two = new Client(cluster.connect("proxy-2"), schema);
-    one.must("CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 0), (2, 0)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    one.close();
-    two.close();
-  }
-
   private Tap firstProxy() {
-    return requireNonNull(taps.get("proxy-1"));
+    return tap("proxy-1");
   }
 
   private Tap.Trap holdWrite(Predicate<Request.Write> which) {
@@ -124,7 +78,7 @@ class OneSnapshotTest {
   @ParameterizedTest
   @ValueSource(strings = {SLOW, "generate_series(10, 10) i"})
   void aWriteAlsoStartsOverIfALockersCommitArrivesLate(String source) {
-    Tap second = requireNonNull(taps.get("proxy-2"));
+    Tap second = tap("proxy-2");
     two.must("BEGIN", "LOCK t IN EXCLUSIVE MODE", "INSERT INTO t VALUES (3, 7)");
     Tap.Trap sent = second.holdRequest(Submit.class::isInstance);
     CompletableFuture<String> commit = two.start("COMMIT");
@@ -193,8 +147,7 @@ class OneSnapshotTest {
   /** Repeats the work until the proxy sends so many writes for it without a read point. */
   private void awaitEarly(String proxy, int writes, Runnable work) {
     AtomicInteger sent =
-        requireNonNull(taps.get(proxy))
-            .count(message -> isWrite(message, write -> write.early() != null));
+        tap(proxy).count(message -> isWrite(message, write -> write.early() != null));
     for (Deadline giveUp = Deadline.after(Duration.ofSeconds(20)); sent.getAndSet(0) < writes; ) {
       assertThat(giveUp.passed()).as("its writes took read points").isFalse();
       work.run();
@@ -230,8 +183,7 @@ class OneSnapshotTest {
       commit.awaitSprung();
       // It makes the delete slow, which must not change what it sees.
       Tap.Trap delete =
-          requireNonNull(taps.get("proxy-2"))
-              .holdRequest(message -> isWrite(message, write -> write.step() == 2));
+          tap("proxy-2").holdRequest(message -> isWrite(message, write -> write.step() == 2));
       CompletableFuture<String> second = next.start(piece.formatted(1));
       delete.sprung().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
       delete.opened().completeOnTimeout(null, 400, TimeUnit.MILLISECONDS).join();
