@@ -11,4 +11,7 @@ transaction, restores the session's lock counts. A lock that it has freed cannot
 
 **Left as it is.** Inside `BEGIN`, locks that earlier statements took outlast a refused transaction, as in PostgreSQL. So do `PREPARE` and a sequence's draws.
 
-**Independent try.** None yet.
+**An independent try,** by running: it held. Thirteen sessions looped over `CREATE INDEX` (plain, unique, concurrent, partial on an expression), `ADD UNIQUE`,
+on 2,000 and 25,000 rows, and `pg_advisory_lock`, its shared and its `try` form, while a lone catalog member got SIGSTOP eight times, for 6 to 12 s.
+None of 40 answers of `40001` left an index, a row or a lock; 13 others were `08007`. After one `08007`, for a `try` lock and an `INSERT` in one message,
+the row was there and the lock was free. The pauses fell at chance moments, so a narrow window may have been missed.

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.api.Catalog;
 
 /** Once a node is said to be refilled or removed, the next disk may go. */
@@ -101,6 +102,52 @@ final class ReplacingNodesTest {
             }
           });
       assertThat(cluster.files("b3")).hasSize(FILES);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "remove-after-a-pause", withExceptions = AssertionError.class)
+  void aNodeThatMissedOneRoundIsStillNeeded() {
+    try (BlobCluster cluster = new BlobCluster(root, 4)) {
+      cluster.stop("b3");
+      write(cluster);
+      cluster.repair.remove("b0");
+      cluster.stop("b0");
+      AtomicInteger rounds = new AtomicInteger();
+      cluster.repair.finishMoving(
+          "b0",
+          _ -> {
+            switch (rounds.incrementAndGet()) {
+              case 1 -> cluster.start("b0");
+              case 20 -> cluster.start("b3");
+              default -> {}
+            }
+          });
+      assertThat(cluster.files("b3")).hasSize(FILES);
+    }
+  }
+
+  @Test
+  void ofTwoRemovalsAtOnceNeitherEndsEarly() {
+    try (BlobCluster cluster = new BlobCluster(root, 5)) {
+      write(cluster);
+      cluster.repair.remove("b0");
+      Runnable allCopied =
+          () ->
+              List.of("b2", "b3", "b4")
+                  .forEach(name -> assertThat(cluster.files(name)).hasSize(FILES));
+      AtomicBoolean first = new AtomicBoolean(true);
+      cluster.repair.finishMoving(
+          "b0",
+          _ -> {
+            if (first.getAndSet(false)) {
+              BlobRepair second = new BlobRepair(cluster.client, cluster.catalog);
+              second.remove("b1");
+              second.finishMoving("b1", _ -> cluster.repair.repair());
+              allCopied.run();
+            }
+          });
+      allCopied.run();
     }
   }
 }
