@@ -15,7 +15,7 @@ each group. `blob add` and `blob remove` end only after a round that changes not
 **An independent try.** Old disks, emptied folders and an empty disk beside a dead peer held. A refill goes by names, so a node whose files are all there but damaged
 is up at once; `check` finds those.
 
-**An independent try at removal,** by reading and by running. Two removals at once held (`ofTwoRemovalsAtOnceNeitherEndsEarly`). One form broke, and is open
-as `remove-after-a-pause`: `finishMoving` takes the leaving node for dead for good once it misses one round. With another node down, and the leaving one
-started again during the move, `blob remove` said "no longer needed" right after "192 lack a copy". `aNodeThatMissedOneRoundIsStillNeeded` shows it.
-A fix would ask the leaving node itself at the end, since the placement no longer lists it by then.
+**An independent try at removal,** by reading and by running. Two removals at once held (`ofTwoRemovalsAtOnceNeitherEndsEarly`). One form broke:
+`finishMoving` took the leaving node for dead for good once it had missed one round. With another node down, and the leaving one
+started again during the move, `blob remove` said "no longer needed" right after "192 lack a copy". It now asks the leaving node itself at the end,
+and `aNodeThatMissedOneRoundIsStillNeeded` passes. That mend has had no independent try.

@@ -366,15 +366,23 @@ public final class BlobRepair {
    * third copy.
    */
   public void finishMoving(String node, Consumer<Report> unfinished) {
-    boolean alive = true;
+    Placement before = entry.require().placement();
     while (true) {
       Report report = repair();
-      alive &= !report.nodesDown().contains(node);
-      if (report.settled() && (report.healthy() || !alive || nodes().contains(node))) {
+      if (report.settled()
+          && (report.healthy() || nodes().contains(node) || isSilent(before, node))) {
         return;
       }
       unfinished.accept(report);
     }
+  }
+
+  /** Asks the node itself, at its address in {@code before}: rounds leave out one that has left. */
+  private boolean isSilent(Placement before, String node) {
+    Placement now = entry.require().placement();
+    BlobProtocol.Fence fence = new BlobProtocol.Fence(now.version(), now.groups().size());
+    return before.names().contains(node)
+        && nodes.ask(before, List.of(node), BlobProtocol.DIGESTS, fence, WAIT).isEmpty();
   }
 
   /**

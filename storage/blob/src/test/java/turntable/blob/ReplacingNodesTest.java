@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.api.Catalog;
 
 /** Once a node is said to be refilled or removed, the next disk may go. */
@@ -106,7 +105,6 @@ final class ReplacingNodesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "remove-after-a-pause", withExceptions = AssertionError.class)
   void aNodeThatMissedOneRoundIsStillNeeded() {
     try (BlobCluster cluster = new BlobCluster(root, 4)) {
       cluster.stop("b3");
