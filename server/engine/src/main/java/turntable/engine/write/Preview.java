@@ -1,9 +1,11 @@
 package turntable.engine.write;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Execution;
 import turntable.engine.run.PlannedQuery;
@@ -54,7 +56,7 @@ public final class Preview {
     Program.OnConflict<PlannedQuery> onConflict = write.onConflict();
     List<Proposal> applied = new ArrayList<>();
     List<@Nullable Object[]> conflicts = new ArrayList<>();
-    for (@Nullable Object[] row : run(write.changes(), () -> execution.open(write.changes()))) {
+    for (@Nullable Object[] row : changes(write)) {
       Proposal proposal = Proposal.of(row, layout);
       Row stored =
           onConflict == null
@@ -83,6 +85,24 @@ public final class Preview {
     if (recheck != null && pairs != null) {
       run(recheck, () -> execution.open(recheck, Source.Role.JOINED, pairs));
     }
+  }
+
+  /**
+   * The rows of changes. Pairs are numbered by their place, so those of a write that has them are
+   * sorted by their text: two engines may rightly join in different orders.
+   */
+  private List<@Nullable Object[]> changes(Program.Write<PlannedQuery> write) {
+    List<@Nullable Object[]> rows = run(write.changes(), () -> execution.open(write.changes()));
+    if (write.recheck() == null || !answers.getLast().hasRows()) {
+      return rows;
+    }
+    List<String[]> texts =
+        answers.getLast().rows().stream().map(row -> row.toArray(String[]::new)).toList();
+    return IntStream.range(0, rows.size())
+        .boxed()
+        .sorted((one, other) -> Arrays.compare(texts.get(one), texts.get(other)))
+        .<@Nullable Object[]>map(rows::get)
+        .toList();
   }
 
   private List<@Nullable Object[]> run(

@@ -162,6 +162,22 @@ class GuardTest {
   }
 
   @Test
+  void enginesMayJoinTheRowsOfAWriteInAnyOrder() throws SQLException {
+    String update = "UPDATE @ SET id = id + 100000 FROM generate_series(1, 2) twice";
+    // B keeps the plan that it makes for a large table, and A plans for the small one.
+    sql.run("BEGIN");
+    answer("INSERT INTO @ SELECT g, 0 FROM generate_series(3, 35000) g");
+    assertThat(answer(update)).doesNotContain("error");
+    sql.run("ROLLBACK");
+    verify();
+    String outcome = answer(update);
+    assertThat(finders()).isEmpty();
+    assertThat(outcome).doesNotContain("error");
+    assertThat(owner()).isEqualTo("b");
+    assertThat(answer("SELECT id FROM @ ORDER BY id").lines()).containsExactly("100001", "100002");
+  }
+
+  @Test
   void whatCannotBeVerifiedRunsOnA() throws Exception {
     verify();
     String tooMany = "SELECT cents + g FROM @, generate_series(1, 60000) g";

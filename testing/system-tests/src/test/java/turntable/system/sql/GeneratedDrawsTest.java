@@ -48,7 +48,11 @@ class GeneratedDrawsTest {
   }
 
   private void run(Grammar grammar, ThreeWays ways, int session) {
-    FIXTURE.forEach(sql -> assertThat(ways.apply(sql).expected().failed()).as(sql).isFalse());
+    for (String sql : FIXTURE) {
+      ThreeWays.Result result = ways.apply(sql);
+      assertThat(result.expected().failed()).as(sql).isFalse();
+      assertThat(result.verdict()).as("%s", result.report()).isEqualTo(ThreeWays.Verdict.SAME);
+    }
     Random random = new Random(session);
     int count = Math.min(PER_SESSION, STATEMENTS - session * PER_SESSION);
     for (int i = 0; i < count && failures.size() < MAX_FAILURES; i++) {
