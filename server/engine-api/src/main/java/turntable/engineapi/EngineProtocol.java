@@ -153,9 +153,10 @@ public final class EngineProtocol {
    *
    * @param newestEpoch if it is past the asker's, the locks are for a later writer
    * @param locks null if the node was not the writer, or has handed them over already
-   * @param standsIn whether it may have the locks of other tables that belong elsewhere
+   * @param standsInFor the other tables that belong elsewhere and whose locks it may have, or null
+   *     if it cannot list them
    */
-  public record HandOver(long newestEpoch, @Nullable TableLocks locks, boolean standsIn) {}
+  public record HandOver(long newestEpoch, @Nullable TableLocks locks, @Nullable List<Long> standsInFor) {}
 
   /** All the locks that statements have kept under one writer. */
   public record TableLocks(

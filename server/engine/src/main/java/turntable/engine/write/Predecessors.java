@@ -32,12 +32,18 @@ final class Predecessors {
   /** By then every proxy has heard of a node that joined. */
   private static final Duration SETTLING = Duration.ofSeconds(2);
 
+  /** A longer list would weigh on every answer. */
+  private static final int MAX_LISTED = 256;
+
   private final Services services;
   private final Address self;
   private final Deadline settled = Deadline.after(SETTLING);
 
   /** The nodes of this engine that have said that they stand in for no one. */
   private final Set<Address> cleared = ConcurrentHashMap.newKeySet();
+
+  /** The tables whose locks each limping node still has. No other table waits for its answer. */
+  private final Map<Address, Set<Long>> leftBehind = new ConcurrentHashMap<>();
 
   /**
    * For each node that owes an answer, when it counts as failed. A silence is waited out once,
@@ -82,8 +88,16 @@ final class Predecessors {
         peers.add(next);
       }
     }
-    peers.removeIf(peer -> cleared.contains(peer.address()));
+    peers.removeIf(peer -> !mayHaveLocks(fleet, peer, tableId));
     return peers;
+  }
+
+  private boolean mayHaveLocks(Fleet fleet, Member peer, long tableId) {
+    if (!fleet.limps(peer)) {
+      leftBehind.remove(peer.address());
+    }
+    Set<Long> tables = leftBehind.get(peer.address());
+    return !cleared.contains(peer.address()) && (tables == null || tables.contains(tableId));
   }
 
   private boolean isFor(Fleet fleet, long tableId) {
@@ -98,10 +112,22 @@ final class Predecessors {
         .orElse(null);
   }
 
-  /** Whether one of these tables of this node's may belong to the asker. */
-  boolean standsIn(Address asker, Set<Long> tableIds) {
+  /** Those of this node's tables that may belong to the asker, or null if they cannot be listed. */
+  @Nullable List<Long> standsInFor(Address asker, Set<Long> tableIds) {
     Fleet fleet = services.catalog().fleet();
-    return memberAt(asker) == null || tableIds.stream().anyMatch(id -> !isFor(fleet, id));
+    List<Long> tables =
+        tableIds.stream().filter(id -> !isFor(fleet, id)).limit(MAX_LISTED + 1).toList();
+    return memberAt(asker) == null || tables.size() > MAX_LISTED ? null : tables;
+  }
+
+  private void note(Member node, @Nullable List<Long> standsInFor) {
+    if (standsInFor == null) {
+      leftBehind.remove(node.address());
+    } else if (standsInFor.isEmpty()) {
+      cleared.add(node.address());
+    } else if (services.catalog().fleet().limps(node)) {
+      leftBehind.put(node.address(), Set.copyOf(standsInFor));
+    }
   }
 
   private Supplier<EngineProtocol.@Nullable HandOver> ask(
@@ -115,8 +141,8 @@ final class Predecessors {
             .call(node.address(), EngineProtocol.HAND_OVER, successor, Services.catalogDeadline())
             .whenComplete((answer, _) -> {
               silent.remove(node.address());
-              if (wasSettled && answer != null && !answer.standsIn()) {
-                cleared.add(node.address());
+              if (wasSettled && answer != null) {
+                note(node, answer.standsInFor());
               }
             });
     return () -> {

@@ -259,7 +259,7 @@ final class TableWriters {
     return new EngineProtocol.HandOver(
         known,
         writer == null ? null : writer.handOver(successor),
-        peer && predecessors.standsIn(successor.address(), current.keySet()));
+        peer ? predecessors.standsInFor(successor.address(), current.keySet()) : List.of());
   }
 
   /** Returns once any locks that are on their way to this table's writer have arrived. */
