@@ -1,4 +1,4 @@
-# Five drills failed with 20 seeds (B119, in part)
+# Five drills failed with 20 seeds (B119)
 
 **Showed.** With `-Dsimulation.drills=20`, a frozen or isolated node of B stalled clients for 2 s, a proxy cut from one engine node for 505 ms long after, and a stuttering node of A or
 lossy links to B for over 200 ms long after.
@@ -11,6 +11,9 @@ lossy links to B for over 200 ms long after.
 
 **A failed try** also marked the unanswering node as lagging. The longest stall on lossy links then grew from 1.5 to 3.7 s.
 
-**Still open.** Eight seconds after a node of A began to stutter, writes still meet a pause of it in about one seed of five: 276 ms. They come in one or two of its cycles, on both proxies, which suggests a flip's
-new writer asking it for locks. That was not traced. The lossy drill gave 872 ms at one commit and 105 ms at another.
-`ClusterSimulationTest.writesLeaveAnEngineNodeThatStutters` is the expected failure.
+**The stuttering node.** Writes still met its pauses in about one seed of five, and after other changes in the default seed too, which failed the CI.
+The slow statements were writes on a few tables at a time. A table's new writer asks its peers for locks until each has said that it stands in for no table. A limping node keeps a writer for any table
+that is not written again, so it never said so, and was waited for at each flip. It now lists those tables, and is asked about no others while it limps.
+
+With 20 seeds the late stall is now at most 35 ms with a stuttering node of A, and 38 ms with lossy links to B. `ClusterSimulationTest.writesLeaveAnEngineNodeThatStutters` failed before, and passes its 60 seeds.
+This part has had no independent try. A limping node with over 256 such tables is still asked about all.

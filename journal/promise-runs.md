@@ -1,7 +1,7 @@
 # Runs against the promises
 
 [promises.md](promises.md) is the list. These runs were made on one machine, with every node as its own process: three catalog
-members, three blob nodes, two nodes of each engine, two proxies and a controller in all but seed 1106, which has the cluster of
+members, three blob nodes, two nodes of each engine, two proxies and a controller unless the options say otherwise. Seed 1106 has the cluster of
 `turntable faults`. Every run is listed, and none was repeated for a better verdict. A seed fixes the faults and each client's
 choices, but not their timing.
 
@@ -14,10 +14,11 @@ flip. Nodes are killed, paused, cut off, or brought back with an old or empty di
 | --- | --- | --- | --- | --- | --- |
 | d5d45e1d, before the fixes | 1101 | 300 s | 182,349 | 47 | **P55 and P59 broken.** 57 held, 2 not exercised |
 | d5d45e1d, before the fixes | 1102 | 120 s, `--faults none` | 89,179 | 0 | **P55 broken.** 57 held, 3 not exercised |
-| ac1b73b1 | 1103 | 300 s | 174,704 | 46 | **P55 broken.** 57 held, 3 not exercised |
+| ac1b73b1 | 1103 | 300 s, `--catalogs 5 --relays 2` | 174,704 | 46 | **P55 broken.** 57 held, 3 not exercised |
 | 479e2768 | 1104 | 300 s | 173,963 | 35 | **P58, P59 and P60 broken.** 54 held, 4 not exercised (P10, P51, P63, P68) |
 | 3f4a10b8 | 1105 | 120 s, `--faults none` | 85,670 | 0 | 58 held, 3 not exercised (P10, P68, P69) |
 | 3e7e7b91 | 1106 | `turntable faults --seconds 120 --alter`, the project's own check | 51,296 | 7 | All of its 13 checks held. The longest stall was 4.3 s |
+| fb3e501b | 1109 | 300 s, `--catalogs 5 --relays 2` | 165,418 | 19 | **P59 broken.** 57 held, 3 not exercised (P51, P63, P68) |
 
 None of these runs showed a lost write or a wrong answer. What broke:
 
@@ -27,6 +28,7 @@ None of these runs showed a lost write or a wrong answer. What broke:
 | 1101 | P59 | 102 statements in one string took 14.2 s and 11.3 s, after every node had been killed and started. |
 | 1104 | P58, P59, P60 | A proxy lost one packet in five, while a node of engine B was partly cut off and a blob node restarted. Through that proxy, an `UPDATE` by key took 10.7 s. A pipeline of 100 statements got `40001` after 10.3 s, and `DROP INDEX CONCURRENTLY` after 11.7 s. |
 | 1104 | P59 | 100 statements sent together to a cold cluster took 13.5 s and 12.1 s. All blob nodes were paused for the last 5 s of each wait. |
+| 1109 | P59 | About 100 statements sent together took 13.5 s and 13.3 s, some 20 s after every node had been killed and started. |
 
 The waits of seed 1104 are not fixed: they are the known issue `many-short-waits`. With no fault at all, statements sent together
 took up to 9.6 s (seed 1105).

@@ -156,7 +156,8 @@ public final class EngineProtocol {
    * @param standsInFor the other tables that belong elsewhere and whose locks it may have, or null
    *     if it cannot list them
    */
-  public record HandOver(long newestEpoch, @Nullable TableLocks locks, @Nullable List<Long> standsInFor) {}
+  public record HandOver(
+      long newestEpoch, @Nullable TableLocks locks, @Nullable List<Long> standsInFor) {}
 
   /** All the locks that statements have kept under one writer. */
   public record TableLocks(

@@ -14,7 +14,6 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs fixed seeds. {@code -Dsimulation.first=N -Dsimulation.count=M} runs others, or replays one.
