@@ -68,5 +68,5 @@ read and then wrote got `40001` in seed 1107, and 294 of 649 in seed 1108. On Po
 
 ## Not run
 
-- The independent check with `--catalogs 5 --relays 2`, or on any commit after 3f4a10b8.
+- The independent check on any commit after fb3e501b.
 - The 37 promises that its recorder does not judge, except as said above.
