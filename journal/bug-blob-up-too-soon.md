@@ -12,8 +12,11 @@ each group. `blob add` and `blob remove` end only after a round that changes not
 
 **Test.** `ReplacingNodesTest`.
 
-**An independent try.** Old disks, emptied folders and an empty disk beside a dead peer held. A refill goes by names, so a node whose files are all there but damaged
-is up at once; `check` finds those.
+**An independent try.** Old disks, emptied folders and an empty disk beside a dead peer held.
+
+**Damaged copies.** Refills and moves went by names. A node whose files were all there but damaged was up at once, a move could end on damaged copies, and a former member
+then deleted the last sound one. Now a starting node reads every file first, a disk with damage counts as new, and the members read a group before its move ends and again before a former
+member deletes it. So a start takes as long as reading the disk, during which the node serves. Four tests in `ReplacingNodesTest` failed before.
 
 **An independent try at removal,** by reading and by running. Two removals at once held (`ofTwoRemovalsAtOnceNeitherEndsEarly`). One form broke:
 `finishMoving` took the leaving node for dead for good once it had missed one round. With another node down, and the leaving one

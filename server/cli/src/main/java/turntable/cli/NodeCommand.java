@@ -28,7 +28,10 @@ final class NodeCommand {
     if (!cluster.start(node)) {
       System.out.println(name + " is running, and waits for the catalog's members.");
     } else if (cluster.awaitRefill(
-        node, () -> System.out.println(name + " is copying the files that it lacks."))) {
+        node,
+        () ->
+            System.out.println(
+                name + " is checking its files, and copying those that it lacks."))) {
       System.out.println(name + " is up.");
     } else {
       System.out.println(

@@ -137,10 +137,16 @@ public final class BlobNode implements AutoCloseable {
     starting = Thread.ofVirtual().name("blob-start").start(() -> found(catalog));
   }
 
-  /** Starts to copy what this node lacks. It must have joined the fleet under this name. */
+  /**
+   * Starts to check its files and copy what it lacks. It must have joined the fleet under this
+   * name.
+   */
   public Refill refill(String name) {
     Refill refill = new Refill();
-    Thread.ofVirtual().name("blob-refill").start(() -> refill.run(name, repair, directory));
+    Thread.ofPlatform()
+        .daemon()
+        .name("blob-refill")
+        .start(() -> refill.run(name, repair, directory));
     return refill;
   }
 
@@ -229,11 +235,7 @@ public final class BlobNode implements AutoCloseable {
   }
 
   private BlobProtocol.Names scrub(BlobProtocol.InGroup group) {
-    return new BlobProtocol.Names(
-        directory.inGroup(group.group(), group.groups()).stream()
-            .filter(name ->
-                directory.contains(name) && directory.get(name, new int[0], new int[0]) == null)
-            .toList());
+    return new BlobProtocol.Names(directory.scrub(group.group(), group.groups()));
   }
 
   @Override

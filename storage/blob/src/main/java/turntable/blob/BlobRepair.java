@@ -73,7 +73,26 @@ public final class BlobRepair {
 
   /** The members that are now known to hold everything that was acknowledged before the round. */
   private record Outcome(
-      List<String> heard, List<String> complete, long copied, boolean unfinished) {}
+      List<String> heard, List<String> complete, long copied, boolean unfinished) {
+    boolean fills(Placement.Group group) {
+      return complete.size() == group.members().size();
+    }
+
+    /** One member may be down or full: the other two then hold as much as any put left. */
+    boolean endsMoveOf(Placement.Group group) {
+      return !unfinished && complete.size() >= group.acknowledgements();
+    }
+
+    /** A member in which a scrub found damage has more to copy. */
+    Outcome amongSound(Map<String, BlobProtocol.Names> damaged) {
+      List<String> sound =
+          damaged.entrySet().stream()
+              .filter(found -> found.getValue().names().isEmpty())
+              .map(Map.Entry::getKey)
+              .toList();
+      return new Outcome(heard, sound, copied, unfinished || sound.size() < damaged.size());
+    }
+  }
 
   private final Nodes nodes;
   private final PlacementEntry entry;
@@ -95,12 +114,8 @@ public final class BlobRepair {
             map.groups().size(),
             Math.max(LEAST_GROUPS_AT_ONCE, digests.size()),
             group -> repairGroup(map, group, digests.keySet(), held.getOrDefault(group, Map.of())));
-    // A move may end with one member down or full: the other two then hold as much as any put left.
     Optional<Placement> wanted =
-        map.advance(group ->
-            !outcomes.get(group).unfinished()
-                && outcomes.get(group).complete().size()
-                    >= map.groups().get(group).acknowledgements());
+        map.advance(group -> outcomes.get(group).endsMoveOf(map.groups().get(group)));
     Placement next = wanted.filter(changed -> entry.replace(found, changed)).orElse(map);
     return new Report(
         held.values().stream()
@@ -110,9 +125,7 @@ public final class BlobRepair {
         outcomes.stream().mapToLong(Outcome::copied).sum(),
         (int)
             IntStream.range(0, outcomes.size())
-                .filter(group ->
-                    outcomes.get(group).complete().size()
-                        < map.groups().get(group).members().size())
+                .filter(group -> !outcomes.get(group).fills(map.groups().get(group)))
                 .count(),
         (int) next.groups().stream().filter(Placement.Group::isMoving).count(),
         next.names().stream().filter(node -> !digests.containsKey(node)).toList(),
@@ -185,13 +198,19 @@ public final class BlobRepair {
       Placement map, int number, Set<String> up, Map<String, BlobProtocol.Digest> held) {
     Placement.Group group = map.groups().get(number);
     Outcome outcome = fill(map, number, up, held, _ -> true);
-    if (outcome.complete().size() == group.members().size()) {
-      nodes.ask(
-          map,
-          outcome.heard().stream().filter(node -> !group.holders().contains(node)).toList(),
-          BlobProtocol.RELEASE,
-          new BlobProtocol.InGroup(map.version(), number, map.groups().size()),
-          WAIT);
+    List<String> former =
+        outcome.heard().stream().filter(node -> !group.holders().contains(node)).toList();
+    BlobProtocol.InGroup request =
+        new BlobProtocol.InGroup(map.version(), number, map.groups().size());
+    // No copy is given up on the strength of names alone.
+    if ((group.isMoving() && outcome.endsMoveOf(group))
+        || (!former.isEmpty() && outcome.fills(group))) {
+      outcome =
+          outcome.amongSound(
+              nodes.ask(map, outcome.complete(), BlobProtocol.SCRUB, request, SCRUB_WAIT));
+    }
+    if (outcome.fills(group)) {
+      nodes.ask(map, former, BlobProtocol.RELEASE, request, WAIT);
     }
     return outcome;
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Fleet;
@@ -21,6 +22,8 @@ import turntable.net.Transport;
 final class Nodes {
   /** A node that was slow or failed is asked last for this long. */
   private static final Duration SUSPICION = Duration.ofSeconds(3);
+
+  private static final Duration ROLL_CALL = Duration.ofSeconds(10);
 
   private final Transport transport;
   private final Catalog catalog;
@@ -59,8 +62,19 @@ final class Nodes {
               .handle((reply, _) -> Optional.ofNullable(reply)));
     }
     Map<String, R> replies = new LinkedHashMap<>();
-    calls.forEach((node, call) -> call.join().ifPresent(reply -> replies.put(node, reply)));
+    calls.forEach((node, call) -> await(node, call).ifPresent(reply -> replies.put(node, reply)));
     return replies;
+  }
+
+  /** A scrub may take many minutes, which a node that has left the fleet does not get. */
+  private <R> Optional<R> await(String node, CompletableFuture<Optional<R>> call) {
+    do {
+      var _ =
+          call.copy()
+              .completeOnTimeout(Optional.empty(), ROLL_CALL.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+    } while (!call.isDone() && isAlive(node));
+    return call.getNow(Optional.empty());
   }
 
   /** A tool that has not joined the fleet hears of no one, and then gives everyone a try. */

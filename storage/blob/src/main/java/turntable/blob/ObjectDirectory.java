@@ -41,7 +41,7 @@ final class ObjectDirectory {
   private final Path incoming;
   private final Path damaged;
 
-  /** Exists from when this disk has been filled until it loses a directory. */
+  /** Exists from when this disk has been filled until it loses a directory or a file. */
   private final Path filled;
 
   private final List<NavigableSet<String>> names = new ArrayList<>();
@@ -91,6 +91,14 @@ final class ObjectDirectory {
     Files.write(filled, new byte[0]);
   }
 
+  private void markUnfilled() {
+    try {
+      Files.deleteIfExists(filled);
+    } catch (IOException e) {
+      LOG.warn("Could not delete {}: {}", filled, e.toString());
+    }
+  }
+
   long usableBytes() {
     return objects.toFile().getUsableSpace();
   }
@@ -121,8 +129,11 @@ final class ObjectDirectory {
     try {
       return ObjectFile.read(path(name), name, offsets, lengths);
     } catch (NoSuchFileException e) {
-      forget(name);
+      if (forget(name)) {
+        markUnfilled();
+      }
     } catch (ObjectFile.DamagedException e) {
+      markUnfilled();
       setAside(name, e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -158,6 +169,13 @@ final class ObjectDirectory {
   List<String> inGroup(int group, int groups) {
     return names.get(group % Placement.LEAST_GROUPS).stream()
         .filter(name -> Placement.groupOf(name, groups) == group)
+        .toList();
+  }
+
+  /** Reads every object of a group, and names those that were not sound and are now gone. */
+  List<String> scrub(int group, int groups) {
+    return inGroup(group, groups).stream()
+        .filter(name -> contains(name) && get(name, new int[0], new int[0]) == null)
         .toList();
   }
 

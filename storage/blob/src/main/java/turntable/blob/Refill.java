@@ -1,6 +1,7 @@
 package turntable.blob;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,8 +13,8 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 
 /**
- * Brings a starting node every file of its groups, whether or not a controller runs. Until that is
- * done, the loss of another node's disk may lose files.
+ * Brings a starting node a sound copy of every file of its groups, whether or not a controller
+ * runs. Until that is done, the loss of another node's disk may lose files.
  */
 public final class Refill implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
@@ -39,9 +40,18 @@ public final class Refill implements AutoCloseable {
 
   void run(String name, BlobRepair repair, ObjectDirectory directory) {
     Set<Integer> complete = Set.of();
+    int scrubbed = 0;
     Deadline patience = Deadline.after(PATIENCE);
     while (!closed) {
       try {
+        // The rounds go by names, so each name must first be known to stand for a sound file.
+        for (; scrubbed < BlobRepair.GROUPS; scrubbed++) {
+          if (closed) {
+            return;
+          }
+          directory.scrub(scrubbed, BlobRepair.GROUPS);
+          patience = Deadline.after(PATIENCE);
+        }
         BlobRepair.Refilled round = repair.refill(name, directory.isNew(), complete);
         if (round.done()) {
           finish(directory);
@@ -51,6 +61,8 @@ public final class Refill implements AutoCloseable {
         patience = round.copied() > 0 ? Deadline.after(PATIENCE) : patience;
       } catch (BlobException | RpcException e) {
         LOG.debug("The refill waits: {}", e.getMessage());
+      } catch (UncheckedIOException | IllegalStateException e) {
+        LOG.warn("{} cannot check its files: {}", name, e.getMessage());
       }
       if (patience.passed() && stalled.complete(Method.NOTHING)) {
         LOG.warn("{} may lack files, and waits for other blob nodes or for room on its disk", name);

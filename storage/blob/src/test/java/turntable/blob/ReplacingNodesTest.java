@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -60,6 +61,82 @@ final class ReplacingNodesTest {
       cluster.stop("b0");
       cluster.start("b0");
       cluster.refill("b0").done().join();
+    }
+  }
+
+  /** Changes the last byte of each file, which leaves its name, size and header right. */
+  private static void damage(BlobCluster cluster, String node) throws IOException {
+    for (Path file : cluster.files(node)) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length - 1]++;
+      Files.write(file, bytes);
+    }
+  }
+
+  @Test
+  void aNodeThatStartsWithDamagedFilesIsUpOnlyOnceTheyAreReplaced() throws IOException {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster);
+      cluster.settle();
+      for (String name : List.of("b0", "b1", "b2")) {
+        cluster.stop(name);
+        damage(cluster, name);
+        cluster.start(name);
+        cluster.refill(name).done().join();
+      }
+      assertThat(cluster.repair.scrubAll()).isZero();
+      assertThat(cluster.files("b0")).hasSize(FILES);
+    }
+  }
+
+  @Test
+  void aDamagedDiskWaitsForTheNodeThatSharedItsPuts() throws IOException {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      cluster.refill("b0").done().join();
+      cluster.stop("b2");
+      write(cluster);
+      cluster.stop("b1");
+      cluster.start("b2");
+      damage(cluster, "b0");
+      cluster.repair.scrubAll();
+      cluster.stop("b0");
+      assertThat(new ObjectDirectory(root.resolve("b0")).isNew()).isTrue();
+    }
+  }
+
+  @Test
+  void aRemovalLeavesThreeSoundCopies() throws IOException {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster);
+      cluster.settle();
+      damage(cluster, "b1");
+      damage(cluster, "b2");
+      cluster.add("b3");
+      cluster.repair.finishMoving("b3", _ -> {});
+      cluster.repair.remove("b0");
+      cluster.repair.finishMoving("b0", _ -> {});
+      assertThat(cluster.repair.scrubAll()).isZero();
+      List.of("b1", "b2", "b3").forEach(name -> assertThat(cluster.files(name)).hasSize(FILES));
+    }
+  }
+
+  @Test
+  void aFormerMemberKeepsTheLastSoundCopies() throws IOException {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster);
+      cluster.settle();
+      cluster.add("b3");
+      do {
+        cluster.repair.repair();
+      } while (cluster.placement().groups().stream().anyMatch(Placement.Group::isMoving));
+      // The moves have ended, and the next round would have b0 delete the groups that it has left.
+      for (String name : List.of("b1", "b2", "b3")) {
+        damage(cluster, name);
+      }
+      cluster.settle();
+      for (int i = 0; i < FILES; i++) {
+        assertThat(cluster.store.getWhole("tables/" + i)).containsExactly(i);
+      }
     }
   }
 
