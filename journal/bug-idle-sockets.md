@@ -1,12 +1,15 @@
 # Idle sockets shut HTTP ports (B93)
 
-**Showed.** 1,030 of them shut `/accepting` or the Iceberg port, and eight unfinished requests held the console.
+**Showed.** 1,030 of them shut `/accepting`, the Iceberg port or the console, and eight unfinished requests held the console.
 
-**Cause.** The JDK's server refuses new connections when it is full. The console read requests on its eight threads.
+**Cause.** The JDK's server refuses new connections when it is full. The console read requests on its eight threads. An Iceberg reader that
+stopped reading kept one of the 32 turns for good.
 
-**Fix.** The health port is served by Netty, and closes its oldest connection when full. The console takes a turn only for a request that has arrived.
-The Iceberg port is still open to this: it needs the same change, with its TLS and streamed reads.
+**Fix.** All three ports are one Netty server, `HttpPort`. When it is full, it closes the connection that has waited longest for its client, and never
+one whose answer is being made. A request is handed on only once all of it is there. A reader has 20 s to take each megabyte.
 
-**Test.** `IdleSocketsTest`, `PortsTest`.
+**Cost.** A request that is sent before the last one was answered is dropped, and the connection ends after that answer, as HTTP allows.
+
+**Test.** `IdleSocketsTest`, `HttpPortTest`, `PortsTest`. The console's form was seen failing by hand. The limit for a stalled reader has no test.
 
 **Independent try.** None was made.

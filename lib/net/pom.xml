@@ -8,11 +8,15 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>net</artifactId>
-  <description>Framed requests on Netty, deadlines and node identity</description>
+  <description>Framed requests on Netty, an HTTP port, deadlines and node identity</description>
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

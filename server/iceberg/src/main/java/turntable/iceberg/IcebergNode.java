@@ -1,16 +1,12 @@
 package turntable.iceberg;
 
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
+import turntable.net.http.HttpPort;
 
 /**
  * The port that Iceberg's readers use. Until the first request it holds a socket and nothing else.
@@ -24,31 +20,30 @@ public final class IcebergNode implements AutoCloseable {
    */
   public record Settings(String host, int port, byte[] secret, @Nullable SSLContext tls) {}
 
-  private final HttpServer server;
-  private final Supplier<HttpHandler> starter;
-  private @Nullable HttpHandler handler;
+  private static final int MAX_REQUEST_BYTES = 1 << 14;
+
+  private final HttpPort port;
+  private final Supplier<Requests> starter;
+  private @Nullable Requests handler;
 
   public IcebergNode(Catalog catalog, BlobStore blobs, Settings settings) {
     starter = () -> new Requests(catalog, blobs, settings.secret());
-    InetSocketAddress address = new InetSocketAddress(settings.host(), settings.port());
-    try {
-      if (settings.tls() == null) {
-        server = HttpServer.create(address, 0);
-      } else {
-        HttpsServer secure = HttpsServer.create(address, 0);
-        secure.setHttpsConfigurator(new HttpsConfigurator(settings.tls()));
-        server = secure;
-      }
-    } catch (IOException e) {
-      throw new IllegalArgumentException(
-          "cannot listen on iceberg_port " + settings.port() + ": " + e.getMessage(), e);
-    }
-    server.createContext("/", exchange -> handler().handle(exchange));
-    server.setExecutor(Thread::startVirtualThread);
-    server.start();
+    port =
+        new HttpPort(
+            new HttpPort.Settings(
+                "iceberg_port",
+                new InetSocketAddress(settings.host(), settings.port()),
+                MAX_REQUEST_BYTES,
+                settings.tls()),
+            exchange ->
+                Thread.startVirtualThread(() -> {
+                  try (exchange) {
+                    handler().handle(exchange);
+                  }
+                }));
   }
 
-  private synchronized HttpHandler handler() {
+  private synchronized Requests handler() {
     if (handler == null) {
       handler = starter.get();
     }
@@ -57,6 +52,6 @@ public final class IcebergNode implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
+    port.close();
   }
 }

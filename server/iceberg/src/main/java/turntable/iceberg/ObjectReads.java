@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import java.io.IOException;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -14,6 +12,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
+import turntable.net.http.Exchange;
 import turntable.table.export.Export;
 
 /** S3's GetObject and HeadObject, for one bucket that is named in the path. */
@@ -68,12 +67,10 @@ final class ObjectReads implements Requests.Service {
   }
 
   @Override
-  public void answer(HttpExchange exchange) throws IOException {
-    String method = exchange.getRequestMethod();
-    long tableId =
-        logins.tableOf(
-            SignedRequest.of(method, exchange.getRequestURI(), exchange.getRequestHeaders()));
-    String path = exchange.getRequestURI().getPath();
+  public void answer(Exchange exchange) {
+    String method = exchange.method();
+    long tableId = logins.tableOf(SignedRequest.of(method, exchange.uri(), exchange.headers()));
+    String path = exchange.uri().getPath();
     String name = path.startsWith("/" + BUCKET + "/") ? path.substring(BUCKET.length() + 2) : "";
     if (!List.of("GET", "HEAD").contains(method) || !Export.isReadable(tableId, name)) {
       throw new Refusal(
@@ -91,30 +88,31 @@ final class ObjectReads implements Requests.Service {
     }
   }
 
-  private void send(HttpExchange exchange, String name) throws IOException {
+  private void send(Exchange exchange, String name) {
     int size = sizeOf(name);
-    Optional<Range> asked = Range.parse(exchange.getRequestHeaders().getFirst("Range"), size);
+    Optional<Range> asked = Range.parse(exchange.headers().get("Range"), size);
     Range range = asked.orElse(new Range(0, size));
-    boolean head = exchange.getRequestMethod().equals("HEAD");
+    boolean head = exchange.method().equals("HEAD");
     // Fetched before the status is sent, so that a failure can still be told.
     byte[] first = head ? new byte[0] : piece(name, range.start(), range);
-    Headers headers = exchange.getResponseHeaders();
-    headers.set("Content-Type", "application/octet-stream");
+    HttpHeaders headers = exchange.responseHeaders();
     headers.set("Accept-Ranges", "bytes");
     // A name never has two contents.
     headers.set("ETag", "\"" + name + "\"");
     headers.set("Last-Modified", "Thu, 01 Jan 1970 00:00:00 GMT");
-    headers.set("Content-Length", String.valueOf(range.end() - range.start()));
     if (asked.isPresent()) {
       headers.set("Content-Range", "bytes " + range.start() + "-" + (range.end() - 1) + "/" + size);
     }
-    exchange.sendResponseHeaders(
-        asked.isPresent() ? 206 : 200, head ? -1 : range.end() - range.start());
-    if (!head) {
-      exchange.getResponseBody().write(first);
-      for (int at = range.start() + first.length; at < range.end(); at += PIECE_BYTES) {
-        exchange.getResponseBody().write(piece(name, at, range));
-      }
+    exchange.begin(
+        asked.isPresent() ? 206 : 200, "application/octet-stream", range.end() - range.start());
+    boolean taken = exchange.write(first);
+    for (int at = range.start() + first.length;
+        !head && taken && at < range.end();
+        at += PIECE_BYTES) {
+      taken = exchange.write(piece(name, at, range));
+    }
+    if (taken) {
+      exchange.end(new byte[0]);
     }
   }
 
@@ -134,9 +132,8 @@ final class ObjectReads implements Requests.Service {
   }
 
   @Override
-  public void refuse(HttpExchange exchange, Refusal refusal) throws IOException {
-    Requests.send(
-        exchange,
+  public void refuse(Exchange exchange, Refusal refusal) {
+    exchange.send(
         refusal.kind().status,
         "application/xml",
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<Error><Code>%s</Code><Message>%s</Message></Error>"

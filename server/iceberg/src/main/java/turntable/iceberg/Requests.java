@@ -1,10 +1,5 @@
 package turntable.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import java.io.IOException;
 import java.time.InstantSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +7,7 @@ import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
 import turntable.net.RpcException;
+import turntable.net.http.Exchange;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -19,13 +15,13 @@ import turntable.sql.SqlState;
  * Gives each request to the catalog or to the object reader, which words its failures as its own
  * clients expect.
  */
-final class Requests implements HttpHandler {
+final class Requests {
   private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
 
   interface Service {
-    void answer(HttpExchange exchange) throws IOException;
+    void answer(Exchange exchange);
 
-    void refuse(HttpExchange exchange, Refusal refusal) throws IOException;
+    void refuse(Exchange exchange, Refusal refusal);
   }
 
   private final Service rest;
@@ -38,18 +34,15 @@ final class Requests implements HttpHandler {
     rest = new RestCatalog(logins, new Publisher(catalog, blobs, reads::noteSize));
   }
 
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    Service service = exchange.getRequestURI().getRawPath().startsWith("/v1/") ? rest : objects;
-    try (exchange) {
-      try {
-        service.answer(exchange);
-      } catch (RuntimeException e) {
-        Refusal refusal = asRefusal(e);
-        // Once the body has begun, only its early end can tell the client.
-        if (exchange.getResponseCode() < 0) {
-          service.refuse(exchange, refusal);
-        }
+  void handle(Exchange exchange) {
+    Service service = exchange.uri().getRawPath().startsWith("/v1/") ? rest : objects;
+    try {
+      service.answer(exchange);
+    } catch (RuntimeException e) {
+      Refusal refusal = asRefusal(e);
+      // Once the body has begun, only its early end can tell the client.
+      if (!exchange.hasBegun()) {
+        service.refuse(exchange, refusal);
       }
     }
   }
@@ -71,16 +64,5 @@ final class Requests implements HttpHandler {
         yield new Refusal(Refusal.Kind.FAILED, "the request failed; see the controller's log");
       }
     };
-  }
-
-  static void send(HttpExchange exchange, int status, String type, String text) throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", type);
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(status, -1);
-      return;
-    }
-    byte[] body = text.getBytes(UTF_8);
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
   }
 }

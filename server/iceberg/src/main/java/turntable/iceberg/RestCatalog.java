@@ -3,11 +3,10 @@ package turntable.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.util.RawValue;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsExchange;
-import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.Base64;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.iceberg.Logins.Caller;
 import turntable.metadata.Item;
+import turntable.net.http.Exchange;
 import turntable.sql.schema.Access.Privilege;
 
 /** The requests of Iceberg's REST protocol that read. A namespace is a schema. */
@@ -39,7 +39,6 @@ final class RestCatalog implements Requests.Service {
   private static final Pattern PATH =
       Pattern.compile("/v1/namespaces(?:/([^/]+)(/tables(?:/([^/]+))?)?)?");
   private static final String TOKENS = "/v1/oauth/tokens";
-  private static final int MAX_FORM_BYTES = 10_000;
 
   /** Any will do, but a client without one looks it up at AWS. */
   private static final String REGION = "us-east-1";
@@ -54,9 +53,9 @@ final class RestCatalog implements Requests.Service {
   }
 
   @Override
-  public void answer(HttpExchange exchange) throws IOException {
-    String method = exchange.getRequestMethod();
-    String path = exchange.getRequestURI().getRawPath();
+  public void answer(Exchange exchange) {
+    String method = exchange.method();
+    String path = exchange.uri().getRawPath();
     if (method.equals("POST") && path.equals(TOKENS)) {
       send(exchange, 200, token(exchange));
       return;
@@ -73,7 +72,7 @@ final class RestCatalog implements Requests.Service {
     send(exchange, method.equals("HEAD") ? 204 : 200, body);
   }
 
-  private Object read(HttpExchange exchange, Caller caller, String path) {
+  private Object read(Exchange exchange, Caller caller, String path) {
     Matcher parts = PATH.matcher(path);
     if (!parts.matches()) {
       throw new Refusal(Refusal.Kind.NOT_FOUND, "this catalog does not serve " + path);
@@ -83,7 +82,7 @@ final class RestCatalog implements Requests.Service {
           "namespaces",
           namespaces(
               caller,
-              form(requireNonNullElse(exchange.getRequestURI().getRawQuery(), ""))
+              form(requireNonNullElse(exchange.uri().getRawQuery(), ""))
                   .getOrDefault("parent", "")));
     }
     if (parts.group(3) != null) {
@@ -93,7 +92,7 @@ final class RestCatalog implements Requests.Service {
               caller,
               schemaName,
               segment(parts.group(3), name -> caller.entries().relation(schemaName, name) != null));
-      return exchange.getRequestMethod().equals("HEAD") ? Map.of() : load(exchange, caller, table);
+      return exchange.method().equals("HEAD") ? Map.of() : load(exchange, caller, table);
     }
     Item schema = schema(caller, schemaName(caller, parts.group(1)));
     List<String> namespace = List.of(schema.name());
@@ -157,13 +156,12 @@ final class RestCatalog implements Requests.Service {
     return table;
   }
 
-  private Object load(HttpExchange exchange, Caller caller, Item table) {
+  private Object load(Exchange exchange, Caller caller, Item table) {
     Publisher.Published published = publisher.publish(table.id(), caller.position());
     Logins.Key key = logins.newKey(caller, table);
     // The address by which the client came is the one that is known to work for it.
     String endpoint =
-        (exchange instanceof HttpsExchange ? "https://" : "http://")
-            + exchange.getRequestHeaders().getFirst("Host");
+        (exchange.isSecure() ? "https://" : "http://") + exchange.headers().get("Host");
     return Map.of(
         "metadata-location",
         published.location(),
@@ -189,9 +187,8 @@ final class RestCatalog implements Requests.Service {
    * OAuth's client credentials, which are a role and its password. A renewal sends them in the
    * header.
    */
-  private Object token(HttpExchange exchange) throws IOException {
-    Map<String, String> form =
-        form(new String(exchange.getRequestBody().readNBytes(MAX_FORM_BYTES), UTF_8));
+  private Object token(Exchange exchange) {
+    Map<String, String> form = form(exchange.body());
     String secret = form.get("client_secret");
     String earlier = credential(exchange, "Bearer");
     Logins.Token token =
@@ -209,14 +206,12 @@ final class RestCatalog implements Requests.Service {
         "urn:ietf:params:oauth:token-type:access_token");
   }
 
-  private static @Nullable String credential(HttpExchange exchange, String scheme) {
-    String[] words =
-        requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "")
-            .split(" ", 2);
+  private static @Nullable String credential(Exchange exchange, String scheme) {
+    String[] words = requireNonNullElse(exchange.headers().get("Authorization"), "").split(" ", 2);
     return words.length == 2 && words[0].equalsIgnoreCase(scheme) ? words[1] : null;
   }
 
-  private Caller byHeader(HttpExchange exchange) {
+  private Caller byHeader(Exchange exchange) {
     String token = credential(exchange, "Bearer");
     if (token != null) {
       return logins.byToken(token);
@@ -269,20 +264,24 @@ final class RestCatalog implements Requests.Service {
   }
 
   @Override
-  public void refuse(HttpExchange exchange, Refusal refusal) throws IOException {
+  public void refuse(Exchange exchange, Refusal refusal) {
     Refusal.Kind kind = refusal.kind();
     String message = String.valueOf(refusal.getMessage());
     send(
         exchange,
         kind.status,
-        exchange.getRequestURI().getRawPath().equals(TOKENS) && kind == Refusal.Kind.NOT_LOGGED_IN
+        exchange.uri().getRawPath().equals(TOKENS) && kind == Refusal.Kind.NOT_LOGGED_IN
             ? Map.of("error", "invalid_client", "error_description", message)
             : Map.of(
                 "error", Map.of("message", message, "type", kind.restName, "code", kind.status)));
   }
 
-  private void send(HttpExchange exchange, int status, Object body) throws IOException {
-    exchange.getResponseHeaders().set("Cache-Control", "no-store");
-    Requests.send(exchange, status, "application/json", json.writeValueAsString(body));
+  private void send(Exchange exchange, int status, Object body) {
+    exchange.responseHeaders().set("Cache-Control", "no-store");
+    try {
+      exchange.send(status, "application/json", json.writeValueAsString(body));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -2,7 +2,7 @@ package turntable.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.Headers;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,7 +35,7 @@ record SignedRequest(String keyId, String scope, String time, String digest, Str
   /** As at AWS. */
   private static final Duration MAX_SKEW = Duration.ofMinutes(15);
 
-  static SignedRequest of(String method, URI uri, Headers headers) {
+  static SignedRequest of(String method, URI uri, HttpHeaders headers) {
     Matcher parts = AUTHORIZATION.matcher(values(headers, "Authorization"));
     if (!parts.matches()) {
       throw new Refusal(
@@ -79,8 +78,8 @@ record SignedRequest(String keyId, String scope, String time, String digest, Str
             .collect(Collectors.joining("&"));
   }
 
-  private static String values(Headers headers, String name) {
-    return headers.getOrDefault(name, List.of()).stream()
+  private static String values(HttpHeaders headers, String name) {
+    return headers.getAll(name).stream()
         .map(value -> value.strip().replaceAll(" +", " "))
         .collect(Collectors.joining(","));
   }

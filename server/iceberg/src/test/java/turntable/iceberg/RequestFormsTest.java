@@ -3,7 +3,8 @@ package turntable.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.Headers;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,18 +46,17 @@ final class RequestFormsTest {
   void aSignatureHoldsOnlyForItsRequestItsSecretAndItsTime() {
     String secret = "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY";
     Instant then = Instant.parse("2013-05-24T00:00:00Z");
-    Headers headers =
-        Headers.of(
-            "Host",
-            "examplebucket.s3.amazonaws.com",
-            "Range",
-            "bytes=0-9",
-            "x-amz-date",
-            "20130524T000000Z",
-            "x-amz-content-sha256",
-            "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855",
-            "Authorization",
-            "AWS4-HMAC-SHA256 Credential=EXAMPLE/20130524/us-east-1/s3/aws4_request,SignedHeaders=host;range;x-amz-content-sha256;x-amz-date,Signature=f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41");
+    HttpHeaders headers =
+        new DefaultHttpHeaders()
+            .add("Host", "examplebucket.s3.amazonaws.com")
+            .add("Range", "bytes=0-9")
+            .add("x-amz-date", "20130524T000000Z")
+            .add(
+                "x-amz-content-sha256",
+                "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855")
+            .add(
+                "Authorization",
+                "AWS4-HMAC-SHA256 Credential=EXAMPLE/20130524/us-east-1/s3/aws4_request,SignedHeaders=host;range;x-amz-content-sha256;x-amz-date,Signature=f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41");
     SignedRequest request = SignedRequest.of("GET", URI.create("/test.txt"), headers);
     assertThat(request.isSignedWith(secret, then)).isTrue();
     assertThat(request.isSignedWith(secret + "x", then)).isFalse();
@@ -64,7 +64,8 @@ final class RequestFormsTest {
     assertThat(
             SignedRequest.of("GET", URI.create("/other.txt"), headers).isSignedWith(secret, then))
         .isFalse();
-    assertThatThrownBy(() -> SignedRequest.of("GET", URI.create("/test.txt"), new Headers()))
+    assertThatThrownBy(
+            () -> SignedRequest.of("GET", URI.create("/test.txt"), new DefaultHttpHeaders()))
         .isInstanceOf(Refusal.class);
   }
 }

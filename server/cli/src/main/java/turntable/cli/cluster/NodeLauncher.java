@@ -27,10 +27,6 @@ public final class NodeLauncher {
           "-Xss8m",
           "--enable-native-access=ALL-UNNAMED",
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
-          // Idle or slow HTTP clients must not use up a node's sockets.
-          "-Djdk.httpserver.maxConnections=1024",
-          "-Dsun.net.httpserver.nodelay=true",
-          "-Dsun.net.httpserver.maxReqTime=10",
           "-Dio.netty.leakDetection.level=disabled");
 
   /** Spark reaches into the JDK and the layout of arrays, and its tasks recurse over deep plans. */

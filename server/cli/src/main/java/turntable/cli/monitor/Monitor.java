@@ -1,6 +1,7 @@
 package turntable.cli.monitor;
 
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,10 +19,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
-import turntable.cli.monitor.MonitorPort.Page;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
+import turntable.net.http.Exchange;
+import turntable.net.http.HttpPort;
 
 /**
  * Answers /health, /accepting and /metrics for one node. The node tells it of its parts as they
@@ -31,10 +33,13 @@ public final class Monitor implements AutoCloseable {
   private static final Duration MAX_CATALOG_WAIT = Duration.ofSeconds(2);
 
   private static final int MAX_THREADS = 256;
+  private static final int MAX_REQUEST_BYTES = 1 << 13;
+
+  private record Page(int status, String text) {}
 
   private final List<Consumer<Exposition>> sources = new CopyOnWriteArrayList<>();
   private volatile Supplier<Optional<String>> trouble = () -> Optional.of("starting");
-  private volatile @Nullable MonitorPort server;
+  private volatile @Nullable HttpPort server;
   private volatile BooleanSupplier refilling = () -> false;
 
   /** Not virtual threads: those queue behind statements. */
@@ -54,7 +59,11 @@ public final class Monitor implements AutoCloseable {
   private volatile IntSupplier accepting = () -> HttpURLConnection.HTTP_UNAVAILABLE;
 
   public void listen(String host, int port) {
-    server = new MonitorPort(host, port, this::answer);
+    server =
+        new HttpPort(
+            new HttpPort.Settings(
+                "http_port", new InetSocketAddress(host, port), MAX_REQUEST_BYTES, null),
+            this::serve);
   }
 
   public void add(Consumer<Exposition> source) {
@@ -93,6 +102,15 @@ public final class Monitor implements AutoCloseable {
     trouble = () -> Optional.of("stopping");
   }
 
+  private void serve(Exchange exchange) {
+    var _ =
+        answer(exchange.method() + " " + exchange.uri().getRawPath())
+            .exceptionally(_ -> new Page(503, ""))
+            .thenAccept(page ->
+                exchange.send(
+                    page.status(), "text/plain; version=0.0.4; charset=utf-8", page.text()));
+  }
+
   private CompletableFuture<Page> answer(String request) {
     return switch (request) {
       case "GET /health" -> CompletableFuture.supplyAsync(this::health, threads);
@@ -117,7 +135,7 @@ public final class Monitor implements AutoCloseable {
 
   @Override
   public void close() {
-    MonitorPort running = server;
+    HttpPort running = server;
     if (running != null) {
       running.close();
     }

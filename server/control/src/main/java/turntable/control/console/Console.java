@@ -3,11 +3,10 @@ package turntable.control.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
@@ -23,6 +22,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import turntable.control.console.SignIns.SignIn;
+import turntable.net.http.Exchange;
+import turntable.net.http.HttpPort;
 
 /** Serves the pages. It listens on loopback only, because it has no TLS. */
 public final class Console implements AutoCloseable {
@@ -30,6 +31,7 @@ public final class Console implements AutoCloseable {
   private static final Map<String, String> FILES =
       Map.of("/console.css", "text/css", "/console.js", "text/javascript");
   private static final int TURNS = 8;
+  private static final int MAX_REQUEST_BYTES = 1 << 16;
 
   /**
    * Opens a connection to the endpoint as a user, in the first database unless one is named. It
@@ -49,9 +51,9 @@ public final class Console implements AutoCloseable {
     }
   }
 
-  private final HttpServer server;
+  private final HttpPort server;
 
-  /** A request that is still arriving has a thread, but no turn. */
+  /** A request for a file has a thread, but needs no turn. */
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("console-", 1).factory());
 
@@ -63,29 +65,34 @@ public final class Console implements AutoCloseable {
   /** Browsers share cookies between ports, and one machine may have several clusters. */
   private final String cookie;
 
-  public Console(int port, Login login, Supplier<NodeHealth> health) throws IOException {
+  public Console(int port, Login login, Supplier<NodeHealth> health) {
     this.login = login;
     this.health = health;
     cookie = "turntable-" + port;
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            serve(exchange);
-          }
-        });
-    server.setExecutor(threads);
-    server.start();
+    server =
+        new HttpPort(
+            new HttpPort.Settings(
+                "console_port",
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                MAX_REQUEST_BYTES,
+                null),
+            exchange ->
+                threads.execute(() -> {
+                  try (exchange) {
+                    serve(exchange);
+                  }
+                }));
   }
 
-  private void serve(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getPath();
+  private void serve(Exchange exchange) {
+    String path = exchange.uri().getPath();
     String type = FILES.get(path);
     if (type != null) {
       try (InputStream file =
           requireNonNull(Console.class.getResourceAsStream(path.substring(1)))) {
-        send(exchange, 200, type, file.readAllBytes());
+        send(exchange, 200, type, new String(file.readAllBytes(), UTF_8));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
       return;
     }
@@ -96,15 +103,15 @@ public final class Console implements AutoCloseable {
       user = signIns.find(request.cookies().getOrDefault(cookie, ""));
       turns.acquireUninterruptibly();
       try {
-        response = respond(request, user, exchange.getResponseHeaders());
+        response = respond(request, user, exchange.responseHeaders());
       } finally {
         turns.release();
       }
     } catch (IllegalArgumentException _) {
-      response = Response.problem(400, "The request is too large, or wrongly encoded.");
+      response = Response.problem(400, "The request is wrongly encoded.");
     }
     if (response.status() == Response.HOME.status()) {
-      exchange.getResponseHeaders().set("Location", "/");
+      exchange.responseHeaders().set("Location", "/");
     }
     Html page =
         Html.of(
@@ -116,10 +123,10 @@ public final class Console implements AutoCloseable {
                         each.tokenField(), each.user()))
                 .orElse(Html.NONE),
             response.content());
-    send(exchange, response.status(), "text/html", page.markup().getBytes(UTF_8));
+    send(exchange, response.status(), "text/html", page.markup());
   }
 
-  private Response respond(WebRequest request, Optional<SignIn> user, Headers headers) {
+  private Response respond(WebRequest request, Optional<SignIn> user, HttpHeaders headers) {
     if (request.post() && request.fromElsewhere()) {
       return Response.problem(403, "The request came from another site.");
     }
@@ -139,7 +146,7 @@ public final class Console implements AutoCloseable {
     return answer(request, user.get());
   }
 
-  private Response signIn(String user, String password, Headers headers) {
+  private Response signIn(String user, String password, HttpHeaders headers) {
     try (Connection connection = login.connect(user, password, null)) {
       if (!new Views(connection)
           .rows("SHOW is_superuser")
@@ -253,21 +260,18 @@ public final class Console implements AutoCloseable {
         : "No proxy answered in time. If an action was sent, look whether it took effect.";
   }
 
-  private static void send(HttpExchange exchange, int status, String type, byte[] body)
-      throws IOException {
-    Headers headers = exchange.getResponseHeaders();
-    headers.set("Content-Type", type + "; charset=utf-8");
+  private static void send(Exchange exchange, int status, String type, String body) {
+    HttpHeaders headers = exchange.responseHeaders();
     headers.set(
         "Content-Security-Policy",
         "default-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'");
     headers.set("Cache-Control", "no-store");
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+    exchange.send(status, type + "; charset=utf-8", body);
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    server.close();
     threads.shutdownNow();
   }
 }

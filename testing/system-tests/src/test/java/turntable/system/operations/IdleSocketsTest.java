@@ -12,7 +12,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.system.Monitoring;
@@ -58,8 +57,12 @@ class IdleSocketsTest {
   }
 
   @Test
-  @ExpectedToFail("iceberg-idle-sockets")
   void theIcebergPortStillAnswers() throws Exception {
     assertThat(statusBehindIdleSockets(description.icebergPort(), "/v1/config")).isEqualTo(401);
+  }
+
+  @Test
+  void theConsoleStillAnswers() throws Exception {
+    assertThat(statusBehindIdleSockets(description.consolePort(), "/")).isEqualTo(401);
   }
 }
