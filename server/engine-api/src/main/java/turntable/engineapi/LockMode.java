@@ -7,9 +7,10 @@ import java.util.Arrays;
  * conflicts are PostgreSQL's.
  */
 public enum LockMode {
-  /** As ACCESS SHARE, but it agrees with DEFINE. It is for what a writing transaction reads. */
+  /** ACCESS SHARE for one who has had it already, and so passes the queue. */
   READ,
 
+  /** The only lock that outlasts a new definition of its table. */
   ACCESS_SHARE,
   ROW_SHARE,
   ROW_EXCLUSIVE,
@@ -20,7 +21,7 @@ public enum LockMode {
 
   /**
    * For a new definition that PostgreSQL makes beside readers, such as an index. Every lock that is
-   * tied to the old definition must go, so it agrees only with READ.
+   * tied to the old definition must go, so it agrees only with ACCESS SHARE.
    */
   DEFINE,
 
@@ -60,15 +61,14 @@ public enum LockMode {
 
   private int blockedModes() {
     return switch (this) {
-      case READ -> bits(ACCESS_EXCLUSIVE);
-      case ACCESS_SHARE -> range(DEFINE, ACCESS_EXCLUSIVE);
+      case READ, ACCESS_SHARE -> bits(ACCESS_EXCLUSIVE);
       case ROW_SHARE -> range(EXCLUSIVE, ACCESS_EXCLUSIVE);
       case ROW_EXCLUSIVE -> range(SHARE, ACCESS_EXCLUSIVE);
       case SHARE_UPDATE_EXCLUSIVE -> range(SHARE_UPDATE_EXCLUSIVE, ACCESS_EXCLUSIVE);
       case SHARE -> range(ROW_EXCLUSIVE, ACCESS_EXCLUSIVE) & ~bit();
       case SHARE_ROW_EXCLUSIVE -> range(ROW_EXCLUSIVE, ACCESS_EXCLUSIVE);
       case EXCLUSIVE -> range(ROW_SHARE, ACCESS_EXCLUSIVE);
-      case DEFINE -> range(ACCESS_SHARE, ACCESS_EXCLUSIVE);
+      case DEFINE -> range(ROW_SHARE, ACCESS_EXCLUSIVE);
       case ACCESS_EXCLUSIVE -> range(READ, ACCESS_EXCLUSIVE);
       case FOR_KEY_SHARE -> bits(FOR_UPDATE, CHANGE_KEY);
       case FOR_SHARE -> range(FOR_NO_KEY_UPDATE, SEAL);
@@ -111,6 +111,10 @@ public enum LockMode {
   /** Whether a holder of this mode gains nothing by also taking the other. */
   public boolean covers(LockMode other) {
     return (other.blocked() & ~blocked()) == 0;
+  }
+
+  public boolean onlyReads() {
+    return this == READ || this == ACCESS_SHARE;
   }
 
   /** The weakest mode of a key that covers both. */

@@ -120,7 +120,7 @@ public final class TableWriter {
   void follow(ReadPoint point) {
     TableHead newest = point.tables().get(tableId);
     if (newest == null || newest.definedAt() != definedAt) {
-      locks.retire();
+      locks.retireAtNewDefinition();
     } else {
       head.catchUp(new Version(newest.version(), point.position()));
     }

@@ -1,5 +1,7 @@
 package turntable.engine.write;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.Comparator;
@@ -22,6 +24,7 @@ import turntable.engine.write.lock.Regrant;
 import turntable.engine.write.lock.Waiting;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Transport;
@@ -29,7 +32,7 @@ import turntable.sql.schema.Definition;
 
 /**
  * This node's writer of each table. A new writer first takes over the locks of the one before it,
- * so neither a flip nor a node that joins loses any.
+ * so neither a flip nor a node that joins loses any. Readers' locks pass to a new definition too.
  */
 final class TableWriters {
   private static final Logger LOG = LoggerFactory.getLogger(TableWriters.class);
@@ -186,12 +189,15 @@ final class TableWriters {
             .orElse(null);
     if (locks == null && others.stream().anyMatch(other -> other.newestEpoch() > writer.epoch())) {
       writer.locks().retire();
-    } else if (locks != null
-        && locks.definedAt() == table.definedAt()
-        && locks.epoch() >= table.route().trustedSince()) {
-      boolean whole = true;
+    } else if (locks != null && locks.epoch() >= table.route().trustedSince()) {
+      boolean redefined = locks.definedAt() != table.definedAt();
+      boolean whole = !redefined;
       for (EngineProtocol.Holding holding : locks.holdings()) {
-        whole &= regrant(writer, holding, target.position());
+        List<StagedPart> parts =
+            holding.parts().stream()
+                .filter(part -> !redefined || requireNonNull(part.grant()).table().onlyReads())
+                .toList();
+        whole &= parts.isEmpty() || regrant(writer, holding, parts, target.position());
       }
       if (whole) {
         if (locks.epoch() == writer.epoch()) {
@@ -216,7 +222,8 @@ final class TableWriters {
                 .readPoint(new long[] {writer.tableId()}, Services.catalogDeadline())));
   }
 
-  private boolean regrant(TableWriter writer, EngineProtocol.Holding holding, long now) {
+  private boolean regrant(
+      TableWriter writer, EngineProtocol.Holding holding, List<StagedPart> parts, long now) {
     OpenTransaction transaction = transactions.of(holding.transaction(), holding.caller());
     transaction.noteTakenOver();
     try {
@@ -225,7 +232,7 @@ final class TableWriters {
       if (holding.passedTurns()) {
         writer.locks().passTurns(holder);
       }
-      return new Regrant(writer, holder, holding.parts()).grant(Waiting.NEVER, true);
+      return new Regrant(writer, holder, parts).grant(Waiting.NEVER, true);
     } catch (AgainException _) {
       // It has just ended here. Unless that was at its own word, it may yet try to commit.
       writer.locks().noteLockedUntil(now);

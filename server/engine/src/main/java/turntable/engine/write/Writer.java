@@ -251,7 +251,7 @@ public final class Writer {
         locking.releaseStep();
         return new Reply.Again(Reply.Why.WOULD_WAIT);
       }
-      if (request.mode() != LockMode.READ) {
+      if (!request.mode().onlyReads()) {
         locking.writer().head().drain();
       }
       StagedPart part = lockPart(locking.writer(), services.ids().next());

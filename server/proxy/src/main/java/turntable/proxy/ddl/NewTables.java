@@ -38,6 +38,7 @@ final class NewTables {
     // Once it exists, the new table could hide one that it is like.
     Map<LikeTable, Item> sources = new LinkedHashMap<>();
     create.likes().forEach(like -> sources.put(like, editor.relation(like.table())));
+    sources.values().forEach(editor.workspace()::lockToRead);
     TableDraft draft = TableDraft.fresh(editor, schema, header.name().name());
     for (int index = 0; index <= create.columns().size(); index++) {
       for (LikeTable like : create.likes()) {

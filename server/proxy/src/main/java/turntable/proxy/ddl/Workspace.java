@@ -45,6 +45,9 @@ public interface Workspace {
 
   void lock(Item table, LockMode mode, boolean nowait);
 
+  /** Keeps ACCESS EXCLUSIVE off a relation that a definition is made from. */
+  void lockToRead(Item relation);
+
   void truncate(Item table);
 
   /** After a wait. Throws StalePlanException if another session has changed the entry. */

@@ -147,7 +147,9 @@ final class Committing {
           throw SequenceClient.passed();
         }
         // Without changes to entries, the next read point shows which table was redefined.
-        if (!work.changes().isEmpty()) {
+        if (!work.changes().isEmpty()
+            && locked.stream()
+                .noneMatch(table -> table.id() == rejected.subject() && table.isOnlyRead())) {
           throw new StalePlanException();
         }
       }

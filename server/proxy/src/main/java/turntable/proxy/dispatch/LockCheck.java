@@ -18,7 +18,7 @@ import turntable.net.Deadline;
 record LockCheck(Links links, LockOwner owner, StagedWork work) {
   /** Throws LockLostException if a lock is gone for good. */
   ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
-    return readPoint(tableIds, work.watched(tableIds), budget);
+    return readPoint(tableIds, work.watched(), budget);
   }
 
   ReadPoint readPoint(long[] tableIds, List<StagedTable> locked, RetryBudget budget) {

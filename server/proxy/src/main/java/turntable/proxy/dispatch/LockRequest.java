@@ -21,13 +21,20 @@ record LockRequest(Links links, LockOwner owner, Lockable what, LockMode mode, b
   /** A lock that is held under its owner's last step. */
   record Granted(Request.Target target, StagedPart lock, Member writer) {}
 
-  /** Null for a READ lock on a table that has no writer, where no other can take a lock either. */
-  @Nullable Granted send(Cancellation cancellation, RetryBudget budget) {
+  /**
+   * Null for a reader's lock on a table that has no writer, where no other can take a lock either.
+   *
+   * @param known a read point of the statement, which may spare another
+   */
+  @Nullable Granted send(@Nullable ReadPoint known, Cancellation cancellation, RetryBudget budget) {
     long id = what.table().id();
-    while (true) {
+    for (; ; known = null) {
       cancellation.throwIfCancelled();
       // The statement has confirmed its other locks. One that drops a schema may take thousands.
-      ReadPoint point = links.readPoint(new long[] {id}, budget);
+      ReadPoint point =
+          known != null && known.tables().containsKey(id)
+              ? known
+              : links.readPoint(new long[] {id}, budget);
       TableHead head = point.tables().get(id);
       if (head == null || head.definedAt() != what.definedAt()) {
         throw new StalePlanException();
@@ -42,7 +49,7 @@ record LockRequest(Links links, LockOwner owner, Lockable what, LockMode mode, b
       } else if (what.view() != null && links.nodes().writer(other, id) != null) {
         // A view must not depend on an engine that none of its tables uses.
         links.flip(new long[] {id}, other, false, budget);
-      } else if (mode == LockMode.READ) {
+      } else if (mode.onlyReads()) {
         return null;
       }
       budget.backOff("the table's writer is not available");
@@ -52,7 +59,8 @@ record LockRequest(Links links, LockOwner owner, Lockable what, LockMode mode, b
   private Reply ask(
       Member node, Request.Target target, Cancellation cancellation, RetryBudget budget) {
     Relation view = what.view();
-    owner.open(target.position());
+    // A reader that idles must not hold clean-up back.
+    owner.open(mode == LockMode.ACCESS_SHARE ? Long.MAX_VALUE : target.position());
     owner.accept(cancellation.terms());
     Request.LockTable request =
         new Request.LockTable(

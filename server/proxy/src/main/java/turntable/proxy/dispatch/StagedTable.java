@@ -103,6 +103,9 @@ final class StagedTable {
   /** Notes the table's newest route, and refuses a transaction whose parts can no longer commit. */
   void update(@Nullable TableHead head, long position) {
     if (head == null || head.definedAt() != target.head().definedAt()) {
+      if (isOnlyRead()) {
+        throw new ReadRedefinedException();
+      }
       beyondUse = true;
       throw RetryBudget.refusal(
           "could not serialize access due to concurrent change of a table's definition");
@@ -166,6 +169,10 @@ final class StagedTable {
 
   boolean holds(LockMode mode) {
     return grants().anyMatch(grant -> grant.table().covers(mode));
+  }
+
+  boolean isOnlyRead() {
+    return hasLocks() && grants().allMatch(grant -> grant.table() == LockMode.READ);
   }
 
   List<StagedPart> lockingParts() {

@@ -300,7 +300,7 @@ final class StagedTransaction implements Transaction {
     if (work.holds(what.relation().id(), mode)) {
       return false;
     }
-    LockRequest.Granted granted = request(what, mode, nowait, cancellation);
+    LockRequest.Granted granted = request(what, mode, nowait, null, cancellation);
     if (granted != null) {
       stage(granted.target(), what.table(), granted.lock(), granted.writer());
     }
@@ -311,19 +311,19 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public void lockSource(Lockable what, boolean nowait, Cancellation cancellation) {
-    if (what.view() != null) {
-      lock(what, LockMode.READ, nowait, cancellation);
-    } else {
-      request(what, LockMode.READ, nowait, cancellation);
-      work.noteSource(owner.nextStep(), what.table().id());
-    }
+  public void lockToRead(
+      Lockable what, boolean nowait, @Nullable ReadPoint known, Cancellation cancellation) {
+    request(what, LockMode.ACCESS_SHARE, nowait, known, cancellation);
   }
 
   private LockRequest.@Nullable Granted request(
-      Lockable what, LockMode mode, boolean nowait, Cancellation cancellation) {
+      Lockable what,
+      LockMode mode,
+      boolean nowait,
+      @Nullable ReadPoint known,
+      Cancellation cancellation) {
     try (RetryBudget budget = RetryBudget.resume()) {
-      return new LockRequest(links, owner, what, mode, nowait).send(cancellation, budget);
+      return new LockRequest(links, owner, what, mode, nowait).send(known, cancellation, budget);
     } catch (SqlException error) {
       throw error.state() == SqlState.TABLE_DROPPED ? new StalePlanException() : error;
     }
@@ -332,11 +332,6 @@ final class StagedTransaction implements Transaction {
   @Override
   public boolean holds(long id, LockMode mode) {
     return work.holds(id, mode);
-  }
-
-  @Override
-  public boolean hasTaken(long id, LockMode mode) {
-    return work.hasTaken(id, mode);
   }
 
   @Override
@@ -428,14 +423,14 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public long commit() {
+  public long commit(Runnable lockReads) {
     try (RetryBudget budget = RetryBudget.resume()) {
       NamedLocks guard = work.guard();
       if (over || (work.isEmpty() && (guard == null || !guard.needTrace()))) {
         return 0;
       }
       new Folder(links, owner, work, budget).beforeCommit();
-      long position = new Committing(links, owner, work, budget).commit();
+      long position = commit(lockReads, budget);
       if (guard != null) {
         guard.noteCommitted();
       }
@@ -445,6 +440,19 @@ final class StagedTransaction implements Transaction {
     } finally {
       over = true;
       rollback();
+    }
+  }
+
+  private long commit(Runnable lockReads, RetryBudget budget) {
+    Savepoint before = new Savepoint(owner.step());
+    while (true) {
+      try {
+        lockReads.run();
+        return new Committing(links, owner, work, budget).commit();
+      } catch (ReadRedefinedException _) {
+        undoAfter(before);
+        budget.backOff("a table that the transaction has read kept changing");
+      }
     }
   }
 

@@ -54,9 +54,6 @@ final class StagedWork {
   /** By view, the modes that it holds. Their parts are those of another table. */
   private final Map<Long, List<LockMode>> views = new HashMap<>(0);
 
-  /** The tables on which it has taken a READ lock that no part shows, and that may be lost. */
-  private final Map<Long, LockMode> sources = new HashMap<>(0);
-
   private final List<Undo> undo = new ArrayList<>();
 
   /** The tables that have had parts added since {@link #takeGrown}. */
@@ -148,44 +145,18 @@ final class StagedWork {
     return !watched.isEmpty() || guard() != null;
   }
 
-  /**
-   * The locked tables that a statement on these must check. ACCESS SHARE guards only the table's
-   * own definition, and pg_dump holds it on every table.
-   */
-  List<StagedTable> watched(long[] tableIds) {
-    if (tables.isEmpty()) {
-      return List.of();
-    }
-    List<StagedTable> locked = new ArrayList<>();
-    watched.forEach(id -> addIfLocked(id, locked));
-    for (long requested : tableIds) {
-      long id = Math.abs(requested);
-      if (!watched.contains(id)) {
-        addIfLocked(id, locked);
-      }
-    }
-    return locked;
-  }
-
-  private void addIfLocked(long id, List<StagedTable> locked) {
-    StagedTable table = tables.get(id);
-    if (table != null && table.hasLocks()) {
-      locked.add(table);
-    }
+  /** The locked tables that each statement must check. */
+  List<StagedTable> watched() {
+    return watched.stream()
+        .map(tables::get)
+        .filter(table -> table != null && table.hasLocks())
+        .toList();
   }
 
   boolean holds(long id, LockMode mode) {
     return created.containsKey(id)
         || (tables.containsKey(id) && tables.get(id).holds(mode))
         || views.getOrDefault(id, List.of()).stream().anyMatch(held -> held.covers(mode));
-  }
-
-  boolean hasTaken(long id, LockMode mode) {
-    return holds(id, mode) || sources.get(id) == mode;
-  }
-
-  void noteSource(int step, long tableId) {
-    remember(step, sources, tableId, LockMode.READ);
   }
 
   void noteView(int step, long id, LockMode mode) {
@@ -209,7 +180,7 @@ final class StagedWork {
     Grant grant = part.grant();
     if (grant != null) {
       table.noteGrant(grant, writer, target);
-      if (!LockMode.ACCESS_SHARE.covers(grant.table())) {
+      if (!grant.table().onlyReads()) {
         watched.add(table.id());
       }
     }

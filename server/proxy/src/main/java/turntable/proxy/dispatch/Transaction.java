@@ -39,16 +39,16 @@ public interface Transaction extends Runner {
   boolean lock(Lockable what, LockMode mode, boolean nowait, Cancellation cancellation);
 
   /**
-   * Takes READ for a write that reads it. A table may yet be redefined under that lock, which then
-   * ends unnoticed, so the commit must take it again.
+   * Takes ACCESS SHARE, which lasts through flips and new definitions. A failure may end it
+   * unnoticed, so the commit must take READ.
+   *
+   * @param known a read point of the statement, if it has one
    */
-  void lockSource(Lockable what, boolean nowait, Cancellation cancellation);
+  void lockToRead(
+      Lockable what, boolean nowait, @Nullable ReadPoint known, Cancellation cancellation);
 
   /** Whether it has such a lock on a table or a view, and will not commit without it. */
   boolean holds(long id, LockMode mode);
-
-  /** As {@link #holds}, or {@link #lockSource} has taken it. */
-  boolean hasTaken(long id, LockMode mode);
 
   /** Locks the table and empties it. */
   void truncate(Relation table, long definedAt, Cancellation cancellation);
@@ -98,7 +98,12 @@ public interface Transaction extends Runner {
    * Returns the commit's log position, or 0 if nothing was staged. The transaction is over even if
    * this throws. StalePlanException says that the catalog refused a staged EntryChange.
    */
-  long commit();
+  default long commit() {
+    return commit(() -> {});
+  }
+
+  /** {@code lockReads} takes READ locks. It runs again if a table of those is redefined. */
+  long commit(Runnable lockReads);
 
   /** Never fails, and does nothing once the transaction is over. */
   void rollback();

@@ -75,7 +75,8 @@ final class Errors {
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access due to a concurrent schema change or exclusive lock")
         .with(
-            'D', "Another transaction took ACCESS EXCLUSIVE on a relation that this one has read.");
+            'D',
+            "After a failure, another transaction took ACCESS EXCLUSIVE on a relation that this one has read.");
   }
 
   static SqlException definitionChanged() {

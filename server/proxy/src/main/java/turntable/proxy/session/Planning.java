@@ -48,12 +48,14 @@ final class Planning {
   private final Session session;
   private final PlanCache cache;
   private final TransactionState transaction;
+  private final RelationLocks locks;
   private @Nullable Reusable reusable;
 
   Planning(Session session) {
     this.session = session;
     this.cache = session.services().plans();
     this.transaction = session.transaction();
+    this.locks = new RelationLocks(session.services(), transaction);
   }
 
   /**
@@ -188,12 +190,23 @@ final class Planning {
   /** {@code taken} is a read point that was asked for after the statement arrived, or null. */
   Confirmed confirm(
       Planned statement, boolean last, Consumer<CachedPlan> meanwhile, @Nullable ReadPoint taken) {
-    Confirmed confirmed = agree(statement, last, meanwhile, taken);
-    ReadPoint point = confirmed.point();
-    if (point != null && !confirmed.plan().writes() && (transaction.inBlock() || !last)) {
-      transaction.reads().note(confirmed.plan(), point.position(), confirmed.entries());
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      Confirmed confirmed = agree(statement, last, meanwhile, attempt == 0 ? taken : null);
+      try {
+        if (!locksToRead(confirmed.plan(), last)
+            || !locks.takeFor(confirmed, last, session.cancellation())) {
+          return confirmed;
+        }
+      } catch (StalePlanException _) {
+        // Whoever it waited for has changed the table.
+      }
     }
-    return confirmed;
+    throw Errors.definitionChanged();
+  }
+
+  /** A read that is a transaction by itself takes no lock, as its one snapshot is enough. */
+  private boolean locksToRead(CachedPlan plan, boolean last) {
+    return !plan.writes() && (!last || transaction.inAnyBlock() || !transaction.untouched());
   }
 
   private Confirmed agree(
@@ -214,7 +227,7 @@ final class Planning {
       if (plan.selfContained() && !insistsOnEngine() && !runner.holdsLocks()) {
         return new Confirmed(plan, runner, null, transaction.entries());
       }
-      if (attempt == 0 && !(runner instanceof Transaction)) {
+      if (attempt == 0 && !(runner instanceof Transaction) && !locksToRead(plan, last)) {
         try {
           meanwhile.accept(plan);
         } catch (SqlException _) {
@@ -231,6 +244,7 @@ final class Planning {
           && plan.agreesWith(point)
           && plan.scope().equals(session.scope())) {
         transaction.pin(point);
+        transaction.reads().noteReadAt(point.position());
         transaction.requireSuitable(plan);
         return new Confirmed(plan, runner, point, entries);
       }
@@ -301,9 +315,8 @@ final class Planning {
           rebind(statement);
         }
       } catch (SqlException error) {
-        // PostgreSQL would have kept a table that was read, and so the result's type, as it was.
-        throw error.state() == SqlState.FEATURE_NOT_SUPPORTED
-                && transaction.entriesBeforeChange() != null
+        // Its lock would have kept a table that was read, and so the result's type, as it was.
+        throw error.state() == SqlState.FEATURE_NOT_SUPPORTED && !transaction.readsAreIntact()
             ? Errors.definitionChanged()
             : error;
       }
@@ -351,12 +364,11 @@ final class Planning {
   }
 
   /**
-   * Whether the statement was sound at the transaction's snapshot or at an earlier read, so that a
-   * later change broke it.
+   * Whether a change since the transaction's snapshot, or one that a lost lock let in, may have
+   * broken the statement.
    */
   private boolean boundEarlier(Recipe recipe, Statement.@Nullable Plannable tree) {
-    return binds(recipe, tree, transaction.olderEntries())
-        || binds(recipe, tree, transaction.entriesBeforeChange());
+    return binds(recipe, tree, transaction.olderEntries()) || !transaction.readsAreIntact();
   }
 
   private boolean binds(

@@ -185,7 +185,7 @@ final class Queries {
 
   /** Whether the plan needed more locks, and must now be confirmed again. */
   boolean takesLocks(Confirmed confirmed, boolean last) {
-    return locks.takeFor(confirmed.plan(), confirmed.entries(), last, session.cancellation());
+    return locks.takeFor(confirmed, last, session.cancellation());
   }
 
   /** Confirms the plan, and checks that the current role may run it. */
@@ -308,27 +308,16 @@ final class Queries {
   /** The way from a session to an engine, which leads through the drift guard. */
   Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
     try {
-      Result result =
-          session
-              .services()
-              .drift()
-              .run(
-                  early.inPlaceOf(confirmed.runner()),
-                  statement,
-                  invocation,
-                  requireNonNull(confirmed.point()),
-                  !session.transaction().changesSchema(),
-                  caller);
-      if (statement.target() != null && confirmed.runner() instanceof Transaction) {
-        session
-            .transaction()
-            .reads()
-            .note(
-                confirmed.plan(),
-                requireNonNull(confirmed.point()).position(),
-                confirmed.entries());
-      }
-      return result;
+      return session
+          .services()
+          .drift()
+          .run(
+              early.inPlaceOf(confirmed.runner()),
+              statement,
+              invocation,
+              requireNonNull(confirmed.point()),
+              !session.transaction().changesSchema(),
+              caller);
     } catch (RerunException.TableWasLocked locked) {
       Transaction holder = locked.holder();
       if (holder != null) {

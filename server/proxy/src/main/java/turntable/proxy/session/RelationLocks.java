@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -30,8 +32,8 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 
 /**
- * Locks the tables and views that a write uses, before its snapshot, and those that its transaction
- * has read, for the commit. A write that uses only its own table locks that as it runs.
+ * Locks the tables and views that a statement uses, before its snapshot, and again those that its
+ * transaction has read, for the commit. A write that uses only its own table locks that as it runs.
  */
 record RelationLocks(Services services, TransactionState transaction) {
   /** Whether other sessions can lock it. A partition is locked with its table. */
@@ -42,7 +44,7 @@ record RelationLocks(Services services, TransactionState transaction) {
         && !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX);
   }
 
-  Lockable lockable(Item item, Entries entries) {
+  private Lockable lockable(Item item, Entries entries) {
     Relation relation = entries.asRelation(item);
     if (item.kind() == Entry.Kind.TABLE) {
       return new Lockable(relation, item.entry().definedAt(), null);
@@ -58,20 +60,32 @@ record RelationLocks(Services services, TransactionState transaction) {
   }
 
   /** Returns whether it took any, after which the statement needs a newer snapshot. */
-  boolean takeFor(CachedPlan plan, Entries entries, boolean last, Cancellation cancellation) {
-    Map<Item, LockMode> missing = missing(plan, entries);
+  boolean takeFor(Planning.Confirmed confirmed, boolean last, Cancellation cancellation) {
+    Map<Item, LockMode> missing = missing(confirmed.plan(), confirmed.entries());
     missing.forEach((item, mode) -> {
-      Transaction work = transaction.workForLocks(last);
-      Lockable lockable = lockable(item, entries);
-      if (mode != LockMode.READ) {
-        work.lock(lockable, mode, false, cancellation);
-        return;
-      }
-      // Whoever has taken it since it was read may be waiting for this transaction.
-      boolean nowait = transaction.reads().has(item.id());
-      refusingIfTaken(nowait, () -> work.lockSource(lockable, nowait, cancellation));
+      transaction.workForLocks(last);
+      take(item, confirmed.entries(), mode, false, confirmed.point(), cancellation);
     });
     return !missing.isEmpty();
+  }
+
+  /** Returns whether the lock is new. {@code known} is a read point of the statement, or null. */
+  boolean take(
+      Item item,
+      Entries entries,
+      LockMode mode,
+      boolean nowait,
+      @Nullable ReadPoint known,
+      Cancellation cancellation) {
+    if (!mode.onlyReads()) {
+      return transaction.work().lock(lockable(item, entries), mode, nowait, cancellation);
+    }
+    if (!isShared(item, entries) || transaction.hasTaken(item.id(), mode)) {
+      return false;
+    }
+    transaction.work().lockToRead(lockable(item, entries), nowait, known, cancellation);
+    transaction.reads().noteLocked(item.id());
+    return true;
   }
 
   /** In the order in which the statement names them. */
@@ -94,13 +108,19 @@ record RelationLocks(Services services, TransactionState transaction) {
     for (Names.Lookup lookup : plan.lookups()) {
       Item item = lookup.found();
       if (item != null && isShared(item, entries)) {
-        LockMode mode = written.getOrDefault(item.id(), LockMode.READ);
-        if (!transaction.hasTaken(item.id(), mode)) {
+        LockMode mode = written.getOrDefault(item.id(), LockMode.ACCESS_SHARE);
+        if (!transaction.hasTaken(item.id(), mode) && uses(plan.bound(), item.id())) {
           missing.put(item, mode);
         }
       }
     }
     return missing;
+  }
+
+  /** A relation that is only named, as by a regclass or a row type, is not locked. */
+  private static boolean uses(BoundStatement statement, long id) {
+    return statement.uses().stream().anyMatch(use -> use.relationId() == id)
+        || statement.relations().stream().anyMatch(relation -> relation.id() == id);
   }
 
   /** Its table, and the views through which it writes or locks that. */
@@ -119,8 +139,8 @@ record RelationLocks(Services services, TransactionState transaction) {
   }
 
   /**
-   * Refuses a commit that PostgreSQL would have kept another from taking ACCESS EXCLUSIVE for, and
-   * keeps that lock from all others until the commit is over.
+   * Refuses a commit whose reader's lock was lost and taken by another. Otherwise the commit holds
+   * the lock anew, in a way that the catalog checks.
    */
   void protectReads(Transaction work) {
     RelationsRead reads = transaction.reads();
@@ -147,17 +167,12 @@ record RelationLocks(Services services, TransactionState transaction) {
     for (long id : ids) {
       Item item = committed.byId(id);
       if (item != null && isShared(item, committed)) {
-        Lockable lockable = lockable(item, committed);
-        refusingIfTaken(true, () -> work.lock(lockable, LockMode.READ, true, new Cancellation()));
+        try {
+          work.lock(lockable(item, committed), LockMode.READ, true, new Cancellation());
+        } catch (SqlException error) {
+          throw error.state() == SqlState.LOCK_NOT_AVAILABLE ? Errors.readOvertaken() : error;
+        }
       }
-    }
-  }
-
-  private static void refusingIfTaken(boolean nowait, Runnable lock) {
-    try {
-      lock.run();
-    } catch (SqlException error) {
-      throw nowait && error.state() == SqlState.LOCK_NOT_AVAILABLE ? Errors.readOvertaken() : error;
     }
   }
 }

@@ -74,7 +74,7 @@ final class SessionCommands {
 
   List<@Nullable Object> arguments(Statement.Execute execute, Planned planned) {
     if (planned.parameters().stream().anyMatch(type -> type.named() != null)) {
-      planning.confirm(planned, false);
+      planning.confirm(planned, true);
     }
     List<SqlType> types = planned.parameters();
     if (!types.isEmpty() && types.size() != execute.arguments().size()) {

@@ -15,10 +15,10 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
-import turntable.proxy.dispatch.Lockable;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.dispatch.RetryBudget;
@@ -132,6 +132,10 @@ final class SessionWorkspace implements Workspace {
   public BoundStatement bind(Query query) {
     BoundStatement bound = Binder.bindAsWritten(query, names(), types);
     session.roles().rights(entries).requireNames(bound.uses());
+    bound.uses().stream()
+        .filter(use -> use.viaViewId() == 0)
+        .flatMap(use -> Stream.ofNullable(entries.byId(use.relationId())))
+        .forEach(this::lockToRead);
     return bound;
   }
 
@@ -154,13 +158,22 @@ final class SessionWorkspace implements Workspace {
     if (item.kind() == Entry.Kind.VIEW && !RelationLocks.isShared(item, entries)) {
       return;
     }
-    Lockable lockable = new RelationLocks(session.services(), transaction).lockable(item, entries);
-    if (transaction.work().lock(lockable, mode, nowait, session.cancellation())) {
+    if (new RelationLocks(session.services(), transaction)
+        .take(item, entries, mode, nowait, null, session.cancellation())) {
       // After a wait, its name may mean another.
       Entries now = RetryBudget.waitFor(session.services().mirror()::confirmed);
+      transaction.reads().noteReadAt(now.definitionsAt());
       requireUnchanged(item, now);
       requireUnchanged(requireNonNull(entries.byId(item.parent())), now);
     }
+  }
+
+  @Override
+  public void lockToRead(Item item) {
+    lock(
+        item.partition() == null ? item : PartitionTree.of(item, entries).table(),
+        LockMode.ACCESS_SHARE,
+        false);
   }
 
   /** Sets how it locks the tables that it changes. */

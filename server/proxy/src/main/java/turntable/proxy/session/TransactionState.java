@@ -356,7 +356,7 @@ final class TransactionState {
 
   /** Statements that changed nothing may come before it. */
   void requireUntouched(String command, boolean last) {
-    if (!last || !untouched()) {
+    if (!last || (!untouched() && (inBlock() || work().holdsLocks() || work().hasChanges()))) {
       throw insideBlock(command);
     }
   }
@@ -370,7 +370,7 @@ final class TransactionState {
   Runner runner(boolean writes, boolean last) {
     queried = true;
     boolean alone = last && block == Block.NONE;
-    boolean needsWork = repeatable() ? writes || !alone : writes && (!alone || reads.count() > 0);
+    boolean needsWork = repeatable() ? writes || !alone : writes && !alone;
     return mayHoldLocks() || needsWork ? work() : services.dispatcher();
   }
 
@@ -407,7 +407,8 @@ final class TransactionState {
   }
 
   boolean hasTaken(long relationId, LockMode mode) {
-    return work != null && work.hasTaken(relationId, mode);
+    return (mode.onlyReads() && reads.has(relationId))
+        || (work != null && work.holds(relationId, mode));
   }
 
   private Transaction.Isolation isolationOfWork() {
@@ -494,23 +495,18 @@ final class TransactionState {
   }
 
   boolean readsSuit(CachedPlan plan) {
-    Entries committed = services.mirror().current();
-    return reads.count() == 0
-        || plan.statement().tableIds().length == 0
-        || ((repeatable() || reads.areIntact(committed)) && reads.suit(plan, committed));
+    return plan.statement().tableIds().length == 0 || readsAreIntact();
+  }
+
+  /** As far as this proxy has heard. */
+  boolean readsAreIntact() {
+    return reads.areIntact(services.mirror().current());
   }
 
   void requireReadsIntact() {
-    if (!repeatable()
-        && reads.count() > 0
-        && !reads.areIntact(RetryBudget.waitFor(services.mirror()::confirmed))) {
+    if (reads.count() > 0 && !reads.areIntact(RetryBudget.waitFor(services.mirror()::confirmed))) {
       throw Errors.readOvertaken();
     }
-  }
-
-  /** Those under which it read a relation that another has since changed, or null. */
-  @Nullable Entries entriesBeforeChange() {
-    return reads.entriesBeforeChange(services.mirror().current());
   }
 
   /** For a schema change's own statements on tables that it has locked. */
@@ -732,15 +728,15 @@ final class TransactionState {
   private void commitStaged() {
     completeChanges();
     work().require(sequenceRequirements());
-    if (Effect.committing(work()::commit) != 0) {
+    boolean protect = reads.count() > 0 && work().hasChanges();
+    Runnable lockReads =
+        protect ? () -> new RelationLocks(services, this).protectReads(work()) : () -> {};
+    if (Effect.committing(() -> work().commit(lockReads)) != 0) {
       Effect.noteMade();
     }
   }
 
   private void completeChanges() {
-    if (reads.count() > 0 && work().hasChanges()) {
-      new RelationLocks(services, this).protectReads(work());
-    }
     List<Long> locked = work().heldExclusively();
     if (!locked.isEmpty() || !staged.isEmpty()) {
       ExclusiveCommits.recording(locked, staged, services).forEach(work()::stage);

@@ -2,16 +2,19 @@ package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import turntable.system.EmbeddedCluster;
 
-/** A transaction never sees a change that PostgreSQL's lock on a table it has read would stop. */
+/**
+ * A transaction keeps ACCESS EXCLUSIVE off what it has read. If a failure costs it that lock, it
+ * still never sees or overwrites what the lock would have held off.
+ */
 class EarlierReadsTest extends TwoClients {
   private static final String READ = "SELECT * FROM t ORDER BY id";
   private static final String ROWS = "1|10, 2|20";
@@ -27,9 +30,8 @@ class EarlierReadsTest extends TwoClients {
     assertThat(one.must("BEGIN", "SAVEPOINT unread", READ)).isEqualTo(ROWS);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+  static List<String> exclusiveChanges() {
+    return List.of(
         "TRUNCATE t",
         "TRUNCATE t; CREATE INDEX ON t (v)",
         "DROP TABLE t",
@@ -41,9 +43,27 @@ class EarlierReadsTest extends TwoClients {
         "ALTER TABLE t RENAME v TO w",
         "ALTER TABLE t ADD w int",
         "BEGIN; LOCK t; UPDATE t SET v = v + 1; COMMIT",
-        "ALTER TABLE t ALTER v SET DEFAULT 1; UPDATE t SET v = v + 1"
-      })
-  void aChangeThatWouldShowIsRefused(String change) {
+        "ALTER TABLE t ALTER v SET DEFAULT 1; UPDATE t SET v = v + 1");
+  }
+
+  private void loseLock() {
+    other.must("ALTER TABLE t SET ENGINE a FORCE");
+  }
+
+  @ParameterizedTest
+  @MethodSource("exclusiveChanges")
+  void aChangeThatWouldShowWaits(String change) {
+    CompletableFuture<String> changed = other.start(change);
+    one.awaitLockWaitOf(changed);
+    assertThat(one.run(READ)).isEqualTo(ROWS);
+    one.must("INSERT INTO archive TABLE t", "UPDATE t SET v = v + 1", "COMMIT");
+    assertThat(changed.join()).doesNotStartWith("error");
+  }
+
+  @ParameterizedTest
+  @MethodSource("exclusiveChanges")
+  void afterALostLockItsReaderIsRefused(String change) {
+    loseLock();
     other.must(change);
     assertThat(one.run(READ)).isEqualTo(REFUSED);
   }
@@ -52,15 +72,29 @@ class EarlierReadsTest extends TwoClients {
   @ValueSource(
       strings = {
         "BEGIN; LOCK t IN EXCLUSIVE MODE; CREATE TABLE child (id int REFERENCES t); COMMIT",
-        "BEGIN; SAVEPOINT s; LOCK t; ROLLBACK TO s; COMMIT",
         "CREATE INDEX ON t (v); COMMENT ON TABLE t IS 'x'; GRANT SELECT ON t TO PUBLIC",
         "ALTER TABLE t SET ENGINE b",
-        "BEGIN; TRUNCATE t; ROLLBACK",
+        "ALTER TABLE t SET ENGINE b; ALTER TABLE t SET (fillfactor = 70)",
         "TRUNCATE archive"
       })
-  void anyOtherIsNot(String change) {
-    other.must(change);
+  void anyOtherLeavesTheReaderAndItsLock(String change) {
+    other.must(change, "BEGIN");
+    assertThat(other.run("LOCK t NOWAIT")).isEqualTo("error 55P03");
     assertThat(one.run("SELECT id, v FROM t ORDER BY id")).isEqualTo(ROWS);
+    one.must("COMMIT");
+    other.must("ROLLBACK", "BEGIN", "LOCK t NOWAIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; SAVEPOINT s; LOCK t; ROLLBACK TO s; COMMIT",
+        "BEGIN; TRUNCATE t; ROLLBACK"
+      })
+  void aLostLockCostsNothingIfItsRivalLetsGo(String change) {
+    loseLock();
+    other.must(change);
+    assertThat(one.must("INSERT INTO archive TABLE t", "COMMIT", "TABLE archive")).isEqualTo(ROWS);
   }
 
   @ParameterizedTest
@@ -68,15 +102,16 @@ class EarlierReadsTest extends TwoClients {
     "READ COMMITTED, TABLE t, LOCK t; COMMIT",
     "READ COMMITTED, TABLE t, LOCK t",
     "READ COMMITTED, TABLE t, ALTER TABLE t ADD w int",
-    "READ COMMITTED, TABLE w, CREATE OR REPLACE VIEW w AS TABLE archive",
     "READ COMMITTED, TABLE t, LOCK w; COMMIT",
     "REPEATABLE READ, TABLE t, LOCK t; COMMIT",
     "REPEATABLE READ, TABLE t, TRUNCATE t"
   })
-  void whatWasWrittenOnTheStrengthOfAReadIsNotCommitted(String level, String read, String change) {
+  void whatWasWrittenOnTheStrengthOfALostLockIsNotCommitted(
+      String level, String read, String change) {
     other.must("CREATE VIEW w AS TABLE t");
     one.must(
         "ROLLBACK", "BEGIN ISOLATION LEVEL " + level, read, "INSERT INTO archive VALUES (1, 1)");
+    loseLock();
     other.must("BEGIN", change);
     assertThat(one.run("COMMIT")).isEqualTo(REFUSED);
     assertThat(one.must("SELECT count(*) FROM archive")).isEqualTo("0");
@@ -96,26 +131,26 @@ class EarlierReadsTest extends TwoClients {
   }
 
   @Test
-  void norDoesOneWhoOnlyWaitsForTheLock() throws SQLException {
-    one.must("INSERT INTO archive VALUES (1, 1)");
-    other.must("BEGIN", "INSERT INTO t VALUES (3, 3)");
-    try (Client third = new Client(EmbeddedCluster.shared().connect(), schema)) {
-      CompletableFuture<String> emptied = third.start("TRUNCATE t");
-      other.awaitLockWaitOf(emptied);
-      assertThat(one.run("COMMIT")).isEqualTo("0 rows");
-      other.must("COMMIT");
-      assertThat(emptied.join()).isEqualTo("0 rows");
+  void norDoesANewDefinitionThatComesDuringTheCommit() {
+    one.must("COMMIT");
+    CompletableFuture<String> changes =
+        other.start("COMMENT ON TABLE t IS 'x'; COMMIT;".repeat(100));
+    while (!changes.isDone()) {
+      one.must("BEGIN", READ, "INSERT INTO archive VALUES (1, 1)", "COMMIT");
     }
+    assertThat(changes.join()).isEqualTo("0 rows");
   }
 
   @Test
   void movedRowsAreNotSeenTwice() {
+    loseLock();
     other.must("INSERT INTO archive TABLE t; TRUNCATE t");
     assertThat(one.run("TABLE archive")).isEqualTo(REFUSED);
   }
 
   @Test
   void aWriteDoesNotEscapeADroppedCheck() {
+    loseLock();
     other.must("ALTER TABLE t DROP CONSTRAINT t_v_check");
     assertThat(one.run("UPDATE t SET v = -1 WHERE id = 1")).isEqualTo(REFUSED);
   }
@@ -124,6 +159,7 @@ class EarlierReadsTest extends TwoClients {
   @ValueSource(strings = {"UPDATE t SET v = 1", "INSERT INTO t VALUES (1, 1)"})
   void norDoesAWriteThatWaitedSeeTheTableEmptied(String write) {
     one.must("INSERT INTO t VALUES (3, 30)", "ROLLBACK TO unread", READ);
+    loseLock();
     other.must("BEGIN", "TRUNCATE t");
     CompletableFuture<String> written = one.start(write);
     other.awaitLockWaitOf(written);
@@ -134,6 +170,7 @@ class EarlierReadsTest extends TwoClients {
   @ParameterizedTest
   @CsvSource({"DROP INDEX i, error 40001", "CREATE INDEX ON t ((v + 1)), 1 rows"})
   void aWriteMayWaitForANewIndex(String change, String answer) {
+    loseLock();
     other.must("CREATE INDEX i ON t (v)", "BEGIN", change);
     CompletableFuture<String> written = one.start("UPDATE t SET v = v + 1 WHERE id = 1");
     other.awaitLockWaitOf(written);
@@ -170,15 +207,28 @@ class EarlierReadsTest extends TwoClients {
 
   @Test
   void aReadIsForgottenWithItsSavepoint() {
-    other.must("TRUNCATE t");
-    assertThat(one.must("ROLLBACK TO unread", "SELECT count(*) FROM t")).isEqualTo("0");
+    CompletableFuture<String> emptied = other.start("TRUNCATE t");
+    one.awaitLockWaitOf(emptied);
+    one.must("ROLLBACK TO unread");
+    assertThat(emptied.join()).isEqualTo("0 rows");
+    assertThat(one.must("SELECT count(*) FROM t")).isEqualTo("0");
   }
 
   @Test
-  void aReplacedViewIsRefused() {
+  void aViewIsReplacedOnlyAfterItsReader() {
     other.must("CREATE VIEW w AS TABLE t");
     one.must("TABLE w");
-    other.must("CREATE OR REPLACE VIEW w AS SELECT * FROM t WHERE false");
-    assertThat(one.run("TABLE w")).isEqualTo(REFUSED);
+    CompletableFuture<String> replaced =
+        other.start("CREATE OR REPLACE VIEW w AS SELECT * FROM t WHERE false");
+    one.awaitLockWaitOf(replaced);
+    assertThat(one.must("TABLE w ORDER BY id")).isEqualTo(ROWS);
+    one.must("COMMIT");
+    assertThat(replaced.join()).isEqualTo("0 rows");
+  }
+
+  @Test
+  void aReadOnItsOwnWaitsForNothing() {
+    one.must("LOCK t", "UPDATE t SET v = 1");
+    assertThat(other.must(READ)).isEqualTo(ROWS);
   }
 }

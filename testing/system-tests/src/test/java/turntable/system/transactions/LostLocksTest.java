@@ -80,6 +80,18 @@ class LostLocksTest {
   }
 
   @Test
+  void aReaderWhoseViewWasReplacedAfterACrashIsRefused() {
+    one.must("CREATE VIEW w AS TABLE c", "BEGIN", "SAVEPOINT s", "TABLE w");
+    restartEngineA();
+    two.must("CREATE OR REPLACE VIEW w AS SELECT id AS p FROM p");
+    assertThat(one.run("TABLE w")).isEqualTo("error 40001");
+    one.must("ROLLBACK TO s", "TABLE w", "INSERT INTO c VALUES (NULL)");
+    restartEngineA();
+    two.must("BEGIN", "CREATE OR REPLACE VIEW w AS TABLE c");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+  }
+
+  @Test
   void advisoryLocksLastThroughFlipsAndACrashThatNoOneUses() {
     one.must("SELECT pg_advisory_lock(1), pg_advisory_lock(2)");
     two.must("ALTER TABLE pg_advisory.locks SET ENGINE b");

@@ -169,12 +169,12 @@ class SnapshotsTest extends TwoClients {
   @Test
   void aViewIsNotLeftWithoutItsTable() {
     one.must("CREATE VIEW v AS TABLE t");
-    other.must("DROP TABLE t");
+    other.must("ALTER TABLE t SET ENGINE a FORCE", "DROP TABLE t");
     assertThat(one.run("COMMIT")).isEqualTo(REFUSED);
 
     other.must("CREATE TABLE t (a int)");
     one.must("BEGIN", "DROP TABLE t");
-    other.must("CREATE VIEW v AS TABLE t");
+    other.must("ALTER TABLE t SET ENGINE a FORCE", "CREATE VIEW v AS TABLE t");
     assertThat(one.run("COMMIT")).isEqualTo(REFUSED);
   }
 

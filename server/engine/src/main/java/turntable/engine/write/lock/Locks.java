@@ -102,6 +102,9 @@ public final class Locks {
 
   private boolean retired;
 
+  /** Whether it has retired at a new definition, and has its readers' locks still to pass on. */
+  private boolean outdated;
+
   public Locks(LongSupplier ids) {
     this.ids = ids;
     this.tenure = ids.getAsLong();
@@ -167,8 +170,9 @@ public final class Locks {
       boolean patient,
       Waiting waiting) {
     // Increments take turns, or a busy row would never be free of them.
-    boolean inTurn = key == null || mode == LockMode.INCREMENT || mode == LockMode.TURN;
-    return acquire(holder, key, mode, step, patient, inTurn && !hasRead(mode, patient), waiting);
+    boolean inTurn =
+        key == null ? mode != LockMode.READ : mode == LockMode.INCREMENT || mode == LockMode.TURN;
+    return acquire(holder, key, mode, step, patient, inTurn, waiting);
   }
 
   /**
@@ -177,14 +181,9 @@ public final class Locks {
    */
   boolean acquireAdvisory(
       Holder holder, RowKey key, LockMode mode, int step, boolean patient, Waiting waiting) {
-    boolean inTurn = !hasRead(mode, patient);
+    boolean inTurn = mode != LockMode.READ;
     return (patient || !inTurn || !isWantedAgainst(holder, key, mode))
         && acquire(holder, key, mode, step, patient, inTurn, waiting);
-  }
-
-  /** One who has read already would hold the lock in PostgreSQL, and so passes the queue. */
-  private static boolean hasRead(LockMode mode, boolean patient) {
-    return mode == LockMode.READ && !patient;
   }
 
   private synchronized boolean isWantedAgainst(Holder holder, RowKey key, LockMode mode) {
@@ -666,6 +665,11 @@ public final class Locks {
     holders.forEach(Locks::interrupt);
   }
 
+  public synchronized void retireAtNewDefinition() {
+    outdated |= !retired;
+    retire();
+  }
+
   public synchronized boolean retireIfUnused() {
     retired |= holders.isEmpty();
     return holders.isEmpty();
@@ -675,11 +679,12 @@ public final class Locks {
     return retired;
   }
 
-  /** Retires, and gives up the tenure and the locks. Null if it has retired already. */
+  /** Retires, and gives up the tenure and the locks. Null if it has none to give. */
   public synchronized EngineProtocol.@Nullable TableLocks handOver(long epoch, long definedAt) {
-    if (retired) {
+    if (retired && !outdated) {
       return null;
     }
+    outdated = false;
     retire();
     EngineProtocol.TableLocks given =
         new EngineProtocol.TableLocks(

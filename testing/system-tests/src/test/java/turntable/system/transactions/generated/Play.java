@@ -53,7 +53,7 @@ final class Play {
     this.listedWaiters = listedWaiters;
     this.crashes = crashes;
     this.tally = tally;
-    referee = new Referee(watcher, sessions, tally);
+    referee = new Referee(sessions, tally);
     remaining = new ArrayList<>(script.steps());
     for (int number = 1; number <= sessions.size(); number++) {
       remaining.add(new Statement(number, "COMMIT -- at the end"));
@@ -129,7 +129,7 @@ final class Play {
     if (session.isBusy()) {
       tally.add("waits");
       referee.note("#   " + statement.session() + " waits");
-      if (rivals.stream().anyMatch(Session::isBusy)) {
+      if (!busy(other -> other != session && other.statement().mayRace(statement)).isEmpty()) {
         cancel(session);
       }
     }
@@ -213,7 +213,6 @@ final class Play {
       return true;
     }
     Map<Session, Set<Session>> blockers = awaitPostgres();
-    blockers.forEach(referee::waitsOnOracle);
     for (Session session : busy(each -> each.hasAskedOracle() && !blockers.containsKey(each))) {
       if (!answers(session)) {
         throw referee.stillWaits(session);

@@ -28,11 +28,8 @@ final class Referee {
   private static final String STARTED_OVER =
       "a write that waited through a crash or FORCE started over behind a locker";
 
-  private static final String READERS = "a cursor or a LIKE takes no lock";
-
   private static final String LOST_PLACE = "a wait lost its place in the queue at a flip";
 
-  private final Session watcher;
   private final List<Session> sessions;
   private final Tally tally;
   private final List<String> transcript = new ArrayList<>();
@@ -40,8 +37,7 @@ final class Referee {
   /** Whether a statement may have read other values than PostgreSQL's, and stored them unseen. */
   private boolean rowsMayDiffer;
 
-  Referee(Session watcher, List<Session> sessions, Tally tally) {
-    this.watcher = watcher;
+  Referee(List<Session> sessions, Tally tally) {
     this.sessions = sessions;
     this.tally = tally;
   }
@@ -58,7 +54,7 @@ final class Referee {
     } else if (isAllowedRefusal(session, actual)) {
       session.failOnOracle();
       accept(session);
-    } else if (session.statement().isPlainRead()) {
+    } else if (session.statement().isPlainRead() && !session.oracle.inTransaction()) {
       compareRead(session, actual, session.readOnOracle(session.statement().sql()));
     } else {
       session.askOracle();
@@ -69,7 +65,9 @@ final class Referee {
     Answer actual = session.actual().join();
     Answer expected = session.expected().join();
     rowsMayDiffer |= session.mayHaveStartedOver() && session.statement().dependsOnOtherRows();
-    if (actual.matches(expected)) {
+    if (session.statement().isPlainRead() && !actual.isError() && !expected.isError()) {
+      compareRead(session, actual, expected);
+    } else if (actual.matches(expected)) {
       accept(session);
     } else if (session.mayHaveStartedOver()
         && actual.hasRows()
@@ -105,9 +103,7 @@ final class Referee {
       throw parted(STARTED_OVER);
     }
     for (Session blocker : blockers) {
-      if (involvesReader(statement, blocker.transaction)) {
-        throw parted(READERS);
-      } else if (statement.contains("KEY SHARE")
+      if (statement.contains("KEY SHARE")
           && statement.neverWaits()
           && !blocker.transaction.locksWhole(statement.targets().getFirst())) {
         throw parted(
@@ -133,24 +129,11 @@ final class Referee {
               : actual.hasRows()
                   && !statement.contains("DO NOTHING", "_seq")
                   && !(statement.startsWith("SELECT") && actual.state() == TransactionState.IDLE));
+      blocker.transaction.lostOnlyReads =
+          statement.keepsReadersOff()
+              && statement.targets().stream().allMatch(blocker.transaction::onlyReads);
       blocker.oracle.run("ROLLBACK");
     }
-  }
-
-  /** A cursor that PostgreSQL holds up has its rows already. */
-  void waitsOnOracle(Session session, Set<Session> blockers) {
-    session.waitedToRead |=
-        blockers.stream().anyMatch(blocker -> readsPast(session.statement(), blocker.transaction));
-  }
-
-  private static boolean readsPast(Statement statement, Transaction blocker) {
-    return statement.readsUnlocked() && statement.sources().stream().anyMatch(blocker::locksWhole);
-  }
-
-  private static boolean involvesReader(Statement statement, Transaction blocker) {
-    return readsPast(statement, blocker)
-        || (statement.keepsReadersOff()
-            && statement.targets().stream().anyMatch(blocker::holdsAsReader));
   }
 
   /** PostgreSQL has answered, and Turntable still waits. */
@@ -204,6 +187,9 @@ final class Referee {
         || actual.isError(Answer.DEADLOCK)
         || statement.startsWith("ROLLBACK TO", "FETCH", "DECLARE")) {
       throw parted("a lost lock was granted again or given up");
+    } else if (session.transaction.mayGoOnAsReader(statement)) {
+      throw parted(
+          "a reader went on after a failure, with nothing of its rival's to see or overwrite");
     } else if (session.transaction.overtaken == Overtaken.BY_OPEN_TRANSACTION
         && session.mayNotKnowOfCrash) {
       throw parted("a statement outran the news of a crash, before its rival had committed");
@@ -224,16 +210,13 @@ final class Referee {
     if (earlier != null
         && isJudgedBySnapshot(session)
         && !actual.isError()
-        && (blocked || transaction.meetsNewDefinition(statement))) {
+        && transaction.meetsNewDefinition(statement)) {
       if (!actual.text().equals(earlier.text())
           && !(actual.matches(expected) && expected.text().matches("(.*\\d\\|.*)"))) {
         throw differs(session, earlier + ", as at the snapshot", false);
       }
     } else if (blocked && (!actual.isError() || actual.isError(Answer.NO_SUCH_COLUMN))) {
-      if (actual.isError()) {
-        session.failOnOracle();
-      }
-      tally.add("reads not compared, as PostgreSQL would wait");
+      tally.add("lone reads not compared, as PostgreSQL would wait");
     } else if (!actual.matches(expected)) {
       throw differs(session, expected.toString(), false);
     }
@@ -242,35 +225,11 @@ final class Referee {
 
   private boolean isAllowedRefusal(Session session, Answer actual) {
     boolean allowed =
-        actual.isError(Answer.REFUSED)
-            && (session.transaction.mayBeRefused(session.statement()) || readIsTaken(session));
+        actual.isError(Answer.REFUSED) && session.transaction.mayBeRefused(session.statement());
     if (allowed) {
       tally.add("40001 where it is allowed");
     }
     return allowed;
-  }
-
-  /**
-   * Whether it needs the lock of a table that it has read, and another holds ACCESS EXCLUSIVE on
-   * that in PostgreSQL. This must go once plain reads keep their locks.
-   */
-  private boolean readIsTaken(Session session) {
-    Statement statement = session.statement();
-    boolean commitsWrites = statement.startsWith("COMMIT") && session.transaction.mayHaveWritten();
-    return session.transaction.read(1).stream()
-        .distinct()
-        .filter(table ->
-            commitsWrites || (!statement.isPlainRead() && statement.sources().contains(table)))
-        .anyMatch(table -> isHeldExclusively(table, session));
-  }
-
-  private boolean isHeldExclusively(String table, Session apartFrom) {
-    return watcher
-        .oracle
-        .run(
-            "SELECT pid FROM pg_locks WHERE granted AND mode = 'AccessExclusiveLock' AND locktype = 'relation' AND relation = to_regclass('%s') AND pid <> %s"
-                .formatted(table, apartFrom.oracle.processId()))
-        .hasRows();
   }
 
   /** Takes Turntable's answer as right. Both servers are now in the same state. */
@@ -278,9 +237,6 @@ final class Referee {
     Answer actual = session.actual().join();
     Statement statement = session.statement();
     Transaction transaction = session.transaction;
-    if (!actual.isError() && transaction.mustBeRefused(statement)) {
-      throw wrong(session, "40001, as a table that it has read was locked exclusively");
-    }
     note("#   " + statement.session() + " gets " + actual);
     tally.add(actual.isError() ? "answers: " + actual.text() : "answers: no error");
     transaction.wrote |= statement.changesRows() && !actual.isError() && actual.hasRows();
@@ -294,8 +250,7 @@ final class Referee {
     if (actual.state() == TransactionState.IDLE) {
       session.transaction = new Transaction();
       if (!undone) {
-        sessions.forEach(
-            other -> other.transaction.sawCommit(transaction, other != session && other.isBusy()));
+        sessions.forEach(other -> other.transaction.sawCommit(transaction));
       }
     }
     session.answered();
@@ -316,18 +271,6 @@ final class Referee {
         && sessions.stream()
             .anyMatch(each -> statement.tables().stream().anyMatch(each.transaction::indexes))) {
       return parted("CREATE INDEX took an exclusive lock");
-    }
-    if ((expected.startsWith("error " + Answer.LOCK_NOT_AVAILABLE)
-            || expected.startsWith("error " + Answer.DEADLOCK))
-        && statement.keepsReadersOff()
-        && sessions.stream()
-            .anyMatch(other ->
-                other != session
-                    && statement.targets().stream().anyMatch(other.transaction::holdsAsReader))) {
-      return parted(READERS);
-    }
-    if (session.waitedToRead) {
-      return parted(READERS);
     }
     if (failsBeforeLocking(session)) {
       return parted("a write waited for a row where PostgreSQL fails first");

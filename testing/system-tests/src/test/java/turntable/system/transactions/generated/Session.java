@@ -14,9 +14,6 @@ final class Session {
   /** Whether its statement was sent just after a crash. */
   boolean mayNotKnowOfCrash;
 
-  /** Whether PostgreSQL held its statement up for a table that it only reads. */
-  boolean waitedToRead;
-
   private long sentAt;
   private boolean mayHaveStartedOver;
   private boolean mayHaveLostPlace;
@@ -33,7 +30,6 @@ final class Session {
     sentAt = System.nanoTime();
     mayHaveStartedOver = false;
     mayHaveLostPlace = false;
-    waitedToRead = false;
     actual = tested.start(statement.sql());
   }
 
@@ -109,21 +105,12 @@ final class Session {
   }
 
   /**
-   * Asks PostgreSQL for a plain read as Turntable runs it: it keeps no lock, and it fails with
-   * 55P03 rather than wait for one.
+   * Asks PostgreSQL for a read outside a transaction as Turntable runs it: it fails with 55P03
+   * rather than wait for a lock.
    */
   Answer readOnOracle(String sql) {
-    boolean open = oracle.inTransaction();
-    Answer entered =
-        oracle.run((open ? "SAVEPOINT reading" : "BEGIN") + "; SET LOCAL lock_timeout = 1");
-    if (entered.isError()) {
-      return entered;
-    }
+    oracle.must("BEGIN; SET LOCAL lock_timeout = 1");
     Answer read = oracle.run(sql);
-    Answer left = oracle.run(open ? "ROLLBACK TO reading; RELEASE reading" : "ROLLBACK");
-    if (read.isError() && !read.isError(Answer.LOCK_NOT_AVAILABLE)) {
-      left = oracle.run("SELECT 1 / 0");
-    }
-    return new Answer(read.text(), left.state(), read.message());
+    return new Answer(read.text(), oracle.run("ROLLBACK").state(), read.message());
   }
 }

@@ -1,5 +1,6 @@
 package turntable.system.transactions.generated;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -53,6 +54,13 @@ record Statement(int session, String sql) implements Step {
             .toList();
   }
 
+  /** Whether the two could race on one table if they woke together. */
+  boolean mayRace(Statement other) {
+    return !Collections.disjoint(targets(), other.targets())
+        || !Collections.disjoint(sources(), other.targets())
+        || !Collections.disjoint(targets(), other.sources());
+  }
+
   private boolean replacesView() {
     return startsWith("CREATE OR REPLACE VIEW");
   }
@@ -100,17 +108,8 @@ record Statement(int session, String sql) implements Step {
         : redefines() && !startsWith("CREATE INDEX");
   }
 
-  /** Whether it reads without the lock that PostgreSQL takes and keeps for that. */
-  boolean readsUnlocked() {
-    return startsWith("DECLARE", "CREATE TABLE") || replacesView();
-  }
-
   boolean changesRows() {
     return startsWith("INSERT", "UPDATE", "DELETE", "MERGE", "WITH");
-  }
-
-  boolean mayWrite() {
-    return changesRows() || locksTable() || startsWith("CREATE", "ALTER");
   }
 
   boolean mayAddKey() {

@@ -28,6 +28,9 @@ final class Transaction {
 
   Overtaken overtaken = Overtaken.NO;
 
+  /** Whether the lock that was taken from it was only a reader's. */
+  boolean lostOnlyReads;
+
   /** Whether an error has ended it, so that COMMIT rolls back. */
   boolean failed;
 
@@ -35,14 +38,7 @@ final class Transaction {
   private final Set<String> lostKeysSinceSnapshot = new HashSet<>();
   private final Set<String> changedSinceSnapshot = new HashSet<>();
   private final Set<String> redefinedSinceSnapshot = new HashSet<>();
-  private final Set<String> redefinedSinceRead = new HashSet<>();
   private boolean mayHaveLostRead;
-
-  /**
-   * The number of the first statement that follows an exclusive lock on a table that it had read.
-   */
-  private int refusedFrom = Integer.MAX_VALUE;
-
   private boolean mayHaveLostLocks;
 
   /** Whether a write of it has returned rows, so that its commit surely changes some. */
@@ -54,7 +50,7 @@ final class Transaction {
   }
 
   boolean mayHaveLostLocks() {
-    return mayHaveLostLocks;
+    return mayHaveLostLocks || mayHaveLostRead;
   }
 
   void enginesCrashed() {
@@ -63,6 +59,7 @@ final class Transaction {
 
   void forcedOff(String table) {
     mayHaveLostLocks |= locks(table);
+    mayHaveLostRead |= statements.stream().anyMatch(each -> each.sources().contains(table));
   }
 
   boolean locks(String table) {
@@ -89,23 +86,9 @@ final class Transaction {
         .anyMatch(statement -> statement.locksTable() && statement.targets().contains(table));
   }
 
-  /** Whether PostgreSQL holds a reader's lock on the table for it, where Turntable takes none. */
-  boolean holdsAsReader(String table) {
+  boolean onlyReads(String table) {
     return statements.stream()
-        .anyMatch(statement -> statement.readsUnlocked() && statement.sources().contains(table));
-  }
-
-  /** The tables that it has read, but for so many of its last statements. */
-  List<String> read(int leftOut) {
-    return statements.subList(0, statements.size() - leftOut).stream()
-        .filter(statement -> !statement.startsWith("CREATE"))
-        .flatMap(statement -> statement.sources().stream())
-        .toList();
-  }
-
-  /** Whether its commit may change anything. */
-  boolean mayHaveWritten() {
-    return statements.stream().anyMatch(Statement::mayWrite);
+        .allMatch(each -> !each.targets().contains(table) || each.contains("IN ACCESS SHARE MODE"));
   }
 
   void overtake(Transaction holder, boolean surely) {
@@ -123,20 +106,7 @@ final class Transaction {
     passed.forEach(holder -> holder.overtaken = Overtaken.PERHAPS);
   }
 
-  /** With {@code waiting}, its last statement has yet to be answered. */
-  void sawCommit(Transaction other, boolean waiting) {
-    List<String> read = read(waiting ? 1 : 0);
-    for (Statement statement : other.statements) {
-      if (statement.keepsReadersOff() && !Collections.disjoint(read, statement.targets())) {
-        redefinedSinceRead.addAll(statement.targets());
-        mayHaveLostRead = true;
-        if (other.lastStarting("ROLLBACK TO") < 0) {
-          // A statement that is under way on another table has its snapshot already.
-          boolean apart = waiting && !statements.getLast().targets().equals(statement.targets());
-          refusedFrom = Math.min(refusedFrom, statements.size() + (apart ? 1 : 0));
-        }
-      }
-    }
+  void sawCommit(Transaction other) {
     if (keepsSnapshot()) {
       for (Statement statement : other.statements) {
         changedSinceSnapshot.addAll(statement.targets());
@@ -150,13 +120,15 @@ final class Transaction {
     }
   }
 
-  /** PostgreSQL would have kept the tables that it has read as they were. */
-  boolean mustBeRefused(Statement statement) {
-    return statements.size() >= refusedFrom
-        && lastStarting("ROLLBACK TO") < 0
+  /**
+   * One whose lock for reading was lost and taken must be refused at a commit that writes, and once
+   * its rival has committed, at any statement on tables.
+   */
+  boolean mayGoOnAsReader(Statement statement) {
+    return lostOnlyReads
         && (statement.startsWith("COMMIT")
-            ? wrote && !failed
-            : !keepsSnapshot() && usesTables(statement));
+            ? !wrote
+            : overtaken != Overtaken.BY_COMMIT || !usesTables(statement));
   }
 
   private static boolean usesTables(Statement statement) {
@@ -182,18 +154,12 @@ final class Transaction {
   }
 
   /**
-   * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, after a
-   * change that a reader's lock would have held off, and under REPEATABLE READ where a table's rows
-   * and its definition or a key are of different times. A planned flip is no reason.
+   * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, and under
+   * REPEATABLE READ where a table's rows and its definition or a key are of different times. A
+   * planned flip is no reason.
    */
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
-        || (mayHaveLostRead
-            && (statement.startsWith("COMMIT")
-                ? mayHaveWritten()
-                : !keepsSnapshot()
-                    && !statement.startsWith("FETCH", "ROLLBACK", "SAVEPOINT", "RELEASE")))
-        || !Collections.disjoint(redefinedSinceRead, statement.tables())
         || meetsNewDefinition(statement)
         || (statement.mayAddKey()
             && !Collections.disjoint(lostKeysSinceSnapshot, statement.targets()))
