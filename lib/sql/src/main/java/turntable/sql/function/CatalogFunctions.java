@@ -28,7 +28,7 @@ final class CatalogFunctions {
       List.of(
           "pg_get_triggerdef(oid; bool): text",
           "pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns(oid): text",
-          "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_sqlbody or pg_get_function_identity_arguments(oid): text",
+          "pg_get_function_sqlbody(oid): text",
           "shobj_description(oid, name): text");
 
   private CatalogFunctions() {}

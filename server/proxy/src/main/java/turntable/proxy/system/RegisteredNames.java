@@ -1,7 +1,6 @@
 package turntable.proxy.system;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -43,12 +42,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
           TypeInfo.find(oid, directory) instanceof TypeInfo type
               ? type.shortestName(directory)
               : null;
-      case REGPROC ->
-          TypeCatalogs.ARRAY_FUNCTIONS.entrySet().stream()
-              .filter(function -> function.getValue() == oid)
-              .map(Map.Entry::getKey)
-              .findFirst()
-              .orElse(null);
+      case REGPROC -> BuiltInFunctions.nameOf(oid);
       default -> null;
     };
   }
@@ -60,13 +54,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
       case REGTYPE ->
           typeId(Parser.parseTypeName(name, directory.session().namespace().database()));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
-      default -> {
-        Long oid = TypeCatalogs.ARRAY_FUNCTIONS.get(Parser.parseRelationName(name).name());
-        if (oid == null) {
-          throw SqlException.unsupported("the object id of function \"" + name + "\"");
-        }
-        yield oid;
-      }
+      default -> BuiltInFunctions.oidOf(Parser.parseRelationName(name));
     };
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static turntable.proxy.system.Contents.PER_COLUMN;
 import static turntable.proxy.system.Contents.PER_RELATION;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -216,8 +215,7 @@ final class RelationCatalogs {
                         .limit(index(r).columnIds().size())
                         .map(column -> TypeCatalogs.collation(column.type()))
                         .toList()))
-        .with(
-            "indclass", r -> SqlArrays.vector(Collections.nCopies(index(r).columnIds().size(), 0L)))
+        .with("indclass", r -> SqlArrays.vector(OperatorClasses.of(r)))
         .with(
             "indoption",
             r ->

@@ -52,6 +52,11 @@ final class ServerCatalogs {
             .constant("usecreatedb userepl", false)
             .constant("passwd", "********"));
     add.accept(
+        "pg_db_role_setting",
+        new Contents<>(Contents.FEW, seek -> roles(seek).filter(r -> configuration(r) != null))
+            .with("setrole", RoleInfo::id)
+            .with("setconfig", ServerCatalogs::configuration));
+    add.accept(
         "pg_auth_members",
         new Contents<>(
                 Contents.FEW,

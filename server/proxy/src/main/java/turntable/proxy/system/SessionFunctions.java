@@ -78,6 +78,10 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
               ? ViewText.of(view, a.count() > 1 && !Boolean.FALSE.equals(a.get(1)), directory)
               : null;
       case RULE_DEFINITION -> ruleDefinition(a.int8(0), a.count() > 1 && a.bool(1));
+      case FUNCTION_RESULT -> BuiltInFunctions.result(a.int8(0));
+      case FUNCTION_ARGUMENTS -> BuiltInFunctions.arguments(a.int8(0), true);
+      case FUNCTION_IDENTITY -> BuiltInFunctions.arguments(a.int8(0), false);
+      case FUNCTION_DEFINITION -> BuiltInFunctions.definition(a.int8(0));
       case SERIAL_SEQUENCE ->
           serialSequence(RegisteredNames.column(names.relation(a.text(0)), a.text(1)));
       case OBJECT_DESCRIPTION -> description(a);

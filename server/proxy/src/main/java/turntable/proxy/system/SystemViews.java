@@ -37,6 +37,9 @@ public final class SystemViews implements SystemCatalog {
     SchemaInfo.SYSTEM.stream()
         .flatMap(schema -> layouts.from(schema, ""))
         .forEach(relation -> serve(relation, Contents.empty()));
+    BuiltIns.CATALOGS.stream()
+        .map(name -> requireNonNull(layouts.find("pg_catalog", name)))
+        .forEach(relation -> serve(relation, BuiltIns.contents(relation)));
     RelationCatalogs.register(into("pg_catalog"));
     TypeCatalogs.register(into("pg_catalog"));
     PartitionCatalogs.register(into("pg_catalog"));

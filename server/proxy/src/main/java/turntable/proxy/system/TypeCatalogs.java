@@ -19,7 +19,7 @@ import turntable.sql.type.Zones;
 /** The catalogs of types, collations, access methods and the like. */
 final class TypeCatalogs {
   /** The functions by which drivers tell an array type from others. */
-  static final Map<String, Long> ARRAY_FUNCTIONS =
+  private static final Map<String, Long> ARRAY_FUNCTIONS =
       Map.of(
           "array_in",
           750L,
@@ -64,12 +64,6 @@ final class TypeCatalogs {
             .with("enumtypid", EnumLabel::typeId)
             .with("enumsortorder", l -> l.label().sortOrder())
             .with("enumlabel", l -> l.label().text()));
-    add.accept(
-        "pg_proc",
-        listed(ARRAY_FUNCTIONS, "proname")
-            .constant("pronamespace", SchemaInfo.CATALOG_ID)
-            .constant("proowner", Directory.SYSTEM_ROLE)
-            .constant("prokind", 'f'));
     add.accept(
         "pg_am",
         listed(ACCESS_METHODS, "amname")

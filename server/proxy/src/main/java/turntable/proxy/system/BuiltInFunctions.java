@@ -1,0 +1,69 @@
+package turntable.proxy.system;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.syntax.QualifiedName;
+
+/** The names and signatures of the functions in pg_proc. */
+final class BuiltInFunctions {
+  private static final Map<String, List<BuiltIns.Row>> BY_NAME =
+      BuiltIns.rows("pg_proc").collect(Collectors.groupingBy(row -> row.text("proname")));
+
+  private BuiltInFunctions() {}
+
+  /** Qualified if several share the name. */
+  static @Nullable String nameOf(long oid) {
+    String name = describe(oid, "proname");
+    return name == null
+        ? null
+        : (named(name).size() > 1 ? "pg_catalog." : "") + Identifiers.quote(name);
+  }
+
+  static long oidOf(QualifiedName name) {
+    List<BuiltIns.Row> found =
+        name.schema() == null || name.schema().equals("pg_catalog")
+            ? named(name.name())
+            : List.of();
+    if (found.isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "function \"" + name + "\" does not exist");
+    }
+    if (found.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + name + "\"");
+    }
+    return found.getFirst().id();
+  }
+
+  static @Nullable String result(long oid) {
+    return describe(oid, "result");
+  }
+
+  static @Nullable String arguments(long oid, boolean withDefaults) {
+    String arguments = describe(oid, "arguments");
+    return arguments == null || withDefaults
+        ? arguments
+        : arguments.replaceAll(" DEFAULT [^,]*", "");
+  }
+
+  static @Nullable String definition(long oid) {
+    if (BuiltIns.find("pg_proc", oid) != null) {
+      throw SqlException.unsupported("the definition of a built-in function");
+    }
+    return null;
+  }
+
+  private static List<BuiltIns.Row> named(String name) {
+    return BY_NAME.getOrDefault(name, List.of());
+  }
+
+  private static @Nullable String describe(long oid, String column) {
+    BuiltIns.Row function = BuiltIns.find("pg_proc", oid);
+    return function == null ? null : function.find(column);
+  }
+}
