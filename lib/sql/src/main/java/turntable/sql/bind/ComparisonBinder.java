@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
+import turntable.sql.function.ComparisonCast;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
@@ -33,6 +34,7 @@ import turntable.sql.syntax.Expression.RowOf;
 import turntable.sql.syntax.Expression.Star;
 import turntable.sql.syntax.Expression.Subquery;
 import turntable.sql.syntax.Expression.Tested;
+import turntable.sql.type.DateTimes;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -79,11 +81,27 @@ final class ComparisonBinder {
         comparison, operand(binding, left, type), operand(binding, right, type));
   }
 
+  /** One side of a comparison at this type. */
+  static Expr operand(Binding binding, Expr value, SqlType type) {
+    ScalarFunction widening = ComparisonCast.find(value.type(), type);
+    return widening == null || isEverydayDate(value)
+        ? converted(binding, value, type)
+        : binding.call(widening, List.of(value));
+  }
+
+  /** Such a constant fits any timestamp, and by the ordinary cast it stays a constant. */
+  private static boolean isEverydayDate(Expr value) {
+    return value instanceof Expr.Constant(Long days, var type)
+        && type.kind() == TypeKind.DATE
+        && days > -DateTimes.JULIAN_EPOCH
+        && days < DateTimes.JULIAN_EPOCH;
+  }
+
   /**
    * Integers of any width have one form and order, and so do most texts. They stay bare, so that a
    * look-up can seek.
    */
-  static Expr operand(Binding binding, Expr value, SqlType type) {
+  private static Expr converted(Binding binding, Expr value, SqlType type) {
     TypeKind kind = value.type().kind();
     boolean alike =
         (INTEGERS.contains(kind) && INTEGERS.contains(type.kind()))
@@ -327,7 +345,7 @@ final class ComparisonBinder {
     return inList(
         scope.binding(),
         value,
-        Exprs.map(candidates, candidate -> operand(scope.binding(), candidate, common)),
+        Exprs.map(candidates, candidate -> converted(scope.binding(), candidate, common)),
         common);
   }
 
@@ -372,6 +390,6 @@ final class ComparisonBinder {
         comparison,
         quantified.all(),
         operand(binding, value, type),
-        Coercions.argument(binding, array, type.asArray()));
+        operand(binding, array, type.asArray()));
   }
 }

@@ -185,6 +185,9 @@ public final class Functions {
               result,
               name.equals("cast") ? Casts.Context.EXPLICIT : Casts.Context.ASSIGNMENT));
     }
+    if (name.equals(ComparisonCast.NAME)) {
+      return requireNonNull(ComparisonCast.find(parameters.getFirst(), result));
+    }
     if (name.equals(DomainCast.NAME)) {
       return DomainCast.to(result);
     }
