@@ -134,4 +134,19 @@ public enum SqlState {
   public String code() {
     return code;
   }
+
+  /** Whether one row's values can cause it, so that the other rows may be free of it. */
+  public boolean isAboutData() {
+    return code.startsWith("22")
+        || switch (this) {
+          case CARDINALITY_VIOLATION,
+              OUT_OF_MEMORY,
+              PROGRAM_LIMIT_EXCEEDED,
+              FEATURE_NOT_SUPPORTED,
+              CHECK_VIOLATION,
+              NOT_NULL_VIOLATION ->
+              true;
+          default -> false;
+        };
+  }
 }

@@ -81,6 +81,10 @@ final class Chunk {
     return size;
   }
 
+  int width() {
+    return requireNonNull(rows().next()).width();
+  }
+
   Run run() {
     return run;
   }

@@ -14,14 +14,13 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Hoisting;
 import turntable.sql.plan.WindowCall;
 
 /** One compiled window call. */
 public final class WindowFunction {
   private final WindowCall call;
-  private final List<Evaluator> arguments;
+  private final List<Argument> arguments;
   private final @Nullable Evaluator filter;
   private final FrameEdge start;
   private final FrameEdge end;
@@ -32,8 +31,9 @@ public final class WindowFunction {
     filter = condition == null ? null : compiler.compile(condition);
     // An argument is not evaluated for a row that the filter rejects.
     arguments =
-        compiler.compile(
-            Exprs.map(call.arguments(), argument -> Hoisting.where(condition, argument)));
+        call.arguments().stream()
+            .map(argument -> Argument.of(Hoisting.where(condition, argument), compiler))
+            .toList();
     start = FrameEdge.compile(call.frame().unit(), call.frame().start(), false, compiler);
     end = FrameEdge.compile(call.frame().unit(), call.frame().end(), true, compiler);
   }
@@ -49,22 +49,22 @@ public final class WindowFunction {
   }
 
   Computed compute(Chunk chunk, Progress before) {
-    Shelf[] values =
-        arguments.stream()
-            .map(argument -> chunk.evaluate(argument, Chunk.MOVING_PAGES))
-            .toArray(Shelf[]::new);
     Spans partitions = chunk.partitions();
     Spans peers = chunk.peers();
     Frames frames =
         new Frames(start.positions(chunk), end.positions(chunk), call.frame().exclusion(), peers);
     AggregateFunction function = call.aggregate();
+    List<IntFunction<@Nullable Object>> values =
+        function == null ? arguments.stream().map(it -> it.over(chunk)).toList() : List.of();
     FrameAggregate aggregate =
         function == null
             ? null
             : new FrameAggregate(
                 function,
                 chunk,
-                List.of(values),
+                arguments.stream()
+                    .map(it -> chunk.evaluate(it.evaluator(), Chunk.MOVING_PAGES))
+                    .toList(),
                 filter == null ? null : chunk.evaluate(filter, Chunk.MOVING_PAGES),
                 frames,
                 before.accumulator());
@@ -79,21 +79,16 @@ public final class WindowFunction {
                       / Math.max(1, partitions.length(row) - 1);
           case CUME_DIST ->
               row -> (double) (peers.end(row) - partitions.start(row)) / partitions.length(row);
-          case NTILE ->
-              row ->
-                  tile(
-                      values[0].get(partitions.start(row)),
-                      row - partitions.start(row),
-                      partitions.length(row));
+          case NTILE -> new Tiles(values.getFirst(), partitions);
           case LAG -> row -> shifted(values, row, -1, partitions);
           case LEAD -> row -> shifted(values, row, 1, partitions);
-          case FIRST_VALUE -> valueAt(values[0], row -> frames.nth(row, 0));
-          case LAST_VALUE -> valueAt(values[0], frames::last);
+          case FIRST_VALUE -> valueAt(values.getFirst(), row -> frames.nth(row, 0));
+          case LAST_VALUE -> valueAt(values.getFirst(), frames::last);
           case NTH_VALUE ->
               valueAt(
-                  values[0],
+                  values.getFirst(),
                   row ->
-                      values[1].get(row) instanceof Long n
+                      values.getLast().apply(row) instanceof Long n
                           ? frames.nth(
                               row,
                               positive(n, SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE, "nth_value") - 1)
@@ -108,30 +103,53 @@ public final class WindowFunction {
         results, before.after(chunk, aggregate == null ? null : aggregate.accumulator()));
   }
 
-  private static IntFunction<@Nullable Object> valueAt(Shelf values, IntUnaryOperator place) {
+  private static IntFunction<@Nullable Object> valueAt(
+      IntFunction<@Nullable Object> values, IntUnaryOperator place) {
     return row -> {
       int at = place.applyAsInt(row);
-      return at < 0 ? null : values.get(at);
+      return at < 0 ? null : values.apply(at);
     };
   }
 
   private static @Nullable Object shifted(
-      Shelf[] arguments, int row, int direction, Spans partitions) {
-    if (!((arguments.length > 1 ? arguments[1].get(row) : 1L) instanceof Long distance)) {
+      List<IntFunction<@Nullable Object>> arguments, int row, int direction, Spans partitions) {
+    if (!((arguments.size() > 1 ? arguments.get(1).apply(row) : 1L) instanceof Long distance)) {
       return null;
     }
     long at = row + direction * distance;
     if (at >= partitions.start(row) && at < partitions.end(row)) {
-      return arguments[0].get((int) at);
+      return arguments.getFirst().apply((int) at);
     }
-    return arguments.length > 2 ? arguments[2].get(row) : null;
+    return arguments.size() > 2 ? arguments.getLast().apply(row) : null;
+  }
+
+  /** For rows in order. A partition's tiles start at its first row whose argument is not NULL. */
+  private static final class Tiles implements IntFunction<@Nullable Object> {
+    private final IntFunction<@Nullable Object> argument;
+    private final Spans partitions;
+    private int first = -1;
+    private long tiles;
+
+    Tiles(IntFunction<@Nullable Object> argument, Spans partitions) {
+      this.argument = argument;
+      this.partitions = partitions;
+    }
+
+    @Override
+    public @Nullable Object apply(int row) {
+      if (first < partitions.start(row)) {
+        if (!(argument.apply(row) instanceof Long count)) {
+          return null;
+        }
+        tiles = count;
+        first = row;
+      }
+      return tile(tiles, row - first, partitions.length(row));
+    }
   }
 
   /** The first tiles take one more row each, until the remainder is used up. */
-  private static @Nullable Long tile(@Nullable Object argument, int position, int rows) {
-    if (!(argument instanceof Long tiles)) {
-      return null;
-    }
+  private static long tile(long tiles, int position, int rows) {
     long small = rows / positive(tiles, SqlState.INVALID_ARGUMENT_FOR_NTILE, "ntile");
     long largeTiles = rows % tiles;
     long inLargeTiles = largeTiles * (small + 1);
