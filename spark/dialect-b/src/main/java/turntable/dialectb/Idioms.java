@@ -7,8 +7,8 @@ import turntable.sql.SqlException;
 import turntable.sql.pack.SparkType.Simple;
 
 /**
- * Reads two of Spark's roundabout forms as what they amount to. Run as they are written, both take
- * time in the square of the number of rows.
+ * Reads some of Spark's roundabout forms as what they amount to. Run as they are written, they take
+ * time in the square of the number of rows, or read rows that engine A would not.
  */
 final class Idioms {
   private static final String NEW_ROWS = "fresh";
@@ -45,6 +45,46 @@ final class Idioms {
             List.of());
     return call.arguments()
         .equals(List.of(in, TRUE, Term.Apply.of("not", new Term.Exists(doubts)), FALSE, NULL));
+  }
+
+  /** {@code value comparison ANY (rows)}. */
+  record Any(String comparison, Term value, Query rows) {}
+
+  /** What a condition that compares a value with a query's least or greatest is true for. */
+  static @Nullable Any asAny(Term condition) {
+    if (!(condition instanceof Term.Apply call) || call.arguments().size() != 2) {
+      return null;
+    }
+    return switch (call.name()) {
+      case "<", "<=" -> againstExtreme(call, "max");
+      case ">", ">=" -> againstExtreme(call, "min");
+      case "or" -> {
+        Any any = againstExtreme(call.arguments().getFirst(), "min");
+        yield any != null
+                && any.comparison().equals("<>")
+                && any.equals(againstExtreme(call.arguments().getLast(), "max"))
+            ? any
+            : null;
+      }
+      default -> null;
+    };
+  }
+
+  private static @Nullable Any againstExtreme(Term comparison, String extreme) {
+    if (!(comparison instanceof Term.Apply call)
+        || call.arguments().size() != 2
+        || !(call.arguments().getLast() instanceof Term.Subquery(Query.Select query))
+        || !(query.from() instanceof Query.Derived(Query rows, _))) {
+      return null;
+    }
+    Query expected =
+        new Query.Select(
+            List.of(new Query.Item(Term.Apply.of(extreme, new Term.Name("r", "c0")), "")),
+            new Query.Derived(rows, new Query.Alias("r", List.of())),
+            null,
+            List.of(),
+            List.of());
+    return query.equals(expected) ? new Any(call.name(), call.arguments().getFirst(), rows) : null;
   }
 
   /**

@@ -1,5 +1,7 @@
 package turntable.dialectb;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,16 @@ record TermBinder(
           falseIfNull(new Expr.Not(in(in)));
       case Term.Apply call when Idioms.isRowIn(call) ->
           Typed.condition(in((Term.InQuery) call.arguments().getFirst()));
+      case Term.Apply call
+          when call.name().equals("case")
+              && Idioms.asAny(call.arguments().getFirst())
+                  instanceof Idioms.Any(var comparison, var value, var rows) -> {
+        List<Typed> operands = bind(call.arguments().subList(1, call.arguments().size()));
+        operands.addFirst(
+            Typed.condition(
+                any(requireNonNull(COMPARISONS.get(comparison)), List.of(value), rows)));
+        yield choose(operands);
+      }
       case Term.Apply call -> {
         if (call.distinct() || call.filter() != null || call.over() != null) {
           throw Coercions.mismatch(call.name() + " cannot aggregate here");
@@ -168,8 +180,12 @@ record TermBinder(
   }
 
   private Expr in(Term.InQuery in) {
-    List<Typed> values = bind(in.values());
-    Rows rows = queries().bind(in.query());
+    return any(Comparison.EQUAL, in.values(), in.query());
+  }
+
+  private Expr any(Comparison comparison, List<Term> compared, Query candidates) {
+    List<Typed> values = bind(compared);
+    Rows rows = queries().bind(candidates);
     if (values.size() != rows.fields().size()) {
       throw Coercions.mismatch("the two sides of IN have different numbers of columns");
     }
@@ -181,9 +197,6 @@ record TermBinder(
     Plan query =
         Projection.of(compilation, rows.plan(), pairs.stream().map(List::getLast).toList());
     return new Expr.CompareSubquery(
-        Comparison.EQUAL,
-        false,
-        pairs.stream().map(pair -> pair.getFirst().expr()).toList(),
-        query);
+        comparison, false, pairs.stream().map(pair -> pair.getFirst().expr()).toList(), query);
   }
 }

@@ -255,7 +255,8 @@ public final class Compiler {
           Math.max(depth, levelOf(compared)),
           (rows, run) -> {
             Rows values = new Rows(Evaluator.evaluateAll(compared, rows, run), rows.size());
-            return run.once(slot, owner -> Subquery.summarise(expr, query, owner)).over(values);
+            return run.once(slot, owner -> Subquery.summarise(expr, query, depth > 0, owner))
+                .over(values);
           });
     }
     Scope inner = scope.nest(outer);

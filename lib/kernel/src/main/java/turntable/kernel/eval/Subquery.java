@@ -1,12 +1,9 @@
 package turntable.kernel.eval;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.Operator;
@@ -16,16 +13,12 @@ import turntable.kernel.runtime.Run;
 import turntable.kernel.runtime.Slot;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
-import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
-import turntable.sql.plan.Expr.Comparison;
-import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeCodec;
 
 /** Evaluates the subqueries that did not become joins. */
 final class Subquery {
@@ -42,9 +35,9 @@ final class Subquery {
     Vector over(Rows values);
   }
 
-  static Summary summarise(Expr expr, Operator query, Run run) {
+  static Summary summarise(Expr expr, Operator query, boolean correlated, Run run) {
     if (expr instanceof Expr.CompareSubquery compare) {
-      return quantified(compare, query.open(run), run);
+      return Quantified.of(compare, query.open(run), correlated, run);
     }
     RowStream stream = query.open(run);
     Rows first = stream.next();
@@ -60,41 +53,6 @@ final class Subquery {
             ? Boolean.valueOf(first != null)
             : first == null ? null : first.column(0).get(0);
     return values -> Vectors.constant(expr.type(), value, values.size());
-  }
-
-  private static Summary quantified(Expr.CompareSubquery compare, RowStream stream, Run run) {
-    List<SqlType> types = compare.values().stream().map(Expr::type).toList();
-    if (compare.comparison() == Comparison.EQUAL && !compare.all()) {
-      Members members = new Members(types, run);
-      stream.forEach(members::add);
-      return members::contain;
-    }
-    Comparer comparer = Comparer.of(compare.comparison(), types.getFirst());
-    List<@Nullable Object> extremes = extremes(stream, comparer.codec());
-    return values -> {
-      VectorBuilder results = new VectorBuilder(Form.BOOLEANS, values.size());
-      for (int row = 0; row < values.size(); row++) {
-        results.append(comparer.quantify(compare.all(), values.column(0).get(row), extremes));
-      }
-      return results.build();
-    };
-  }
-
-  /**
-   * The least value, the greatest and a NULL if there is one. They decide every comparison but =
-   * ANY and its negation.
-   */
-  private static List<@Nullable Object> extremes(RowStream stream, TypeCodec codec) {
-    TreeSet<@Nullable Object> kept = new TreeSet<>(Comparator.nullsLast(codec::compare));
-    stream.forEach(rows -> {
-      for (int row = 0; row < rows.size(); row++) {
-        kept.add(rows.column(0).get(row));
-        if (kept.size() > 3) {
-          kept.remove(kept.higher(kept.first()));
-        }
-      }
-    });
-    return new ArrayList<>(kept);
   }
 
   /**
@@ -126,7 +84,8 @@ final class Subquery {
         Vector result = known.get(key);
         if (result == null) {
           try (Run nested = run.nest(Batches.row(bindings, row), slots)) {
-            result = summarise(expr, query, nested).over(Rows.of(Batches.slice(values, row, 1)));
+            result =
+                summarise(expr, query, true, nested).over(Rows.of(Batches.slice(values, row, 1)));
           }
           if (known.size() >= MAX_CACHED_RESULTS) {
             known.clear();

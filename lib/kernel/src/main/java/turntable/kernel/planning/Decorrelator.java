@@ -55,6 +55,12 @@ final class Decorrelator {
     if (split == null || Plans.anyExpression(query, Compiler::isVolatile)) {
       return null;
     }
+    // As a join's key, the value would be computed for rows that no outer row reaches.
+    if (!values.isEmpty()
+        && Terms.reads(query, outer)
+        && Plans.expressions(query).stream().anyMatch(Terms::mayFail)) {
+      return null;
+    }
     List<Expr> terms = new ArrayList<>(split.correlated);
     for (int i = 0; i < values.size(); i++) {
       terms.add(

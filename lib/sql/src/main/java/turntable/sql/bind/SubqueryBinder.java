@@ -141,7 +141,8 @@ final class SubqueryBinder {
         comparison != null
             ? verdicts(comparison, values, query, binding)
             : verdicts(quantified.operator(), values, query, binding);
-    return new Expr.CompareSubquery(Comparison.EQUAL, all, List.of(Exprs.TRUE), verdicts);
+    // Unlike = ANY, this stops at the row that decides it.
+    return new Expr.CompareSubquery(Comparison.LESS_OR_EQUAL, all, List.of(Exprs.TRUE), verdicts);
   }
 
   private static Expr direct(

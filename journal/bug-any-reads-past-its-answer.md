@@ -1,0 +1,10 @@
+# ANY and ALL read past the row that decides them
+
+**Showed.** `10 > ANY (SELECT s::int FROM t)` failed on the second row, though the first decides it. A correlated `IN` could fail on rows of other keys.
+
+**Cause.** The subquery was summarised whole. As a join, a correlated `IN` computed its value for every inner row.
+
+**Fix.** `kernel.eval.Quantified` reads on only while some value is undecided. An `IN` without correlation is still read whole, as PostgreSQL hashes it.
+The stand-in for B reads the comparison with `min` or `max` as the `ANY` that it is. **Cost:** a correlated `IN` whose select list may fail is no longer a join.
+
+**Test.** `cases/single-values.txt`.
