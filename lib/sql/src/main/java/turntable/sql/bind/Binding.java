@@ -40,6 +40,7 @@ final class Binding {
 
   private final Slots slots;
   private final Parameters parameters;
+  private final Collations collations = new Collations();
   private final Map<Integer, Origin> origins = new HashMap<>();
   private final Map<Expr, List<Column>> recordFields = new HashMap<>();
 
@@ -101,6 +102,10 @@ final class Binding {
 
   Parameters parameters() {
     return parameters;
+  }
+
+  Collations collations() {
+    return collations;
   }
 
   @Nullable Claim claim() {

@@ -57,8 +57,9 @@ final class ExpressionBinder {
   static Expr bind(Expression expression, Scope scope) {
     scope.binding().descend(1);
     try {
-      Collations.requireOne(expression);
-      return dispatch(expression, scope);
+      Expr value = dispatch(expression, scope);
+      scope.binding().collations().note(expression, value.type());
+      return value;
     } catch (SqlException e) {
       throw e.at(expression.position());
     } finally {

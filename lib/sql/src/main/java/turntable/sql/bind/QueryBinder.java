@@ -104,6 +104,7 @@ final class QueryBinder {
       }
       rows.add(values);
     }
+    scope.binding().collations().requireOneInEachColumn(written);
     int width = rows.getFirst().size();
     List<Column> output = new ArrayList<>();
     for (int i = 0; i < width; i++) {

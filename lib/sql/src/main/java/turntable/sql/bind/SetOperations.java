@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
@@ -32,6 +33,15 @@ final class SetOperations {
     int levels = 0;
     for (Query.Combination step : steps) {
       Plan next = QueryBinder.untyped(step.right(), scope);
+      if (step.left().body() instanceof Query.Select left
+          && step.right().body() instanceof Query.Select right) {
+        binding
+            .collations()
+            .requireOneInEachColumn(
+                Stream.of(left, right)
+                    .map(select -> select.items().stream().map(Query.Item::value).toList())
+                    .toList());
+      }
       List<Column> columns = run.getFirst().output();
       List<SqlType> types = commonTypes(step.kind(), columns, next.output());
       if (previous == null

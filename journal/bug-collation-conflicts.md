@@ -1,0 +1,11 @@
+# Two COLLATE clauses did not conflict
+
+**Showed.** `'a' COLLATE "C" || 'b' < 'b' COLLATE "POSIX"` was answered. PostgreSQL gives `42P21`.
+
+**Cause.** Only the direct operands of one operation were compared.
+
+**Fix.** A clause holds for each text computed from its operand, and is checked in operators, calls, `CASE`, `IN`, rows, `VALUES` and set operations.
+
+**Open.** `column-collation-conflict`: a column keeps no collation, so two columns never conflict. Every accepted collation sorts by bytes, so no value is wrong.
+
+**Test.** `cases/single-values.txt`.
