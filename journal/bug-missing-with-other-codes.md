@@ -6,8 +6,7 @@
 **Cause.** The lists of what PostgreSQL has were short, and two views shared an id.
 
 **Fix.** The lists were compared with PostgreSQL's and completed, and those columns are filled. Still open: the catalogs of built-in operators and
-casts are empty, and cannot be refused because `pg_dump` reads them; an active session shows no wait event; some options without effect are not kept;
-`t.to_json`.
+casts are empty, and cannot be refused because `pg_dump` reads them; an active session shows no wait event; some options without effect are not kept.
 
 **Test.** `MissingFeaturesTest`, `cases/catalogs.txt`.
 

@@ -1,5 +1,10 @@
-# unnest in FROM does not spread a table's rows
+# unnest in FROM did not spread a table's rows
 
-**Seen.** `SELECT r.* FROM t, unnest(ARRAY[t]) r` gives one column of whole rows, and `r.b` gives `42703`. PostgreSQL gives a column for each field.
+**Showed.** `SELECT r.* FROM t, unnest(ARRAY[t]) r` gave one column of whole rows, and `r.b` gave `42703`.
 
-**Open.** No fix was tried. The open case `unnest-of-rows` is in `cases/single-values.txt`.
+**Cause.** A function in `FROM` had one column for each result, whatever its type.
+
+**Fix.** Any such function whose result is a table's row has a column for each field: also `coalesce(t)`, with several arrays, and `WITH ORDINALITY`.
+A view sees the fields that the table had when it was made. An anonymous record gives `42601`, as in PostgreSQL.
+
+**Test.** `cases/single-values.txt`.

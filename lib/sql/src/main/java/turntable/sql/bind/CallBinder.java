@@ -56,6 +56,28 @@ final class CallBinder {
     return result;
   }
 
+  /** {@code value.name} where there is no such field means {@code name(value)}, if that exists. */
+  static @Nullable Expr asField(String name, Expression value, Scope scope) {
+    if (Functions.kind(FunctionNames.inLibrary(name)) == null && !Types.exists(name)) {
+      return null;
+    }
+    Expr call;
+    try {
+      call = bind(FunctionCall.of(name, List.of(value), value.position()), scope);
+    } catch (SqlException e) {
+      if (e.state() == SqlState.UNDEFINED_FUNCTION
+          || (e.state() == SqlState.FEATURE_NOT_SUPPORTED && Types.exists(name))) {
+        return null;
+      }
+      throw e;
+    }
+    if (scope.clause().isStored()) {
+      // A column that is added later would change the meaning of the stored text.
+      throw SqlException.unsupported("a function that is written as a field in a definition");
+    }
+    return call;
+  }
+
   /** The name under which the function library knows the function. */
   static String name(FunctionCall call) {
     QualifiedName name = call.name();

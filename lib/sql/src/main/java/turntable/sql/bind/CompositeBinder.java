@@ -23,7 +23,6 @@ import turntable.sql.syntax.Expression.FieldOf;
 import turntable.sql.syntax.Expression.RowOf;
 import turntable.sql.syntax.Expression.Subscript;
 import turntable.sql.syntax.Modification;
-import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -249,15 +248,40 @@ final class CompositeBinder {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "row expansion via \"*\" is not supported here");
     }
+    Range range = scope.wholeRange(access.row());
+    Expr row = range != null && !range.wholeRow().scalar() ? null : scope.bind(access.row());
+    boolean composite = row == null || isRecord(row.type());
     Expr value =
-        Range.ofFields(null, fields(access.row(), scope)).find(access.field(), access.position());
+        composite
+            ? Range.ofFields(
+                    null,
+                    row == null
+                        ? requireNonNull(range).readAll()
+                        : namedFields(row, scope.binding()))
+                .find(access.field(), access.position())
+            : null;
     if (value != null) {
       scope.binding().slots().note(needs -> needs.name(value));
       return value;
     }
-    throw new SqlException(
-        SqlState.UNDEFINED_COLUMN,
-        "could not identify column \"" + access.field() + "\" in record data type");
+    Expr call = CallBinder.asField(access.field(), access.row(), scope);
+    if (call != null) {
+      return call;
+    }
+    throw composite
+        ? new SqlException(
+            SqlState.UNDEFINED_COLUMN,
+            "could not identify column \"" + access.field() + "\" in record data type")
+        : notComposite(requireNonNull(row));
+  }
+
+  static boolean isRecord(SqlType type) {
+    return type.kind() == TypeKind.RECORD && !type.array();
+  }
+
+  private static SqlException notComposite(Expr value) {
+    return new SqlException(
+        SqlState.WRONG_OBJECT_TYPE, "type " + Coercions.name(value.type()) + " is not composite");
   }
 
   /** A range that is taken apart at once shows its columns under their aliases. */
@@ -268,17 +292,14 @@ final class CompositeBinder {
         : namedFields(scope.bind(row), scope.binding());
   }
 
-  /** Inside a view, a relation's row has the fields that it had when the view was made. */
   static List<Field> namedFields(Expr row, Binding binding) {
-    List<Field> fields = fields(row, binding);
+    return asSeen(fields(row, binding), row.type(), binding);
+  }
+
+  /** Inside a view, a relation's row has the fields that it had when the view was made. */
+  static List<Field> asSeen(List<Field> fields, SqlType row, Binding binding) {
     Slots slots = binding.slots();
-    Relation relation =
-        slots.inView() && row.type().named() instanceof NamedType.Row type
-            ? slots.dependencies().stream()
-                .filter(each -> each.id() == type.entryId())
-                .findFirst()
-                .orElse(null)
-            : null;
+    Relation relation = slots.inView() ? slots.relationOf(row) : null;
     if (relation == null) {
       return fields;
     }
@@ -295,9 +316,8 @@ final class CompositeBinder {
   }
 
   static List<Field> fields(Expr row, Binding binding) {
-    if (row.type().kind() != TypeKind.RECORD || row.type().array()) {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE, "type " + Coercions.name(row.type()) + " is not composite");
+    if (!isRecord(row.type())) {
+      throw notComposite(row);
     }
     List<Column> shape = binding.fieldsOf(row);
     if (shape == null) {

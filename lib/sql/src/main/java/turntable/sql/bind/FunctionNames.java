@@ -1,6 +1,7 @@
 package turntable.sql.bind;
 
 import java.util.Map;
+import java.util.Set;
 
 /** What a call's name alone says. */
 public final class FunctionNames {
@@ -14,6 +15,23 @@ public final class FunctionNames {
           "current_user",
           "current_catalog",
           "current_database");
+
+  /** The library's functions that stand for some syntax, and have no name in PostgreSQL. */
+  private static final Set<String> PARTS_OF_SYNTAX =
+      Set.of(
+          "array",
+          "greatest",
+          "least",
+          "pg_field_array",
+          "pg_field_json",
+          "pg_field_text",
+          "pg_json_to_record",
+          "pg_json_to_recordset",
+          "pg_jsonb_to_record",
+          "pg_jsonb_to_recordset",
+          "pg_percentile",
+          "pg_set_element",
+          "pg_set_member");
 
   private static final Map<String, Integer> ANY_TYPE_FROM =
       Map.of(
@@ -43,7 +61,7 @@ public final class FunctionNames {
   /** The name under which the function library knows a built-in function. */
   public static String inLibrary(String name) {
     // The library has the operators too, which no call can name.
-    return Character.isJavaIdentifierPart(name.charAt(0))
+    return Character.isJavaIdentifierPart(name.charAt(0)) && !PARTS_OF_SYNTAX.contains(name)
         ? SYNONYMS.getOrDefault(name, name)
         : '"' + name + '"';
   }

@@ -28,14 +28,18 @@ final class JsonRecords {
         && NAMES.contains(CallBinder.name(call));
   }
 
+  static SqlException needsDefinitions() {
+    return new SqlException(
+        SqlState.SYNTAX_ERROR,
+        "a column definition list is required for functions returning \"record\"");
+  }
+
   static Plan rows(FromItem.FunctionRows item, Scope scope) {
     if (item.calls().size() > 1 || !isOne(item.calls().getFirst())) {
       throw SqlException.unsupported("a column definition list for this function");
     }
     if (item.definitions().isEmpty()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR,
-          "a column definition list is required for functions returning \"record\"");
+      throw needsDefinitions();
     }
     if (item.ordinality()) {
       throw new SqlException(

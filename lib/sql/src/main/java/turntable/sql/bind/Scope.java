@@ -118,6 +118,14 @@ record Scope(
     if (SYSTEM_COLUMNS.contains(name)) {
       throw SqlException.unsupported("system column " + name).at(position);
     }
+    Expr call =
+        parts.size() == 1
+            ? null
+            : CallBinder.asField(
+                name, new Expression.Star(parts.subList(0, parts.size() - 1), position), this);
+    if (call != null) {
+      return call;
+    }
     for (Scope level = this; level != null; level = level.parent) {
       for (Range range : level.ranges) {
         Relation relation = range.wholeRow().relation();

@@ -18,9 +18,11 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.FromItem;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -126,6 +128,9 @@ final class SetFunctions {
     String function = SelectList.label(item.calls().getFirst());
     FromItem.Alias alias =
         item.alias() != null ? item.alias() : new FromItem.Alias(function, List.of());
+    if (plan.output().stream().map(Column::type).anyMatch(CompositeBinder::isRecord)) {
+      return spread(plan, alias, scope);
+    }
     List<Field> fields = Field.of(plan.output());
     boolean single = fields.size() == (item.ordinality() ? 2 : 1);
     // A lone value takes the alias as its name, unless the function names it.
@@ -139,6 +144,48 @@ final class SetFunctions {
             Range.aliased(alias, fields)
                 .with(new Range.WholeRow(null, false, fields.size() == 1 && !records, null))),
         true);
+  }
+
+  /** A function that gives rows of a table has a column for each of their fields. */
+  private static Rows spread(Plan values, FromItem.Alias alias, Scope scope) {
+    Binding binding = scope.binding();
+    List<Plan.Assignment> columns = new ArrayList<>();
+    List<Field> visible = new ArrayList<>();
+    for (Column column : values.output()) {
+      Expr value = new Expr.Reference(column);
+      if (!CompositeBinder.isRecord(column.type())) {
+        columns.add(new Plan.Assignment(column, value));
+        visible.add(new Field(column.name(), value));
+      } else if (column.type().named() instanceof NamedType.Row) {
+        List<Plan.Assignment> own =
+            CompositeBinder.fields(value, binding).stream()
+                .map(field -> binding.assignment(field.name(), field.value()))
+                .toList();
+        columns.addAll(own);
+        visible.addAll(
+            CompositeBinder.asSeen(
+                Field.of(own.stream().map(Plan.Assignment::column).toList()),
+                column.type(),
+                binding));
+      } else {
+        throw JsonRecords.needsDefinitions();
+      }
+    }
+    Plan plan = new Plan.Project(values, columns);
+    Range range = Range.aliased(alias, visible);
+    Relation table =
+        values.output().size() == 1
+            ? binding.slots().relationOf(values.output().getFirst().type())
+            : null;
+    return FromBinder.rows(
+        plan,
+        table == null
+            ? range
+            : range
+                .withOwn(Field.of(plan.output()))
+                .with(new Range.WholeRow(null, false, false, table)),
+        true,
+        scope);
   }
 
   private static List<Plan> sources(Expression expression, Scope scope) {

@@ -33,6 +33,7 @@ import turntable.sql.schema.Namespace;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 
 /**
@@ -177,6 +178,11 @@ final class Slots {
 
   boolean inView() {
     return !openViews.isEmpty();
+  }
+
+  /** The relation that the statement reads, and whose row type this is. */
+  @Nullable Relation relationOf(SqlType type) {
+    return type.named() instanceof NamedType.Row row ? dependencies.get(row.entryId()) : null;
   }
 
   void dependOn(Relation relation) {
