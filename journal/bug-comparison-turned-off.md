@@ -8,6 +8,6 @@
 
 **Test.** `GuardTest.aVolatileCallOrATieLeavesTheWitnessCheckOn`.
 
-**Independent try.** Ten other forms held. A condition that fixed values never meet, such as `random() <> random()`, still hides its rows from the witness check.
+**Independent try.** Ten other forms held. A condition that fixed values never meet, such as `random() <> random()`, still hid its rows from the witness check.
 The fixed values now range more widely between rounds, which covers thresholds on `random()` and small ones on `nextval`.
-That rest is open, as `unseen-by-witness`. Giving each call its own value needs a way to match calls between the two engines' plans, which was not built.
+The rest has [its own fix](bug-unseen-by-witness.md).

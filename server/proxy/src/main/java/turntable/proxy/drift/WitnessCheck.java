@@ -216,9 +216,30 @@ final class WitnessCheck {
   }
 
   private boolean agree(Watch watch, Rewritten rewritten) {
+    BoundStatement bound = watch.example.statement().shipped();
+    if (!agree(watch, bound, rewritten)) {
+      return false;
+    }
+    if (DrawnValues.areOnlyPassedOn(bound)) {
+      return true;
+    }
+    // One value for all volatile calls hides the rows that only different values reach.
+    BoundStatement varied = MadeUpDraws.in(bound);
+    return agree(watch, varied, rewriteForCheck(varied, watch.example.zone()));
+  }
+
+  private static Rewritten rewriteForCheck(BoundStatement statement, ZoneId zone) {
+    try {
+      return Rewriter.rewrite(statement, zone);
+    } catch (SqlException refusal) {
+      throw new SqlException(
+          SqlState.BEYOND_ENGINE, "its check would need " + refusal.getMessage());
+    }
+  }
+
+  private boolean agree(Watch watch, BoundStatement bound, Rewritten rewritten) {
     EagerThreads.giveWay();
     Watch.Example example = watch.example;
-    BoundStatement bound = example.statement().shipped();
     Trial whole = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);
     Program<Plan> program = bound.program().map(OrderedLists::stoppingAtTies);
     List<Answer> all = whole.run(program, bound.sources(), example.zone()).answers();

@@ -46,7 +46,7 @@ final class Witnesses {
   /** By the number of scans, so that even a cross join stays small. */
   private static final List<Integer> ROWS_BY_SCANS = List.of(0, 48, 20, 10, 6, 5, 4);
 
-  private static final long TIME = 1_730_611_800_000_000L;
+  static final long TIME = 1_730_611_800_000_000L;
 
   /** What a round's fields are filled with. */
   private enum Fill {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import turntable.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
@@ -133,14 +132,21 @@ class GuardTest {
     assertThat(owner()).isEqualTo("a");
   }
 
-  @Test
-  @ExpectedToFail("unseen-by-witness")
-  void aWitnessCheckSeesRowsThatNeedTwoDraws() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT cents + 5 FROM @ WHERE id = 1 AND gen_random_uuid() <> gen_random_uuid()",
+        "SELECT cents + 5 FROM @ WHERE id = 1 AND nextval('@_n_seq') + 1 = nextval('@_n_seq')",
+        "SELECT CASE WHEN random() - random() <> 0 THEN cents + 5 END FROM @ WHERE id = 1",
+        "SELECT (SELECT cents + 5 FROM @ WHERE id = 1) FROM @ HAVING count(DISTINCT random()) > 1",
+        "SELECT min(cents + 5) FROM @ WHERE (SELECT clock_timestamp() FROM pg_sleep(0.01)) <> (SELECT clock_timestamp() FROM pg_sleep(0.02))",
+        "WITH d AS (SELECT id, random() r FROM @) SELECT min(cents + 5) FROM @, d, d e WHERE d.r < e.r",
+        "UPDATE @ SET cents = cents + 5 WHERE id = 1 AND random() <> random() RETURNING cents"
+      })
+  void aWitnessCheckSeesRowsThatNeedTwoDraws(String statement) {
     ENGINE_B.plant("\\.cents \\+", ".cents -", false);
-    assertThat(
-            answer(
-                "SELECT cents + 5 FROM @ WHERE id = 1 AND gen_random_uuid() <> gen_random_uuid()"))
-        .isEqualTo("105");
+    assertThat(answer(statement)).isEqualTo("105");
+    assertThat(finders()).isEqualTo("witness");
   }
 
   @Test
