@@ -4,9 +4,7 @@
 
 **Cause.** Operators copied or pruned operands without asking whether they were volatile.
 
-**Fix.** The binder makes volatile keys, arguments and filters columns of the input (`sql.plan.Hoisting`), which the planner neither copies nor prunes. Under an `OFFSET`, volatile items are computed for the skipped and the taken rows, and for no others. A `WITH` query that is only projected and limited is read directly.
-
-**Still open.** Any other query that stops early has drawn values for a whole batch. See [the open part](bug-draws-ahead.md).
+**Fix.** The binder makes volatile keys, arguments and filters columns of the input (`sql.plan.Hoisting`), which the planner neither copies nor prunes. Under an `OFFSET`, volatile items are computed for the skipped and the taken rows, and for no others. Queries that stop early have [their own fix](bug-draws-ahead.md).
 
 **Test.** `GeneratedDrawsTest`, which fails on the old code, and passed 6,000 statements. `cases/rewrites.txt`, "a volatile operand of an aggregate" and "the rows that OFFSET steps over".
 

@@ -31,6 +31,8 @@ import turntable.kernel.vector.Batch;
  * @param scannedShare how much of that source it reads when it does not seek
  * @param expectedProbes the planner's guess at how many seeks it would save to read the side whole
  *     at the start
+ * @param readsAhead whether it may take several probe batches before it returns the first one's
+ *     rows
  */
 public record LookupJoin(
     JoinSpec spec,
@@ -39,7 +41,8 @@ public record LookupJoin(
     boolean unique,
     int slot,
     double scannedShare,
-    double expectedProbes)
+    double expectedProbes,
+    boolean readsAhead)
     implements Operator {
   /** The more keys are sought together, the more of them share a page. */
   public static final int MAX_SEEKS_AT_ONCE = 32_768;
@@ -66,7 +69,7 @@ public record LookupJoin(
   private record Fetched(KeyTable keys, JoinTable table) {}
 
   /** Joins one stream. It gathers rows into larger batches only while they need seeks. */
-  private static final class Prober {
+  private final class Prober {
     private final Lookups lookups;
     private final Run run;
     private @Nullable Fetched last;
@@ -77,7 +80,7 @@ public record LookupJoin(
     }
 
     RowStream join(RowStream probes) {
-      Gathering gathering = new Gathering(probes, MAX_SEEKS_AT_ONCE);
+      Gathering gathering = new Gathering(probes, readsAhead ? MAX_SEEKS_AT_ONCE : 1);
       return probes.flatMap(rows -> {
         JoinTable table = tableFor(rows);
         return table != null

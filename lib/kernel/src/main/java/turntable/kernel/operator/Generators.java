@@ -26,18 +26,27 @@ public final class Generators {
 
   /** Literal rows. Their cells are computed in reading order. */
   public static Operator values(
-      List<SqlType> types, List<List<Function<Run, @Nullable Object>>> cells) {
-    return Operator.serial(run -> {
-      List<@Nullable Object[]> rows = new ArrayList<>(cells.size());
-      for (List<Function<Run, @Nullable Object>> row : cells) {
-        @Nullable Object[] values = new Object[row.size()];
-        for (int i = 0; i < values.length; i++) {
-          values[i] = row.get(i).apply(run);
-        }
-        rows.add(values);
+      List<SqlType> types, List<List<Function<Run, @Nullable Object>>> cells, boolean rowByRow) {
+    return Operator.serial(run ->
+        rowByRow
+            ? RowStream.concat(
+                cells.stream()
+                    .map(row -> RowStream.deferred(() -> computed(types, List.of(row), run)))
+                    .toList())
+            : computed(types, cells, run));
+  }
+
+  private static RowStream computed(
+      List<SqlType> types, List<List<Function<Run, @Nullable Object>>> cells, Run run) {
+    List<@Nullable Object[]> rows = new ArrayList<>(cells.size());
+    for (List<Function<Run, @Nullable Object>> row : cells) {
+      @Nullable Object[] values = new Object[row.size()];
+      for (int i = 0; i < values.length; i++) {
+        values[i] = row.get(i).apply(run);
       }
-      return RowStream.of(Rows.of(Batches.of(types, rows)));
-    });
+      rows.add(values);
+    }
+    return RowStream.of(Rows.of(Batches.of(types, rows)));
   }
 
   /** A function's columns, then their row number if {@code types} has one more. */

@@ -59,7 +59,7 @@ public record Lateral(
           owners.add(row);
         }
       }
-      enough = Math.min(2 * enough, Batches.ROWS);
+      enough = pace == Pace.ROW_BY_ROW ? 1 : Math.min(2 * enough, Batches.ROWS);
       return parts.isEmpty()
           ? null
           : outer.pick(owners.elements(), owners.size()).beside(Rows.of(Batches.concat(parts)));

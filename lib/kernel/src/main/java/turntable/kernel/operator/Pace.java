@@ -26,10 +26,26 @@ public enum Pace {
   FREE,
   /** One batch at a time and once only, since a call has an effect or needs the session. */
   SERIAL,
-  /** One row at a time, since the effects of several calls must interleave. */
+  /** One row at a time, since effects must interleave, or end when the reader stops. */
   ROW_BY_ROW;
 
+  /**
+   * The name of a call that passes on its argument, and marks it as needing {@link #ROW_BY_ROW}.
+   */
+  private static final String MARK = "row by row";
+
   public static Pace of(List<Expr> exprs) {
+    List<Expr.Call> calls = calls(exprs);
+    if (calls.isEmpty()) {
+      return FREE;
+    }
+    return calls.stream().anyMatch(Pace::isMark)
+            || interfere(calls.stream().filter(Pace::hasEffect).toList())
+        ? ROW_BY_ROW
+        : SERIAL;
+  }
+
+  private static List<Expr.Call> calls(List<Expr> exprs) {
     List<Expr.Call> calls = new ArrayList<>();
     for (Expr expr : exprs) {
       boolean _ =
@@ -44,21 +60,50 @@ public enum Pace {
                 return false;
               });
     }
-    if (calls.isEmpty()) {
-      return FREE;
-    }
-    // A call without arguments, such as random(), names nothing that another call could change.
-    List<Expr.Call> effects =
-        calls.stream()
-            .filter(call ->
-                Compiler.isVolatile(call)
-                    && (!call.arguments().isEmpty()
-                        || call.function().volatility() == ScalarFunction.Volatility.SESSION))
-            .toList();
+    return calls;
+  }
+
+  public static List<Expr.Call> effects(List<Expr> exprs) {
+    return calls(exprs).stream().filter(Pace::hasEffect).toList();
+  }
+
+  /** A call without arguments, such as random(), names nothing that another call could change. */
+  public static boolean hasEffect(Expr node) {
+    return node instanceof Expr.Call call
+        && Compiler.isVolatile(call)
+        && (!call.arguments().isEmpty()
+            || call.function().volatility() == ScalarFunction.Volatility.SESSION);
+  }
+
+  /** Whether the order of these effects matters. That of draws from separate sequences does not. */
+  public static boolean interfere(List<Expr.Call> effects) {
     boolean separateSequences =
         effects.stream().allMatch(call -> call.function().equals(Functions.nextValue()))
             && Set.copyOf(effects).size() == effects.size();
-    return effects.size() > 1 && !separateSequences ? ROW_BY_ROW : SERIAL;
+    return effects.size() > 1 && !separateSequences;
+  }
+
+  /** The same expression, which makes its calls with an effect for one row at a time. */
+  public static Expr rowByRow(Expr expr) {
+    return Exprs.rewrite(
+        expr,
+        node ->
+            hasEffect(node)
+                ? new Expr.Call(
+                    new ScalarFunction(
+                        MARK,
+                        List.of(node.type()),
+                        node.type(),
+                        ScalarFunction.Volatility.VOLATILE,
+                        false,
+                        ScalarFunction.Intrinsic.IDENTITY,
+                        (values, _) -> values[0]),
+                    List.of(node))
+                : node);
+  }
+
+  public static boolean isMark(Expr node) {
+    return node instanceof Expr.Call call && call.function().name().equals(MARK);
   }
 
   public int limit(int maxStreams) {

@@ -19,17 +19,25 @@ final class Catalogue {
   private final IntFunction<IndexOffer> offers;
   private final Map<Plan.Scan, FirstRowsPlanner.Feed> feeds = new HashMap<>();
   private final Map<Integer, Double> distinctValues = new HashMap<>();
+  private final boolean mayReadAhead;
   private int highestColumnId;
 
   Catalogue(
       List<Source> sources,
       IntToLongFunction estimatedRows,
       IntFunction<IndexOffer> offers,
-      int highestColumnId) {
+      int highestColumnId,
+      boolean mayReadAhead) {
+    this.mayReadAhead = mayReadAhead;
     this.offers = offers;
     this.sources = sources;
     this.estimatedRows = estimatedRows;
     this.highestColumnId = highestColumnId;
+  }
+
+  /** False if the statement has calls in {@link Lockstep}. */
+  boolean mayReadAhead() {
+    return mayReadAhead;
   }
 
   Source source(int slot) {

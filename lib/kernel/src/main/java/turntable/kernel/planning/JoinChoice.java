@@ -163,7 +163,8 @@ final class JoinChoice {
                 oneMatch,
                 seek.slot(),
                 seek.scannedShare(),
-                seek.sized() ? expectedProbes(probe.traits(), build.traits()) : 0);
+                seek.sized() ? expectedProbes(probe.traits(), build.traits()) : 0,
+                planner.catalogue().mayReadAhead());
     if (Pace.of(residual) != Pace.FREE) {
       join = Operator.serial(join::open);
     }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.eval.Compiler;
@@ -57,10 +56,15 @@ public final class NodePlanner {
       IntFunction<IndexOffer> offers,
       Scope scope) {
     Normalizer normalizer = new Normalizer(query);
-    return new NodePlanner(
-            new Catalogue(sources, estimatedRows, offers, normalizer.highestColumnId()), scope)
-        .exactly(normalizer.whole(query))
-        .operator();
+    Plan marked = Lockstep.marked(normalizer.whole(query));
+    Catalogue catalogue =
+        new Catalogue(
+            sources,
+            estimatedRows,
+            offers,
+            normalizer.highestColumnId(),
+            !Plans.anyExpression(marked, Pace::isMark));
+    return new NodePlanner(catalogue, scope).exactly(marked).operator();
   }
 
   Catalogue catalogue() {
@@ -200,14 +204,13 @@ public final class NodePlanner {
   private static List<Expr> pushThrough(List<Assignment> assignments, List<Expr> terms) {
     BitSet costly = new BitSet();
     for (Assignment assignment : assignments) {
-      if (Terms.isVolatile(assignment.value())) {
-        return List.of();
-      }
       // A copy of a computed value would repeat its work, and could double in size at each level.
       Expr value = assignment.value();
       costly.set(
           assignment.column().id(),
-          !Exprs.children(value).isEmpty() || Exprs.subquery(value) != null);
+          !Exprs.children(value).isEmpty()
+              || Exprs.subquery(value) != null
+              || Terms.isVolatile(value));
     }
     boolean[] blocked = {false};
     Map<Integer, Expr> values = Terms.definitions(assignments);
@@ -225,10 +228,6 @@ public final class NodePlanner {
   }
 
   private Planned planWith(Plan.With with, Demand demand) {
-    Plan direct = isDrawnForOneReader(with) ? readDirectly(with.input(), with) : null;
-    if (direct != null) {
-      return plan(direct, demand);
-    }
     Scope home = scope.at(scope.depthOf(with.definition()));
     Planned definition = in(home).exactly(with.definition());
     Operator rows = definition.operator();
@@ -237,32 +236,6 @@ public final class NodePlanner {
         Operator.serial(run -> run.once(slot, owner -> new Spool(owner, rows.open(owner))).read());
     home.share(with.id(), new Scope.Shared(home.depth(), reader, definition.traits().rows()));
     return plan(with.input(), demand);
-  }
-
-  /** In a subquery, the rows are kept for its later runs. */
-  private boolean isDrawnForOneReader(Plan.With with) {
-    return scope.depth() == 0 && Plans.anyExpression(with.definition(), Compiler::isVolatile);
-  }
-
-  /**
-   * The reader over the WITH query itself, so that a limit stops its calls. Null unless it only
-   * projects and limits those rows.
-   */
-  private static @Nullable Plan readDirectly(Plan reader, Plan.With with) {
-    if (reader instanceof Plan.SharedScan(int id, var output) && id == with.id()) {
-      List<Column> own = with.definition().output();
-      return new Plan.Project(
-          with.definition(),
-          IntStream.range(0, own.size())
-              .mapToObj(i -> new Assignment(output.get(i), new Expr.Reference(own.get(i))))
-              .toList());
-    }
-    if (!(reader instanceof Plan.Project || reader instanceof Plan.Limit)
-        || Plans.expressions(reader).stream().anyMatch(Terms::hasSubquery)) {
-      return null;
-    }
-    Plan input = readDirectly(Plans.children(reader).getFirst(), with);
-    return input == null ? null : Plans.mapChildren(reader, _ -> input);
   }
 
   private Operator planRecursive(Plan.Recursive recursive) {
@@ -286,7 +259,8 @@ public final class NodePlanner {
         Plans.types(values.output()),
         values.rows().stream()
             .map(row -> row.stream().map(cell -> cell(cell, compiler)).toList())
-            .toList());
+            .toList(),
+        Plans.anyExpression(values, Pace::isMark));
   }
 
   private static Function<Run, @Nullable Object> cell(Expr cell, Compiler compiler) {
@@ -372,6 +346,10 @@ public final class NodePlanner {
             origins,
             compiler(input.layout()).compile(computed),
             pace);
+    if (pace != Pace.FREE && !Pace.effects(computed).isEmpty()) {
+      // A join above must not have its hints drop rows before their calls.
+      project = Operator.serial(project::open);
+    }
     return new Planned(
         project, layout, pace == Pace.FREE ? input.traits() : input.traits().withoutSeek());
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import turntable.kernel.eval.Compiler;
+import turntable.kernel.operator.Pace;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -253,8 +254,8 @@ final class Normalizer {
   }
 
   /**
-   * Moves a sort or a limit below a projection that it does not read, so that calls with effects or
-   * costs see only the rows that are returned, in order.
+   * Moves a sort or a limit below a projection that it does not read, so that costly calls see only
+   * the rows that are returned. Calls with an effect keep the order in which the rows came.
    */
   static Plan belowProjection(Plan.SameColumns node) {
     if (!(node.input() instanceof Plan.Project project)) {
@@ -263,14 +264,15 @@ final class Normalizer {
     List<Assignment> computed =
         project.assignments().stream().filter(assignment -> !Terms.passesOn(assignment)).toList();
     BitSet read = Terms.with(new BitSet(), Plans.expressions(node));
-    boolean skipsEffects =
+    List<Expr> values = computed.stream().map(Assignment::value).toList();
+    boolean disturbsEffects =
         node instanceof Plan.Limit limit
-            && limit.offset() != null
-            && computed.stream().anyMatch(it -> Terms.isVolatile(it.value()));
+            ? limit.offset() != null && values.stream().anyMatch(Terms::isVolatile)
+            : !Pace.effects(values).isEmpty();
     Map<Boolean, List<Assignment>> byUse =
         computed.stream().collect(Collectors.partitioningBy(it -> read.get(it.column().id())));
     List<Assignment> later = byUse.getOrDefault(false, List.of());
-    if (skipsEffects || later.isEmpty()) {
+    if (disturbsEffects || later.isEmpty()) {
       return node;
     }
     Plan below = extend(project.input(), byUse.getOrDefault(true, List.of()));

@@ -58,6 +58,10 @@ public record Window(
 
     @Nullable RowStream next() {
       for (Rows rows = sorted.next(); rows != null; rows = sorted.next()) {
+        if (reach == Reach.ROW) {
+          keep(rows);
+          return compute();
+        }
         int start = lastCut(rows);
         if (start > 0) {
           keep(rows.slice(0, start));
@@ -73,9 +77,6 @@ public record Window(
 
     /** The last of these rows before which a chunk may end, or -1. */
     private int lastCut(Rows rows) {
-      if (reach == Reach.ROW) {
-        return rows.size() - 1;
-      }
       RowOrder within = together.between(rows, rows);
       int start = rows.size() - 1;
       while (start > 0 && within.compare(start - 1, start) == 0) {

@@ -170,15 +170,19 @@ final class Ordering {
    * untyped one must be in the last projection.
    */
   private boolean isLate(int item, Expr value) {
-    return !keyItems.contains(item)
-        && (Coercions.isUntyped(value) || scope.binding().isVolatile(value));
+    return !keyItems.contains(item) && (Coercions.isUntyped(value) || runsEveryTime(value));
+  }
+
+  private static boolean runsEveryTime(Expr value) {
+    return Exprs.any(
+        value, node -> node instanceof Expr.Call call && call.function().runsEveryTime());
   }
 
   /** The rows that OFFSET steps over make their volatile calls too. */
   private Plan drawForSkippedRows(Plan rows, List<Field> results) {
     List<Plan.Assignment> drawn = new ArrayList<>();
     results.replaceAll(item -> {
-      if (!scope.binding().isVolatile(item.value())) {
+      if (!runsEveryTime(item.value())) {
         return item;
       }
       drawn.add(scope.binding().assignment(item.name(), item.value()));
