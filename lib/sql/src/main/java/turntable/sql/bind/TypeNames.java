@@ -74,7 +74,7 @@ final class TypeNames {
       if (declared != null) {
         return declared;
       }
-      if (namespace.find(schema, word) != null) {
+      if (namespace.hasRowType(schema, word)) {
         throw SqlException.unsupported("naming the row type of \"" + name.name() + '"');
       }
     }

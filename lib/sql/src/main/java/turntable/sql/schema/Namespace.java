@@ -27,6 +27,11 @@ public interface Namespace {
     return found != null && found.definition() instanceof Definition.Type ? found : null;
   }
 
+  /** Whether the name is also that of a type of rows, unlike an index's or a sequence's. */
+  default boolean hasRowType(String schema, String name) {
+    return find(schema, name) != null;
+  }
+
   /** The only database that a name in a string may state. Null if the text was checked before. */
   default @Nullable String database() {
     return null;

@@ -96,6 +96,13 @@ public final class Names implements Namespace {
   }
 
   @Override
+  public boolean hasRowType(String schema, String name) {
+    Item item = scope.find(entries, schema, name);
+    return (item == null || (item.kind() != Entry.Kind.INDEX && item.kind() != Entry.Kind.SEQUENCE))
+        && find(schema, name) != null;
+  }
+
+  @Override
   public boolean isPlainIndex(String schema, String name) {
     Item item = scope.find(entries, schema, name);
     lookups.add(new Lookup(schema, name, item));

@@ -33,8 +33,11 @@ record SnapshotDefinitions(long position, Entries entries) {
     }
     for (Names.Lookup lookup : plan.lookups()) {
       Item found = lookup.found();
+      // Neither a sequence nor an index has rows of its own at the snapshot.
       if (found != null
-          && (found.kind() == Entry.Kind.SEQUENCE || found.entry().definedAt() == 0)) {
+          && (found.kind() == Entry.Kind.SEQUENCE
+              || found.kind() == Entry.Kind.INDEX
+              || found.entry().definedAt() == 0)) {
         continue;
       }
       Item then = plan.scope().find(entries, lookup.schema(), lookup.name());
@@ -54,13 +57,14 @@ record SnapshotDefinitions(long position, Entries entries) {
   private boolean isNew(Item item) {
     return entries.definitionsAt() <= position
         && entries.byId(item.id()) == null
-        && !item.rel().isRegrouped();
+        && !(item.object() instanceof StoredObject.Rel rel && rel.isRegrouped());
   }
 
   private boolean same(@Nullable Item then, @Nullable Item now, CachedPlan plan) {
     if (then == null
         || now == null
         || then.id() != now.id()
+        || then.kind() == Entry.Kind.INDEX
         || then.entry().definedAt() > position
         || now.rel().regroupedSince(then.rel())
         || isUnpopulated(then) != isUnpopulated(now)
