@@ -11,7 +11,6 @@ import turntable.kernel.eval.Compiler;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
@@ -154,18 +153,12 @@ public enum Pace {
             return result;
           }
         } catch (SqlException e) {
-          if (rows.size() == 1 || !isAboutData(e.state())) {
+          if (rows.size() == 1 || !e.state().isAboutData()) {
             throw e;
           }
           replay = singly(rows).map(step);
         }
       }
-    }
-
-    private static boolean isAboutData(SqlState state) {
-      return state == SqlState.CARDINALITY_VIOLATION
-          || state == SqlState.OUT_OF_MEMORY
-          || state.code().startsWith("22");
     }
   }
 }

@@ -226,12 +226,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   /** Whether the standard views show it: the user must have some right on it. */
   boolean isDisclosed(RelationInfo relation) {
-    Item item = tableOf(relation).item();
-    Rights rights = rights();
-    return item == null
-        || (!isOtherTemp(relation.schema())
-            && Stream.of(Access.Privilege.values())
-                .anyMatch(privilege -> rights.allows(item, privilege)));
+    return Disclosure.ANY_RIGHT.shows(relation, this);
   }
 
   Definitions definitions(boolean pretty) {

@@ -3,6 +3,10 @@ package turntable.proxy.system;
 import static java.util.Objects.requireNonNull;
 import static turntable.proxy.system.Contents.PER_COLUMN;
 import static turntable.proxy.system.Contents.PER_RELATION;
+import static turntable.proxy.system.Disclosure.ANY_RIGHT;
+import static turntable.proxy.system.Disclosure.COLUMN_RIGHT;
+import static turntable.proxy.system.Disclosure.MORE_THAN_SELECT;
+import static turntable.proxy.system.Disclosure.OWNER;
 
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -54,7 +58,7 @@ final class InformationSchema {
                 (schema, directory) -> directory.roleName(Directory.ownerId(schema.access()))));
     add.accept(
         "tables",
-        ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "rv")), r -> r)
+        ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "rv", ANY_RIGHT)), r -> r)
             .with(
                 "table_type",
                 r ->
@@ -65,8 +69,11 @@ final class InformationSchema {
             .constant("is_typed", false));
     add.accept(
         "views",
-        ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "v")), r -> r)
-            .with("view_definition", (r, directory) -> ViewText.of(r, false, directory))
+        ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "v", ANY_RIGHT)), r -> r)
+            .with(
+                "view_definition",
+                (r, directory) ->
+                    OWNER.shows(r, directory) ? ViewText.of(r, false, directory) : null)
             .constant("check_option", "NONE")
             .with("is_updatable is_insertable_into", InformationSchema::isWritable)
             .constant(
@@ -77,7 +84,8 @@ final class InformationSchema {
         "sequences",
         new Contents<>(
                 PER_RELATION,
-                seek -> relations(seek, "S").filter(r -> !isOfIdentity(r, seek.directory())))
+                seek ->
+                    relations(seek, "S", ANY_RIGHT).filter(r -> !isOfIdentity(r, seek.directory())))
             .database("sequence_catalog")
             .named("sequence_schema", "sequence_name", r -> r)
             .with("data_type", r -> Types.displayName(RelationCatalogs.sequence(r).type()))
@@ -90,8 +98,8 @@ final class InformationSchema {
             .with("minimum_value", r -> Long.toString(RelationCatalogs.sequence(r).min()))
             .with("maximum_value", r -> Long.toString(RelationCatalogs.sequence(r).max())));
     registerConstraints(add);
-    add.accept("table_privileges", grants());
-    add.accept("role_table_grants", grants());
+    add.accept("table_privileges", grants(true));
+    add.accept("role_table_grants", grants(false));
   }
 
   private static boolean isWritable(RelationInfo relation, Directory directory) {
@@ -109,7 +117,9 @@ final class InformationSchema {
     add.accept(
         "table_constraints",
         ofTables(
-                ofConstraints(new Contents<>(PER_RELATION, InformationSchema::constraints), c -> c),
+                ofConstraints(
+                    new Contents<>(PER_RELATION, seek -> constraints(seek, MORE_THAN_SELECT)),
+                    c -> c),
                 ConstraintInfo::table)
             .with("constraint_type", ConstraintInfo::typeName)
             .with("is_deferrable", ConstraintInfo::deferrable)
@@ -120,7 +130,7 @@ final class InformationSchema {
         "check_constraints",
         ofConstraints(
                 new Contents<>(
-                    PER_RELATION, seek -> constraints(seek).filter(c -> c.kind() == 'c')),
+                    PER_RELATION, seek -> constraints(seek, OWNER).filter(c -> c.kind() == 'c')),
                 c -> c)
             .with(
                 "check_clause",
@@ -144,7 +154,8 @@ final class InformationSchema {
         ForeignKeyCatalogs.referential(
             ofConstraints(
                 new Contents<>(
-                    PER_RELATION, seek -> constraints(seek).filter(c -> c.kind() == 'f')),
+                    PER_RELATION,
+                    seek -> constraints(seek, MORE_THAN_SELECT).filter(c -> c.kind() == 'f')),
                 c -> c)));
   }
 
@@ -169,7 +180,7 @@ final class InformationSchema {
             PER_RELATION,
             seek ->
                 Stream.concat(
-                        constraints(seek).filter(key -> key.kind() != 'f'),
+                        constraints(seek, COLUMN_RIGHT).filter(key -> key.kind() != 'f'),
                         foreignKeys(seek.directory()))
                     .flatMap(key ->
                         IntStream.range(0, key.columnIds().size())
@@ -187,7 +198,7 @@ final class InformationSchema {
         .map(key -> key.foreignKey().child().tableId())
         .distinct()
         .flatMap(id -> Stream.ofNullable(directory.relation(id)))
-        .filter(directory::isDisclosed)
+        .filter(table -> COLUMN_RIGHT.shows(table, directory))
         .flatMap(table -> ForeignKeyCatalogs.of(table, directory));
   }
 
@@ -196,7 +207,8 @@ final class InformationSchema {
     Contents<UsedColumn> contents =
         new Contents<>(
             PER_RELATION,
-            seek -> relations(seek, "r").flatMap(table -> usedColumns(table, seek.directory())));
+            seek ->
+                relations(seek, "r", OWNER).flatMap(table -> usedColumns(table, seek.directory())));
     return ofTables(contents, UsedColumn::table)
         .database("constraint_catalog")
         .with("constraint_schema", UsedColumn::schema)
@@ -224,14 +236,20 @@ final class InformationSchema {
                             key.name()))));
   }
 
-  private static Contents<TableGrant> grants() {
+  /** Those that the role gave or holds, and with {@code toPublic} also everyone's. */
+  private static Contents<TableGrant> grants(boolean toPublic) {
     Contents<TableGrant> contents =
         new Contents<>(
             PER_COLUMN,
             seek ->
-                relations(seek, "rv")
+                relations(seek, "rv", ANY_RIGHT)
                     .flatMap(r ->
                         Grants.all(seek.directory().access(r), r.kind())
+                            .filter(grant ->
+                                OWNER.shows(r, seek.directory())
+                                    || (grant.grantee() == Access.PUBLIC
+                                        ? toPublic
+                                        : seek.directory().rights().memberOf(grant.grantee())))
                             .map(grant -> new TableGrant(r, grant))));
     return ofTables(contents, TableGrant::table)
         .with("grantor", (g, directory) -> directory.ownerName(g.table()))
@@ -251,7 +269,8 @@ final class InformationSchema {
 
   private static Contents<ColumnInfo> columns() {
     return ofTables(
-            new Contents<>(PER_COLUMN, seek -> relations(seek, "rv").flatMap(ColumnInfo::of)),
+            new Contents<>(
+                PER_COLUMN, seek -> relations(seek, "rv", COLUMN_RIGHT).flatMap(ColumnInfo::of)),
             ColumnInfo::relation)
         .with("column_name", c -> c.column().name())
         .with("ordinal_position", c -> c.column().id())
@@ -418,14 +437,14 @@ final class InformationSchema {
                     .anyMatch(right -> session.allowed(session.currentUser(), item, right)));
   }
 
-  private static Stream<RelationInfo> relations(Seek seek, String kinds) {
+  private static Stream<RelationInfo> relations(Seek seek, String kinds, Disclosure needed) {
     return seek.relations()
-        .filter(r -> kinds.indexOf(r.kind()) >= 0 && seek.directory().isDisclosed(r));
+        .filter(r -> kinds.indexOf(r.kind()) >= 0 && needed.shows(r, seek.directory()));
   }
 
   /** The standard counts each NOT NULL as a CHECK. */
-  private static Stream<ConstraintInfo> constraints(Seek seek) {
-    return relations(seek, "r")
+  private static Stream<ConstraintInfo> constraints(Seek seek, Disclosure needed) {
+    return relations(seek, "r", needed)
         .flatMap(table ->
             Stream.concat(
                 ConstraintInfo.of(table, seek.directory()),

@@ -5,9 +5,13 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
+import turntable.metadata.DatabaseRights;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.Rights;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Access.Privilege;
 import turntable.sql.type.Types;
 
 /** Estimates sizes in bytes from row counts and column types, since a proxy reads no files. */
@@ -30,8 +34,10 @@ record Sizes(Directory directory, Catalog catalog) {
 
   @Nullable Long ofDatabase(Object nameOrId) {
     return DatabaseInfo.find(nameOrId, directory)
-        .map(database -> directory.entries().in(database.id()))
-        .map(entries -> {
+        .map(database -> {
+          Entries entries = directory.entries().in(database.id());
+          DatabaseRights.require(
+              new Rights(entries, directory.rights().roleId()), Privilege.CONNECT, database.name());
           long[] ids =
               entries
                   .ofKind(Entry.Kind.TABLE)
