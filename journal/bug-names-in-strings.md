@@ -13,7 +13,4 @@ whole row is stored as `t.*` and follows a rename, and an index over one is refu
 **Test.** `cases/stored-texts.txt`.
 
 **Independent try.** It found that arrays of `regclass` used the caller's path, and that an index or a type in a string could be dropped. Those are
-mended. It also found that `nextval('q'::text)`, which PostgreSQL looks up at each call, is fixed like any other name. That is open: an engine can
-only draw from a sequence that is known when the statement is bound.
-
-**Open.** What an earlier release stored is the known issue `old-names-in-strings`, which `StoredNamesTest` shows on a backup by bb3bc28b.
+mended. It also found [a text that was tied too early](bug-nextval-of-text.md). What earlier releases stored is [tied at the upgrade](bug-old-names-in-strings.md).

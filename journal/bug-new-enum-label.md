@@ -4,6 +4,8 @@
 
 **Cause.** The staged type is complete, and nothing marks its new labels.
 
-**Open.** No fix was tried. The manual promises this use, so a refusal would break migrations that work today, and nothing wrong is stored: the label and its rows commit together.
+**Fix.** A label that is added inside a transaction is marked, and each way from a text or a position to its value gives `55P04`. The commit takes the mark off.
 
-**Test.** `cases/new-labels.txt`, expected to fail.
+**Cost.** A migration that adds a label and uses it in one transaction must commit between the two, as on PostgreSQL 15. Definitions have format 5.
+
+**Test.** `cases/new-labels.txt`.

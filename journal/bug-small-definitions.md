@@ -14,14 +14,6 @@
 | `MOVE 0` on a `NO SCROLL` cursor was `55000` | It went back and forth. It now stays. | `small-statements.txt` |
 | A dotted setting was unknown once its value was undone | The session now remembers the name. | `small-statements.txt` |
 
-A cast to an enum written as a function, a unique index that repeats a column, and a view that reads itself never worked, and now give `0A000`.
+A cast to an enum written as a function and a view that reads itself never worked, and now give `0A000`.
 
 An independent try at the fixes for partitions and sequence types held.
-
-## Still open
-
-Each has an open case in `small-statements.txt`. None was attempted beyond reading the code.
-
-- `deferred-old-orphan`: deferred checks go by value. Going by row needs the writer to report row ids with each key.
-  The primary key would not do: a later change of it is not reported, so a new orphan could pass.
-- `truncate-pending-checks`: a pending check knows its table but not its partition. Refusing for the whole table would break loads that truncate one partition after another.

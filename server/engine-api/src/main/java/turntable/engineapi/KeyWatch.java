@@ -1,18 +1,25 @@
 package turntable.engineapi;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.PartitionBounds;
 
 /**
- * Asks a write to report how it changed some columns, for a foreign key. The report is distinct
- * rows in the encoding of {@link Values}.
+ * Asks a write to report how it changed some columns, for a foreign key, in a {@link KeyReport}.
  *
  * @param columns their places in the table
  * @param referenced if so, a row is a key without NULLs that went away, followed by what it was
  *     changed to unless it was deleted. Otherwise it is a key that came, and is not all NULL.
+ * @param deferred whether the checks will wait beyond the statement
+ * @param partitions for those that will, if the table is divided
  */
-public record KeyWatch(List<Integer> columns, boolean referenced) {
+public record KeyWatch(
+    List<Integer> columns,
+    boolean referenced,
+    boolean deferred,
+    @Nullable PartitionBounds partitions) {
   /** For one statement, and for all that a transaction leaves to its commit. */
   public static final int MAX_BYTES = 32 << 20;
 

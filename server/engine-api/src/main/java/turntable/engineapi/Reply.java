@@ -25,7 +25,7 @@ public sealed interface Reply {
       Rows returned,
       @Nullable StagedPart staged,
       @Nullable Sealed sealed,
-      List<byte[]> keyReports)
+      List<KeyReport> keyReports)
       implements Reply {
     public Written(
         long count, Rows returned, @Nullable StagedPart staged, @Nullable Sealed sealed) {

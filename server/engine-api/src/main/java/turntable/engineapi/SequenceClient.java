@@ -7,6 +7,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
+import turntable.engineapi.SequenceProtocol.Swap;
 import turntable.engineapi.SequenceProtocol.Turn;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
@@ -42,7 +43,32 @@ public record SequenceClient(
     void excuse(long nanos);
   }
 
-  public SequenceRef.Drawn draw(SequenceRef sequence, long alteration, int count) {
+  /** Gives at least one value. {@code cache} reaches the values that the session has in hand. */
+  public SequenceRef.Drawn draw(
+      SequenceRef sequence, long alteration, int count, Function<Swap, SequenceRef.Drawn> cache) {
+    if (sequence.cache() == 1) {
+      return draw(sequence, alteration, count);
+    }
+    // Even a value in hand waits for an alteration, and holds off the next.
+    long alterations = send(sequence, alteration, new SequenceRequest.Draw(0)).alterations();
+    SequenceRef.Drawn inHand =
+        cache.apply(
+            new Swap(sequence.id(), alterations, alteration, count, SequenceRef.Drawn.NONE));
+    if (inHand.count() > 0) {
+      return inHand;
+    }
+    SequenceRef.Drawn drawn =
+        draw(
+            sequence,
+            alteration,
+            (int)
+                Math.min(
+                    Integer.MAX_VALUE, Math.ceilDiv(count, sequence.cache()) * sequence.cache()));
+    var _ = cache.apply(new Swap(sequence.id(), alterations, alteration, 0, drawn.after(count)));
+    return drawn.upTo(count);
+  }
+
+  private SequenceRef.Drawn draw(SequenceRef sequence, long alteration, int count) {
     SequenceReply.Done done = send(sequence, alteration, new SequenceRequest.Draw(count));
     SequenceState state = done.state();
     if (done.drawn() == 0) {

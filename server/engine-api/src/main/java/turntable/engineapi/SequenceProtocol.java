@@ -2,10 +2,11 @@ package turntable.engineapi;
 
 import turntable.catalog.api.SequenceReply;
 import turntable.net.Method;
+import turntable.sql.type.SequenceRef;
 
 /**
  * What nodes ask each other so that a sequence's users and its alterations wait for one another.
- * None of it is sent while no sequence is being altered.
+ * None of it is sent while no sequence is being altered, but for those that have a cache.
  */
 public final class SequenceProtocol {
   /** Asks a proxy which of its transactions have used a sequence. */
@@ -19,6 +20,10 @@ public final class SequenceProtocol {
   /** Asks a request's proxy what to do about a sequence that another holds. */
   public static final Method<Blocked, Turn> TURN =
       Method.of("proxy.sequenceTurn", Blocked.class, Turn.class);
+
+  /** Asks a request's proxy for values that its session has in hand. */
+  public static final Method<OfSession, SequenceRef.Drawn> CACHED =
+      Method.of("proxy.sequenceCache", OfSession.class, SequenceRef.Drawn.class);
 
   /** Asks an engine whether a request has drawn from a sequence. */
   public static final Method<OfSequence, Drawing> DRAWING =
@@ -43,6 +48,19 @@ public final class SequenceProtocol {
   }
 
   public record Blocked(long request, long sequenceId, SequenceReply.Held held) {}
+
+  public record OfSession(long request, Swap swap) {}
+
+  /**
+   * Takes up to {@code wanted} values from a session's cache, or with none wanted puts {@code
+   * spare} there.
+   *
+   * @param alterations how often the sequence has been altered. Values from before the last time
+   *     are void.
+   * @param own the transaction's latest alteration of it, or zero
+   */
+  public record Swap(
+      long sequenceId, long alterations, long own, int wanted, SequenceRef.Drawn spare) {}
 
   public enum Turn {
     /** A client is keeping the sequence. */

@@ -133,9 +133,6 @@ public record PartitionTree(Entries entries, Item table) {
   public Stream<Item> alike(Item index, Item member) {
     StoredObject.Index wanted = (StoredObject.Index) index.object();
     return indexes(member).stream()
-        .filter(item ->
-            item.object() instanceof StoredObject.Index each
-                && each.kind() == wanted.kind()
-                && each.text().equals(wanted.text()));
+        .filter(item -> item.object() instanceof StoredObject.Index each && each.isLike(wanted));
   }
 }

@@ -129,7 +129,7 @@ public final class ProxyNode implements AutoCloseable {
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
     // The first id waits for the catalog, which no statement's deadline allows for.
     ids.next();
-    DeclaredIndexes.ensure(services, MAX_START_WAIT);
+    OldDefinitions.ensure(services, MAX_START_WAIT);
     TemporarySchema.discardOrphans(services);
     services.databases().withdrawUnused();
     listener = new Listener(loops, tls, services.memory(), new Login(services)::serve);

@@ -7,21 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
-import turntable.sql.parse.Parser;
 import turntable.sql.plan.Expr;
-import turntable.sql.schema.Access;
-import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
-import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.Expression.Cast;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.Expression.Literal;
 import turntable.sql.syntax.Expression.LiteralKind;
@@ -88,13 +82,9 @@ final class CallBinder {
 
   private static Expr plain(String name, boolean exists, FunctionCall call, Scope scope) {
     Binding binding = scope.binding();
-    Literal sequence =
-        name.equals("nextval") && call.arguments().size() == 1
-            ? literalName(call.arguments().getFirst())
-            : null;
-    if (sequence != null) {
-      Literals.noteConversion(scope.bind(sequence), SqlType.of(TypeKind.REGCLASS));
-      return nextValue(sequence.text(), binding);
+    Expr drawn = SequenceCalls.bind(call, scope);
+    if (drawn != null) {
+      return drawn;
     }
     List<Expr> arguments = scope.bind(positional(name, call));
     if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {
@@ -222,31 +212,5 @@ final class CallBinder {
           "function " + name + " with these argument names does not exist");
     }
     return arguments;
-  }
-
-  private static @Nullable Literal literalName(Expression argument) {
-    return switch (argument) {
-      case Cast cast when Set.of("regclass", "text").contains(cast.type().name().name()) ->
-          literalName(cast.operand());
-      case Literal literal when literal.kind() == LiteralKind.STRING -> literal;
-      default -> null;
-    };
-  }
-
-  /** The sequence is found now, so that an engine needs no catalog to draw from it. */
-  private static Expr nextValue(String text, Binding binding) {
-    Relation relation =
-        binding.slots().find(Parser.parseRelationName(text, binding.slots().database()));
-    if (!(relation.definition() instanceof Definition.Sequence sequence)) {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE, '"' + relation.name() + "\" is not a sequence");
-    }
-    binding.slots().need(relation, Access.Privilege.USAGE);
-    List<Expr> arguments = new ArrayList<>();
-    LongStream.of(
-            relation.id(), sequence.origin(), sequence.increment(), sequence.min(), sequence.max())
-        .forEach(value -> arguments.add(new Expr.Constant(value, SqlType.INT8)));
-    arguments.add(new Expr.Constant(relation.name(), SqlType.TEXT));
-    return binding.call(Functions.nextValue(), arguments);
   }
 }

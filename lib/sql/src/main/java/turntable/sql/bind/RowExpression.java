@@ -25,7 +25,7 @@ import turntable.sql.type.SqlType;
  * What is known of an expression in a table's definition.
  *
  * @param columns those that it reads
- * @param immutable whether the row alone decides its value
+ * @param immutable whether PostgreSQL takes the row alone to decide its value
  * @param canFail whether some row may make it raise an error
  */
 public record RowExpression(
@@ -67,14 +67,17 @@ public record RowExpression(
         Exprs.freeColumns(value).stream()
             .map(column -> columns.get(row.indexOf(new Expr.Reference(column))))
             .toList(),
-        isImmutable(value),
+        !anyCall(value, function -> !isImmutable(function) && !isAgeOfInstants(function)),
         anyCall(value, function -> !function.isTotal()));
   }
 
-  private static boolean isImmutable(Expr value) {
-    return !anyCall(
-        value,
-        function -> !PlanningTime.computes(function) && !function.name().equals(DomainCast.NAME));
+  private static boolean isImmutable(ScalarFunction function) {
+    return PlanningTime.computes(function) || function.name().equals(DomainCast.NAME);
+  }
+
+  /** PostgreSQL marks it immutable, although the time zone can change its value. */
+  private static boolean isAgeOfInstants(ScalarFunction function) {
+    return function.name().equals("age") && function.parameters().size() == 2;
   }
 
   /**
@@ -82,7 +85,8 @@ public record RowExpression(
    * releases stored indexes that do not.
    */
   public static boolean isFixed(Expr value) {
-    return isImmutable(value) && !Exprs.any(value, RowExpression::isOpenLiteral);
+    return !anyCall(value, function -> !isImmutable(function))
+        && !Exprs.any(value, RowExpression::isOpenLiteral);
   }
 
   private static boolean isOpenLiteral(Expr node) {

@@ -80,6 +80,18 @@ final class Slots {
     throw MissingRelations.error(name).at(name.position());
   }
 
+  /** What a name means to the session, even inside a view, which does not come to rest on it. */
+  @Nullable Relation findForCaller(QualifiedName name) {
+    for (String schema : name.schema() != null ? List.of(name.schema()) : namespace.searchPath()) {
+      Relation relation = namespace.find(schema, name.name());
+      if (relation != null && !(relation.definition() instanceof Definition.Type)) {
+        dependencies.put(relation.id(), relation);
+        return relation;
+      }
+    }
+    return null;
+  }
+
   /**
    * Inside a view, the id of the stored relation that a string names. Otherwise, and for any other
    * string, it is null, and the session reads the string.

@@ -2,10 +2,12 @@ package turntable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,34 @@ public record StoredText(Namespace namespace, Environment session) {
                 : "");
   }
 
+  /**
+   * Puts the names in a stored expression's strings in their stored form. {@code stored} gives null
+   * for one that is to stay.
+   */
+  public String withNames(
+      String text,
+      @Nullable Relation table,
+      SqlType type,
+      BiFunction<TypeKind, String, @Nullable String> stored) {
+    Set<Integer> known = RelationLiterals.positions(text);
+    Map<Integer, String> edits = new HashMap<>();
+    literalsOf(Parser.parseExpression(text), table, type)
+        .forEach((position, literal) -> {
+          String name =
+              literal.isString() && !literal.type().array()
+                  ? stored.apply(literal.type().kind(), literal.text())
+                  : null;
+          if (name != null) {
+            edits.put(position, nameLiteral(name, literal.type(), known.contains(position)));
+          }
+        });
+    return TokenEdits.replace(text, edits);
+  }
+
+  private static String nameLiteral(String name, SqlType type, boolean underCast) {
+    return Identifiers.literal(name) + (underCast ? "" : "::" + Types.sqlName(type));
+  }
+
   /** The relations that the strings of a stored text name, but for indexes and the system's. */
   public List<Relation> namedIn(String stored) {
     return RelationLiterals.in(stored).stream()
@@ -125,8 +155,7 @@ public record StoredText(Namespace namespace, Environment session) {
       if (volatility == Volatility.SESSION) {
         edits.put(
             position,
-            Identifiers.literal(storedName(literal.text(), type))
-                + (known.contains(position) ? "" : "::" + Types.sqlName(type)));
+            nameLiteral(storedName(literal.text(), type), type, known.contains(position)));
       } else if (volatility != Volatility.IMMUTABLE || type.kind() == TypeKind.ENUM) {
         TypeCodec codec = Types.codec(type);
         edits.put(

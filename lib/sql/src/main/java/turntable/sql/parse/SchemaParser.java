@@ -182,11 +182,13 @@ final class SchemaParser {
   static IndexShape indexShape(Tokens in) {
     String method = in.accept("using") ? in.name() : IndexShape.BTREE;
     List<IndexShape.Key> keys = in.parenthesizedList(SchemaParser::indexKey);
-    List<String> included = TableParser.indexOptions(in);
+    IndexShape laidOut =
+        TableParser.indexOptions(in, new IndexShape(method, keys, List.of(), List.of(), null));
     return new IndexShape(
         method,
         keys,
-        included,
+        laidOut.included(),
+        laidOut.storage(),
         in.accept("where") ? in.sourced(ExpressionParser::expression) : null);
   }
 
@@ -274,7 +276,8 @@ final class SchemaParser {
             numbers.get("start"),
             numbers.get("increment"),
             numbers.get("minvalue"),
-            numbers.get("maxvalue")),
+            numbers.get("maxvalue"),
+            numbers.get("cache")),
         Set.copyOf(unlimited),
         restart);
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange;
@@ -236,9 +237,7 @@ final class TableParser {
     in.expect("identity");
     int position = in.position();
     SequenceOptions options =
-        in.at("(")
-            ? in.parenthesized(SchemaParser::sequenceOptions)
-            : new SequenceOptions(null, null, null, null, null, null);
+        in.at("(") ? in.parenthesized(SchemaParser::sequenceOptions) : SequenceOptions.NONE;
     if (options.type() != null) {
       throw Tokens.syntaxError("conflicting or redundant options", position);
     }
@@ -279,13 +278,17 @@ final class TableParser {
     if (in.accept("check")) {
       Sourced<Expression> condition =
           in.parenthesized(t -> t.sourced(ExpressionParser::expression));
-      in.accept("no", "inherit");
-      constraint = new CheckConstraint(name, condition, in.accept("not", "valid"));
+      boolean noInherit = in.accept("no", "inherit");
+      boolean notValid = in.accept("not", "valid");
+      constraint =
+          new CheckConstraint(name, condition, noInherit || in.accept("no", "inherit"), notValid);
     } else {
       boolean primary = in.accept("primary");
       in.expect(primary ? "key" : "unique");
       nullsDistinct(in);
-      constraint = new KeyConstraint(name, primary, columns.apply(in), indexOptions(in));
+      constraint =
+          new KeyConstraint(
+              name, primary, indexOptions(in, IndexShape.ofColumns(columns.apply(in))));
     }
     in.accept("not", "deferrable");
     in.accept("initially", "immediate");
@@ -302,13 +305,13 @@ final class TableParser {
     }
   }
 
-  /** Reads the clauses that say how to lay out an index, and returns the included columns. */
-  static List<String> indexOptions(Tokens in) {
+  /** Reads the clauses that say how to lay out an index. */
+  static IndexShape indexOptions(Tokens in, IndexShape keys) {
     List<String> included = in.accept("include") ? keyColumns(in) : List.of();
     nullsDistinct(in);
-    storageOptions(in);
+    List<Option> storage = storageOptions(in);
     in.accept("using", "index");
     tablespace(in);
-    return included;
+    return new IndexShape(keys.method(), keys.keys(), included, storage, null);
   }
 }

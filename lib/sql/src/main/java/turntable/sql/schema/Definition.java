@@ -135,6 +135,7 @@ public sealed interface Definition {
    * @param origin its first value. Once it has been used, the catalog knows where it stands.
    * @param ownerColumnId null if it has no owner, or only the table was recorded
    * @param declaredType null if only its limits were recorded
+   * @param declaredCache null if none was recorded
    */
   record Sequence(
       long start,
@@ -144,14 +145,21 @@ public sealed interface Definition {
       long max,
       long ownerTableId,
       @Since(4) @Nullable Integer ownerColumnId,
-      @Since(4) @Nullable SqlType declaredType)
+      @Since(4) @Nullable SqlType declaredType,
+      @Since(5) @Nullable Long declaredCache)
       implements Definition {
     public SequenceRef ref(long id, String name) {
-      return new SequenceRef(id, origin, increment, min, max, name);
+      return new SequenceRef(id, origin, increment, min, max, name, cache());
+    }
+
+    /** How many values a session takes at once. */
+    public long cache() {
+      return Objects.requireNonNullElse(declaredCache, 1L);
     }
 
     public Sequence ownedBy(long tableId, @Nullable Integer columnId) {
-      return new Sequence(start, origin, increment, min, max, tableId, columnId, declaredType);
+      return new Sequence(
+          start, origin, increment, min, max, tableId, columnId, declaredType, declaredCache);
     }
 
     /** Where none was recorded, the limits tell it unless they were chosen by hand. */
@@ -301,7 +309,13 @@ public sealed interface Definition {
   record IndexPart(
       int columnId, @Nullable String expression, boolean descending, boolean nullsFirst) {}
 
-  record Check(String name, String expression) {
+  record Check(String name, String expression, @Since(5) List<Trait> traits) {
+    /** As a definition lists them. Every row keeps a check all the same. */
+    public enum Trait {
+      NO_INHERIT,
+      NOT_VALID
+    }
+
     /**
      * The name of the check that computes a table's indexed expressions for their errors. It is
      * never false.
@@ -314,6 +328,23 @@ public sealed interface Definition {
     /** The name of the check that each partitioned table has. */
     public static final String HAS_PARTITION =
         OF_PARTITION + "no partition of the table was found for the row";
+
+    public Check(String name, String expression) {
+      this(name, expression, List.of());
+    }
+
+    public Check withName(String changed) {
+      return new Check(changed, expression, traits);
+    }
+
+    public Check withExpression(String changed) {
+      return new Check(name, changed, traits);
+    }
+
+    public Check validated() {
+      return new Check(
+          name, expression, traits.stream().filter(trait -> trait != Trait.NOT_VALID).toList());
+    }
 
     public boolean isConstraint() {
       return !name.equals(OF_INDEXES) && !name.startsWith(OF_PARTITION);

@@ -1,5 +1,7 @@
 package turntable.sql.schema;
 
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,6 +55,13 @@ public record Partition(long parentId, List<Datum> from, List<Datum> to) {
           : kind.compareTo(other.kind);
     }
 
+    private int compareToValue(
+        @Nullable Object other, SqlType type, IdentityHashMap<Datum, Object> read) {
+      return kind == Kind.VALUE && other != null
+          ? Types.codec(type).compare(read.computeIfAbsent(this, _ -> value(type)), other)
+          : kind.compareTo(other == null ? Kind.NULL : Kind.VALUE);
+    }
+
     /** The value as a session shows it. */
     public String shown(SqlType type, Environment session) {
       return Types.codec(type).toText(value(type), session);
@@ -69,13 +78,33 @@ public record Partition(long parentId, List<Datum> from, List<Datum> to) {
     return from.isEmpty();
   }
 
-  /** Whether a key's values are within the bounds. Not for the default partition. */
-  boolean has(List<Datum> values, List<Definition.TableColumn> key) {
-    return to.isEmpty()
-        ? from.stream().anyMatch(each -> compare(List.of(each), values, key) == 0)
-        : values.stream().noneMatch(value -> value.kind == Kind.NULL)
-            && compare(from, values, key) <= 0
-            && compare(values, to, key) < 0;
+  /**
+   * Whether a key's values are within the bounds. Not for the default partition. {@code read} keeps
+   * the bounds' values between calls.
+   */
+  boolean has(
+      @Nullable Object[] values,
+      List<Definition.TableColumn> key,
+      IdentityHashMap<Datum, Object> read) {
+    if (to.isEmpty()) {
+      return from.stream()
+          .anyMatch(each -> each.compareToValue(values[0], key.getFirst().type(), read) == 0);
+    }
+    return !Arrays.asList(values).contains(null)
+        && compareToValues(to, values, key, read) > 0
+        && compareToValues(from, values, key, read) <= 0;
+  }
+
+  private static int compareToValues(
+      List<Datum> end,
+      @Nullable Object[] values,
+      List<Definition.TableColumn> key,
+      IdentityHashMap<Datum, Object> read) {
+    int order = 0;
+    for (int i = 0; order == 0 && i < values.length; i++) {
+      order = end.get(i).compareToValue(values[i], key.get(i).type(), read);
+    }
+    return order;
   }
 
   public boolean overlaps(Partition other, List<Definition.TableColumn> key) {

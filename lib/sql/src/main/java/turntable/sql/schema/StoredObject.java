@@ -19,6 +19,10 @@ public sealed interface StoredObject {
     }
   }
 
+  static boolean hasOlderFormat(byte[] bytes) {
+    return bytes[0] < StoredObjectFormat.VERSION;
+  }
+
   /**
    * A table, view, sequence or type.
    *
@@ -146,6 +150,15 @@ public sealed interface StoredObject {
       implements StoredObject {
     public boolean isConstraint() {
       return kind == IndexKind.PRIMARY_KEY || kind == IndexKind.UNIQUE_CONSTRAINT;
+    }
+
+    /** Whether they are the same but for their tables and storage parameters. */
+    public boolean isLike(Index other) {
+      return kind == other.kind && (text.equals(other.text) || bareText().equals(other.bareText()));
+    }
+
+    private String bareText() {
+      return text.contains(" WITH (") ? Parser.parseIndexShape(text).withoutStorage().text() : text;
     }
 
     /**

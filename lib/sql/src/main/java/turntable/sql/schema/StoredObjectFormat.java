@@ -13,7 +13,7 @@ import turntable.sql.SqlState;
 
 /** A version byte, the object, and a checksum of both. */
 final class StoredObjectFormat {
-  private static final int VERSION = 4;
+  static final int VERSION = 5;
 
   /** For each version, from the first. */
   private static final List<Codec<StoredObject>> CODECS =

@@ -13,7 +13,11 @@ import turntable.sql.parse.Identifiers;
 
 /** What follows the table's name in CREATE INDEX. */
 public record IndexShape(
-    String method, List<Key> keys, List<String> included, @Nullable Sourced<Expression> where) {
+    String method,
+    List<Key> keys,
+    List<String> included,
+    List<Statement.Option> storage,
+    @Nullable Sourced<Expression> where) {
 
   public static final String BTREE = "btree";
 
@@ -46,7 +50,7 @@ public record IndexShape(
   }
 
   /** That of a primary key or a unique constraint. */
-  public static IndexShape ofColumns(List<String> columns, List<String> included) {
+  public static IndexShape ofColumns(List<String> columns) {
     return new IndexShape(
         BTREE,
         columns.stream()
@@ -59,8 +63,14 @@ public record IndexShape(
                     false,
                     false))
             .toList(),
-        included,
+        List.of(),
+        List.of(),
         null);
+  }
+
+  /** What it is besides its storage parameters, which change nothing. */
+  public IndexShape withoutStorage() {
+    return new IndexShape(method, keys, included, List.of(), where);
   }
 
   /** Of each key and each included column; an expression goes by its function's name. */
@@ -101,6 +111,7 @@ public record IndexShape(
             .map(each -> key.apply(each.value()) + sorting(each))
             .collect(Collectors.joining(", ", "USING " + method + " (", ")"))
         + includeClause(name)
+        + storageClause()
         + (where == null ? "" : " WHERE " + condition.apply(where));
   }
 
@@ -112,6 +123,19 @@ public record IndexShape(
             .map(name)
             .map(Identifiers::quote)
             .collect(Collectors.joining(", ", " INCLUDE (", ")"));
+  }
+
+  private String storageClause() {
+    return storage.isEmpty()
+        ? ""
+        : storage.stream()
+            .map(option -> {
+              String value = option.valueOrTrue();
+              return Identifiers.quote(option.name())
+                  + "="
+                  + (Identifiers.quote(value).equals(value) ? value : Identifiers.literal(value));
+            })
+            .collect(Collectors.joining(", ", " WITH (", ")"));
   }
 
   private static String sorting(Key key) {

@@ -46,7 +46,11 @@ public sealed interface SchemaChange extends Statement {
       @Nullable Long start,
       @Nullable Long increment,
       @Nullable Long min,
-      @Nullable Long max) {}
+      @Nullable Long max,
+      @Nullable Long cache) {
+    public static final SequenceOptions NONE =
+        new SequenceOptions(null, null, null, null, null, null, null);
+  }
 
   record IdentitySpec(boolean always, SequenceOptions options) {}
 
@@ -71,12 +75,12 @@ public sealed interface SchemaChange extends Statement {
     @Nullable String name();
   }
 
-  record KeyConstraint(
-      @Nullable String name, boolean primary, List<String> columns, List<String> included)
+  record KeyConstraint(@Nullable String name, boolean primary, IndexShape shape)
       implements Constraint {}
 
   /** With {@code notValid}, the rows that are there already need not pass. */
-  record CheckConstraint(@Nullable String name, Sourced<Expression> condition, boolean notValid)
+  record CheckConstraint(
+      @Nullable String name, Sourced<Expression> condition, boolean noInherit, boolean notValid)
       implements Constraint {}
 
   /**

@@ -29,7 +29,11 @@ public sealed interface Statement
    *
    * @param values empty for a bare name, several for a list of columns; a star is {@code *}
    */
-  record Option(String name, List<String> values) {}
+  record Option(String name, List<String> values) {
+    public String valueOrTrue() {
+      return values.isEmpty() ? "true" : values.getFirst();
+    }
+  }
 
   sealed interface TransactionControl extends Statement {}
 

@@ -40,7 +40,7 @@ record EnumCodec(NamedType.Enumeration type) implements LongCodec {
           SqlState.INVALID_TEXT_REPRESENTATION,
           "invalid input value for enum " + Identifiers.quote(type.name()) + ": \"" + text + '"');
     }
-    return label.rank();
+    return type.valueOf(label);
   }
 
   @Override

@@ -3,6 +3,10 @@ package turntable.sql.type;
 import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.net.Since;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 
@@ -66,6 +70,20 @@ public sealed interface NamedType {
       return null;
     }
 
+    /** The value that a label stands for. */
+    public long valueOf(Label label) {
+      if (label.uncommitted() != null) {
+        throw new SqlException(
+                SqlState.UNSAFE_NEW_ENUM_VALUE_USAGE,
+                "unsafe use of new value \""
+                    + label.text()
+                    + "\" of enum type "
+                    + Identifiers.quote(name))
+            .with('H', "New enum values must be committed before they can be used.");
+      }
+      return label.rank();
+    }
+
     @Override
     public SqlType type() {
       return SqlType.of(TypeKind.ENUM).as(this);
@@ -95,8 +113,21 @@ public sealed interface NamedType {
     }
   }
 
-  /** {@code oid} and {@code sortOrder} are for pg_enum. */
-  record Label(long rank, String text, long oid, double sortOrder) {}
+  /**
+   * {@code oid} and {@code sortOrder} are for pg_enum.
+   *
+   * @param uncommitted true while the transaction that has added it is open, and otherwise null
+   */
+  record Label(
+      long rank, String text, long oid, double sortOrder, @Since(5) @Nullable Boolean uncommitted) {
+    public Label(long rank, String text, long oid, double sortOrder) {
+      this(rank, text, oid, sortOrder, null);
+    }
+
+    public Label with(String newText, double newOrder) {
+      return new Label(rank, newText, oid, newOrder, uncommitted);
+    }
+  }
 
   /** The values of {@code base} that pass the checks, which call them {@code value}. */
   record Domain(

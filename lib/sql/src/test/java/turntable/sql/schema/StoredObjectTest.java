@@ -43,9 +43,9 @@ final class StoredObjectTest {
   @Test
   void aNewerVersionIsRefusedByNumber() {
     CRC32C checksum = new CRC32C();
-    checksum.update(5);
-    byte[] newer = ByteBuffer.allocate(5).put((byte) 5).putInt((int) checksum.getValue()).array();
+    checksum.update(6);
+    byte[] newer = ByteBuffer.allocate(5).put((byte) 6).putInt((int) checksum.getValue()).array();
     assertThatThrownBy(() -> StoredObject.fromBytes(newer))
-        .hasMessageContaining("format version 5");
+        .hasMessageContaining("format version 6");
   }
 }

@@ -353,9 +353,26 @@ public final class Execution {
                   request -> request.apply(Services.catalogDeadline()),
                   job.sequences(),
                   this)
-              .draw(sequence, call.alterations().getOrDefault(sequence.id(), 0L), count);
+              .draw(
+                  sequence,
+                  call.alterations().getOrDefault(sequence.id(), 0L),
+                  count,
+                  this::cached);
       job.noteDraw(sequence.id(), drawn.last());
       return drawn;
+    }
+
+    /** A proxy that does not answer only costs a gap. */
+    private SequenceRef.Drawn cached(SequenceProtocol.Swap swap) {
+      return services
+          .transport()
+          .call(
+              job.caller(),
+              SequenceProtocol.CACHED,
+              new SequenceProtocol.OfSession(job.id(), swap),
+              Deadline.after(TimeLimits.RELEASE))
+          .exceptionally(_ -> SequenceRef.Drawn.NONE)
+          .join();
     }
 
     /** If its proxy has gone, the job is soon abandoned. */

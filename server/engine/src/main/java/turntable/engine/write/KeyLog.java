@@ -2,6 +2,7 @@ package turntable.engine.write;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,8 +10,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.KeyReport;
 import turntable.engineapi.KeyWatch;
 import turntable.engineapi.Values;
 import turntable.table.Row;
@@ -31,18 +34,14 @@ public final class KeyLog implements AutoCloseable {
     }
   }
 
-  private final List<KeyWatch> watches;
-  private final List<Set<Encoded>> keys = new ArrayList<>(0);
+  private final List<Watched> watches;
   private final @Nullable RowMemory memory;
-  private final int[] reported;
   private long bytes;
+  private int followed;
 
   KeyLog(List<KeyWatch> watches) {
-    this.watches = watches;
-    this.reported = new int[watches.size()];
-    Arrays.fill(reported, Integer.MAX_VALUE);
+    this.watches = watches.stream().map(Watched::new).toList();
     this.memory = watches.isEmpty() ? null : new RowMemory();
-    watches.forEach(_ -> keys.add(new LinkedHashSet<>()));
   }
 
   boolean watches() {
@@ -50,56 +49,132 @@ public final class KeyLog implements AutoCloseable {
   }
 
   /** There is no row before an insert, and none after a delete. */
-  public void note(@Nullable Row before, @Nullable Row after) {
-    for (int i = 0; i < watches.size(); i++) {
-      KeyWatch watch = watches.get(i);
-      List<@Nullable Object> old = key(before, watch);
-      List<@Nullable Object> now = key(after, watch);
-      boolean matters =
-          watch.referenced()
-              ? before != null && !old.contains(null)
-              : now.stream().anyMatch(Objects::nonNull);
-      if (matters && !Arrays.equals(Values.encode(old), Values.encode(now))) {
-        if (watch.referenced()) {
-          now.addAll(0, old);
-        }
-        add(keys.get(i), Values.encode(now));
+  public void note(WriteRun run, @Nullable Row before, @Nullable Row after) {
+    for (Watched each : watches) {
+      if (each.watch.referenced()) {
+        each.noteParent(run, before, after);
+      } else {
+        each.noteChild(run, before, after);
       }
     }
   }
 
-  private static List<@Nullable Object> key(@Nullable Row row, KeyWatch watch) {
-    List<@Nullable Object> key = new ArrayList<>();
-    if (row != null) {
-      watch.columns().forEach(column -> key.add(row.values()[column]));
-    }
-    return key;
-  }
-
-  private void add(Set<Encoded> seen, byte[] key) {
-    if (seen.add(new Encoded(key))) {
-      bytes += key.length;
-      if (bytes > KeyWatch.MAX_BYTES) {
-        throw KeyWatch.tooMany();
-      }
-      requireNonNull(memory).require(0, key.length + ENTRY_OVERHEAD_BYTES);
-    }
-  }
-
-  /** Leaves the keys that are noted from now on out of the reports, until the next call. */
+  /** Leaves what is noted from now on out of the reports, until the next call. */
   public void reportOnlyThese() {
-    Arrays.setAll(reported, watch -> keys.get(watch).size());
+    watches.forEach(each -> each.reported = each.extent());
   }
 
   /** One report for each watch. */
-  List<byte[]> reports() {
-    return IntStream.range(0, keys.size()).mapToObj(this::report).toList();
+  List<KeyReport> reports() {
+    return watches.stream().map(Watched::report).toList();
   }
 
-  private byte[] report(int watch) {
-    ByteArrayOutputStream all = new ByteArrayOutputStream();
-    keys.get(watch).stream().limit(reported[watch]).forEach(key -> all.writeBytes(key.bytes()));
-    return all.toByteArray();
+  private record Extent(int keys, int partitions, int trail) {}
+
+  private final class Watched {
+    private final KeyWatch watch;
+    private @Nullable ToLongFunction<@Nullable Object[]> router;
+    private final Set<Encoded> keys = new LinkedHashSet<>();
+    private final Set<Long> partitions = new LinkedHashSet<>();
+    private @Nullable LongArrayList trail;
+    private @Nullable Extent reported;
+
+    Watched(KeyWatch watch) {
+      this.watch = watch;
+
+      this.trail = watch.deferred() && !watch.referenced() ? new LongArrayList() : null;
+    }
+
+    void noteParent(WriteRun run, @Nullable Row before, @Nullable Row after) {
+      List<@Nullable Object> old = key(before);
+      List<@Nullable Object> now = key(after);
+      if (before != null
+          && !old.contains(null)
+          && !Arrays.equals(Values.encode(old), Values.encode(now))) {
+        now.addAll(0, old);
+        add(Values.encode(now));
+        partitions.add(partitionOf(run, before));
+      }
+    }
+
+    /** As in PostgreSQL, a row keeps its key unchecked only at the transaction's first change. */
+    void noteChild(WriteRun run, @Nullable Row before, @Nullable Row after) {
+      BooleanSupplier own = () -> before != null && run.hasWritten(run.layout().primaryKey(before));
+      List<@Nullable Object> now = key(after);
+      boolean hasKey = now.stream().anyMatch(Objects::nonNull);
+      if (!hasKey && before != null && own.getAsBoolean()) {
+        follow(before, KeyReport.LEFT);
+      }
+      if (after == null) {
+        return;
+      }
+      long partition = partitionOf(run, after);
+      boolean arrives = before == null || partition != partitionOf(run, before);
+      byte[] key = Values.encode(now);
+      if (hasKey
+          && (arrives || !Arrays.equals(Values.encode(key(before)), key) || own.getAsBoolean())) {
+        add(key);
+        follow(after, KeyReport.mark(key));
+        partitions.add(partition);
+      } else if (arrives) {
+        partitions.add(partition);
+      }
+    }
+
+    private long partitionOf(WriteRun run, Row row) {
+      if (router == null) {
+        router =
+            watch.partitions() == null
+                ? _ -> 0
+                : watch.partitions().router(run.layout().definition());
+      }
+      return router.applyAsLong(row.values());
+    }
+
+    private List<@Nullable Object> key(@Nullable Row row) {
+      List<@Nullable Object> key = new ArrayList<>();
+      if (row != null) {
+        watch.columns().forEach(column -> key.add(row.values()[column]));
+      }
+      return key;
+    }
+
+    private void add(byte[] key) {
+      if (keys.add(new Encoded(key))) {
+        bytes += key.length;
+        if (bytes > KeyWatch.MAX_BYTES) {
+          throw KeyWatch.tooMany();
+        }
+        requireNonNull(memory).require(0, key.length + ENTRY_OVERHEAD_BYTES);
+      }
+    }
+
+    private void follow(Row row, long mark) {
+      if (trail == null) {
+        return;
+      }
+      if (++followed > KeyReport.MAX_TRAIL / 2) {
+        trail = null;
+        return;
+      }
+      requireNonNull(memory).require(0, 2 * Long.BYTES);
+      trail.add(row.id());
+      trail.add(mark);
+    }
+
+    Extent extent() {
+      return new Extent(keys.size(), partitions.size(), trail == null ? 0 : trail.size());
+    }
+
+    KeyReport report() {
+      Extent upTo = Objects.requireNonNullElse(reported, extent());
+      ByteArrayOutputStream all = new ByteArrayOutputStream();
+      keys.stream().limit(upTo.keys()).forEach(key -> all.writeBytes(key.bytes()));
+      return new KeyReport(
+          all.toByteArray(),
+          partitions.stream().limit(upTo.partitions()).toList(),
+          trail == null ? null : Arrays.copyOf(trail.elements(), upTo.trail()));
+    }
   }
 
   @Override

@@ -21,7 +21,6 @@ import turntable.sql.parse.RelationLiterals;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
-import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.SchemaChange.AddColumn;
@@ -97,7 +96,13 @@ final class Alterations {
                 || each instanceof RenameConstraint
                 || each instanceof SetSchema
                 || each instanceof SetEngine)) {
-      editor.workspace().requireNoCursorOn(before, "ALTER TABLE");
+      if (before.partitioning() != null
+          && (alter.name().only()
+              || alter.alterations().stream().allMatch(Alterations::sparesPartitions))) {
+        editor.workspace().requireNoCursorOn(before, "ALTER TABLE");
+      } else {
+        editor.workspace().requireIdle(before, "ALTER TABLE");
+      }
     }
     List<SetType> retypes =
         alter.alterations().stream()
@@ -129,6 +134,16 @@ final class Alterations {
         }
       }
     });
+  }
+
+  /** PostgreSQL makes these whatever checks are waiting in the table's partitions. */
+  private static boolean sparesPartitions(Alteration alteration) {
+    return suitsOnly(alteration)
+        ? !(alteration instanceof SetDefault)
+        : alteration instanceof SchemaChange.Detach
+            || alteration instanceof SetRowSecurity
+            || alteration instanceof ChangeStorage
+            || alteration instanceof SchemaChange.SetAllTriggers;
   }
 
   /** The changes that pg_dump makes to a partitioned table and then to each partition. */
@@ -214,7 +229,9 @@ final class Alterations {
               "constraint \"%s\" of relation \"%s\" is not a foreign key or check constraint"
                   .formatted(validate.name(), item.name()));
         }
-        keys.find(item, validate.name()).ifPresent(keys::validate);
+        keys.find(item, validate.name())
+            .ifPresentOrElse(
+                keys::validate, () -> new Constraints(editor).validate(item, validate.name()));
       }
       case SchemaChange.RetimeConstraint retime -> {
         hasConstraint(item, retime.name(), false);
@@ -250,7 +267,7 @@ final class Alterations {
                   key.primary()
                       ? StoredObject.IndexKind.PRIMARY_KEY
                       : StoredObject.IndexKind.UNIQUE_CONSTRAINT,
-                  IndexShape.ofColumns(key.columns(), key.included()));
+                  key.shape());
       case SetDefault set when !Editor.column(partition, set.column()).generated() -> {
         Definition.TableColumn column = Editor.column(partition, set.column());
         Definition.TableColumn changed =
@@ -391,7 +408,7 @@ final class Alterations {
       TableDraft draft = TableDraft.of(editor, editor.get(user.id()));
       for (Definition.Check check : user.table().checks()) {
         draft.removeConstraint(check.name());
-        draft.addCheck(new Definition.Check(check.name(), change.apply(check.expression())));
+        draft.addCheck(check.withExpression(change.apply(check.expression())));
       }
       draft.save();
     }

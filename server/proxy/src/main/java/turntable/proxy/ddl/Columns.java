@@ -167,8 +167,7 @@ final class Columns {
     for (Definition.Check check : constraints.checksOn(table(), column)) {
       draft.removeConstraint(check.name());
       draft.addCheck(
-          new Definition.Check(
-              check.name(),
+          check.withExpression(
               constraints.withColumnRenamed(
                   check.expression(), table(), column, rename.newName())));
     }
@@ -265,8 +264,8 @@ final class Columns {
         if (check.isConstraint()) {
           draft.removeConstraint(check.name());
           draft.addCheck(
-              new Definition.Check(
-                  check.name(), new StatedTypes(editor).in(check.expression(), SqlType.BOOL, old)));
+              check.withExpression(
+                  new StatedTypes(editor).in(check.expression(), SqlType.BOOL, old)));
         }
       }
       draft.put(retyped(column, set));

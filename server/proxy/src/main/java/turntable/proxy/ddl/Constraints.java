@@ -54,10 +54,13 @@ final class Constraints {
               table,
               key.name(),
               key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
-              IndexShape.ofColumns(key.columns(), key.included()));
+              key.shape());
       case CheckConstraint written -> {
         TableDraft draft = TableDraft.of(editor, table);
         Definition.Check check = draft.addCheck(written);
+        if (table.partitioning() != null) {
+          PartitionUpkeep.requireInherited(check, table);
+        }
         if (anyRow(table, "NOT (" + check.expression() + "\n)")) {
           throw written.notValid()
               ? SqlException.unsupported("a NOT VALID check that some rows break")
@@ -164,6 +167,15 @@ final class Constraints {
         false);
   }
 
+  /** Its rows were tested when it was added. */
+  void validate(Item table, String check) {
+    TableDraft draft = TableDraft.of(editor, table);
+    draft.validateChecks(check::equals);
+    if (!draft.definition().checks().equals(table.table().checks())) {
+      draft.save();
+    }
+  }
+
   void requireNoNulls(Item table, String column) {
     if (anyRow(table, Identifiers.quote(column) + " IS NULL")) {
       throw new SqlException(
@@ -177,7 +189,7 @@ final class Constraints {
     ForeignKeys foreignKeys = new ForeignKeys(editor);
     Optional<Item> foreign = foreignKeys.find(table, name);
     if (foreign.isPresent()) {
-      workspace.requireNoCursorOn(
+      workspace.requireIdle(
           editor.get(foreign.get().foreignKey().parent().tableId()), "ALTER TABLE");
       foreignKeys.drop(foreign.get());
       return;
@@ -248,7 +260,7 @@ final class Constraints {
       String text = WholeRows.named(check.expression(), table.table(), table.name());
       if (!text.equals(check.expression())) {
         draft.removeConstraint(check.name());
-        draft.addCheck(new Definition.Check(check.name(), text));
+        draft.addCheck(check.withExpression(text));
         changed = true;
       }
     }

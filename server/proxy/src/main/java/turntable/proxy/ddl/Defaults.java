@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.SequenceCalls;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
@@ -42,7 +43,7 @@ final class Defaults {
         bound.dependencies().stream()
             .filter(each -> each.definition() instanceof Definition.Sequence)
             .toList();
-    if (!sequences.isEmpty()) {
+    if (!sequences.isEmpty() && !SequenceCalls.namesLate(written.tree())) {
       if (!(written.tree() instanceof Expression.FunctionCall call
           && call.name().name().equals("nextval"))) {
         throw SqlException.unsupported("a default that computes with a sequence's value");

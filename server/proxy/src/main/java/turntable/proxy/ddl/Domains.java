@@ -12,6 +12,7 @@ import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.Collations;
 import turntable.sql.bind.DomainCast;
+import turntable.sql.bind.SequenceCalls;
 import turntable.sql.bind.TypeMentions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Identifiers;
@@ -72,6 +73,11 @@ final class Domains {
                 domain = withDefault(domain, value.defaultValue());
               }
               for (SchemaChange.Constraint constraint : value.constraints()) {
+                if (((SchemaChange.CheckConstraint) constraint).noInherit()) {
+                  throw new SqlException(
+                      SqlState.FEATURE_NOT_SUPPORTED,
+                      "CHECK constraints for domains cannot be marked NO INHERIT");
+                }
                 domain =
                     withCheck(domain, check(domain, (SchemaChange.CheckConstraint) constraint));
               }
@@ -120,10 +126,7 @@ final class Domains {
         requireFree(domain, rename.newName());
         yield domain.withChecks(
             domain.checks().stream()
-                .map(check ->
-                    check.equals(old)
-                        ? new Definition.Check(rename.newName(), old.expression())
-                        : check)
+                .map(check -> check.equals(old) ? old.withName(rename.newName()) : check)
                 .toList());
       }
       case SchemaChange.ValidateConstraint validate ->
@@ -137,7 +140,7 @@ final class Domains {
 
   private NamedType.Domain withDefault(NamedType.Domain domain, Sourced<Expression> written) {
     String text = Defaults.text(written, domain.asTable().columns().getFirst(), editor);
-    if (text != null && text.startsWith("nextval(")) {
+    if (text != null && (text.startsWith("nextval(") || SequenceCalls.namesLate(written.tree()))) {
       throw SqlException.unsupported("a domain's default that draws from a sequence");
     }
     if (text != null

@@ -41,7 +41,11 @@ public final class Drops {
     DropSet set = new DropSet(named.stream().<Part>map(Part.Whole::new).toList(), editor);
     set.requireCascade(drop.cascade());
     Stream.concat(named.stream(), set.entries(Entry.Kind.TABLE).stream())
-        .forEach(item -> editor.workspace().requireNoCursorOn(item, "DROP TABLE"));
+        .forEach(item -> {
+          if (item.kind() != Entry.Kind.INDEX) {
+            editor.workspace().requireIdle(item, "DROP TABLE");
+          }
+        });
     named.forEach(new StoredSequences(editor)::lock);
     remove(set, editor);
   }

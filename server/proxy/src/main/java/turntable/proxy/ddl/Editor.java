@@ -49,8 +49,20 @@ public final class Editor {
   private final Workspace workspace;
   private final Set<Long> repartitioned = new LinkedHashSet<>();
 
+  private boolean commitsAtOnce;
+
   public Editor(Workspace workspace) {
     this.workspace = workspace;
+  }
+
+  /** Says whether its statement is the whole of a transaction. */
+  public Editor alone(boolean alone) {
+    commitsAtOnce = alone;
+    return this;
+  }
+
+  boolean commitsAtOnce() {
+    return commitsAtOnce;
   }
 
   public Entries entries() {

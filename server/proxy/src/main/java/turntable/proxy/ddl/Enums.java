@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
@@ -11,7 +13,7 @@ import turntable.sql.syntax.SchemaChange;
 import turntable.sql.type.NamedType;
 
 /** The labels of an enum. */
-final class Enums {
+public final class Enums {
   /**
    * Between the ranks of labels that were appended. Each label put between two others halves it.
    */
@@ -22,7 +24,7 @@ final class Enums {
 
   private final Editor editor;
 
-  Enums(Editor editor) {
+  public Enums(Editor editor) {
     this.editor = editor;
   }
 
@@ -38,7 +40,7 @@ final class Enums {
                   throw new SqlException(
                       SqlState.UNIQUE_VIOLATION, "enum label \"" + text + "\" is listed twice");
                 }
-                insert(labels, labels.size(), text);
+                insert(labels, labels.size(), text, false);
               }
               return empty.with(labels);
             });
@@ -53,15 +55,32 @@ final class Enums {
           add.neighbour() == null
               ? labels.size()
               : labels.indexOf(existing(type, add.neighbour())) + (add.before() ? 0 : 1),
-          add.label());
+          add.label(),
+          !editor.commitsAtOnce());
     } else if (alteration instanceof SchemaChange.RenameLabel rename) {
       NamedType.Label old = existing(type, rename.label());
       isFree(type, rename.newLabel(), false);
-      labels.set(
-          labels.indexOf(old),
-          new NamedType.Label(old.rank(), checked(rename.newLabel()), old.oid(), old.sortOrder()));
+      labels.set(labels.indexOf(old), old.with(checked(rename.newLabel()), old.sortOrder()));
     }
     return type.with(labels);
+  }
+
+  /** Just before a commit, makes the labels that its transaction has added fit for use. */
+  public void releaseNewLabels() {
+    for (Item item : editor.entries().ofKind(Entry.Kind.TYPE).toList()) {
+      if (item.type().named() instanceof NamedType.Enumeration type
+          && type.labels().stream().anyMatch(label -> label.uncommitted() != null)) {
+        new TypeUsers(editor)
+            .redefine(
+                editor.get(item.id()),
+                type.with(
+                    type.labels().stream()
+                        .map(label ->
+                            new NamedType.Label(
+                                label.rank(), label.text(), label.oid(), label.sortOrder()))
+                        .toList()));
+      }
+    }
   }
 
   private boolean isFree(NamedType.Enumeration type, String text, boolean tolerated) {
@@ -89,7 +108,7 @@ final class Enums {
     return text;
   }
 
-  private void insert(List<NamedType.Label> labels, int index, String text) {
+  private void insert(List<NamedType.Label> labels, int index, String text, boolean uncommitted) {
     long rank =
         labels.isEmpty()
             ? GAP
@@ -105,7 +124,11 @@ final class Enums {
     labels.add(
         index,
         new NamedType.Label(
-            rank, checked(text), editor.workspace().newId(), sortOrder(labels, index)));
+            rank,
+            checked(text),
+            editor.workspace().newId(),
+            sortOrder(labels, index),
+            uncommitted ? true : null));
   }
 
   /** PostgreSQL numbers the labels afresh when a float4 cannot stand between two. */
@@ -124,7 +147,7 @@ final class Enums {
     }
     for (int i = 0; i < labels.size(); i++) {
       NamedType.Label label = labels.get(i);
-      labels.set(i, new NamedType.Label(label.rank(), label.text(), label.oid(), i + 1));
+      labels.set(i, label.with(label.text(), i + 1));
     }
     return index + 0.5;
   }

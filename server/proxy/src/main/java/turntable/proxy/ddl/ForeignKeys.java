@@ -49,9 +49,16 @@ final class ForeignKeys {
     this.editor = editor;
   }
 
-  /** With {@code empty}, the table is new and has no rows to check. */
-  void add(Item table, ForeignKeyConstraint written, boolean empty) {
+  /** With {@code empty}, the table has no rows to check. */
+  Item add(Item table, ForeignKeyConstraint written, boolean empty) {
     Item parent = editor.table(written.parent());
+    if (!empty && written.notValid() && table.partitioning() != null) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "cannot add NOT VALID foreign key on partitioned table \"%s\" referencing relation \"%s\""
+                  .formatted(table.name(), parent.name()))
+          .with('D', "This feature is not yet supported on partitioned tables.");
+    }
     if (editor.isTemporary(table) != editor.isTemporary(parent)) {
       String kind = editor.isTemporary(table) ? "temporary" : "permanent";
       throw new SqlException(
@@ -85,6 +92,7 @@ final class ForeignKeys {
             Entry.Kind.CONSTRAINT,
             key);
     check(item, !empty && key.valid());
+    return item;
   }
 
   private String name(Item table, ForeignKeyConstraint written) {
@@ -382,22 +390,26 @@ final class ForeignKeys {
         .forEach(table -> editor.replace(table, table.object()));
   }
 
-  /** Gives a table the key that another has, whose rows it took. */
-  void copy(Item key, Item table) {
+  /**
+   * Gives a detached table its partition's key. Its rows keep that, or their checks are waiting.
+   */
+  void copy(Item key, Item partition, Item table) {
     Link link = Link.of(key, editor.entries());
     Function<List<Definition.TableColumn>, List<String>> names =
         columns -> columns.stream().map(Definition.TableColumn::name).toList();
     Item parent = link.parent().table();
-    add(
-        table,
-        new ForeignKeyConstraint(
-            key.name(),
-            names.apply(link.child().columns()),
-            new QualifiedName(editor.entries().schemaName(parent), parent.name(), 0),
-            names.apply(link.parent().columns()),
-            link.key().rules(),
-            link.key().clearedIds().isEmpty() ? List.of() : names.apply(link.cleared()),
-            !link.key().valid()),
-        false);
+    Item copy =
+        add(
+            table,
+            new ForeignKeyConstraint(
+                key.name(),
+                names.apply(link.child().columns()),
+                new QualifiedName(editor.entries().schemaName(parent), parent.name(), 0),
+                names.apply(link.parent().columns()),
+                link.key().rules(),
+                link.key().clearedIds().isEmpty() ? List.of() : names.apply(link.cleared()),
+                !link.key().valid()),
+            link.key().valid() && !editor.workspace().hasChecksOn(parent));
+    editor.workspace().passChecks(key, partition, copy);
   }
 }

@@ -25,6 +25,7 @@ final class IndexMethods {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "access method \"" + method + "\" does not exist");
     }
+    StorageOptions.check(shape);
     if (method.equals(IndexShape.BTREE)) {
       return;
     }

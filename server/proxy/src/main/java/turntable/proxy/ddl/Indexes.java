@@ -99,7 +99,7 @@ public final class Indexes {
           "cannot create index on partitioned table \"" + table.name() + "\" concurrently");
     }
     editor.rights().requireOwner(table);
-    editor.workspace().requireNoCursorOn(table, "CREATE INDEX");
+    requireIdle(table, create);
     editor.rights().require(editor.get(table.parent()), Access.Privilege.CREATE);
     IndexMethods.check(create.shape(), create.unique());
     IndexShape shape = checked(create.shape(), table);
@@ -128,8 +128,17 @@ public final class Indexes {
         .orElseThrow();
   }
 
+  private void requireIdle(Item table, CreateIndex create) {
+    if (create.table().only() && table.partitioning() != null) {
+      editor.workspace().requireNoCursorOn(table, "CREATE INDEX");
+    } else {
+      editor.workspace().requireIdle(table, "CREATE INDEX");
+    }
+  }
+
   private void addToPartition(Item partition, CreateIndex create) {
     editor.rights().requireOwner(partition);
+    requireIdle(partition, create);
     IndexMethods.check(create.shape(), create.unique());
     IndexShape shape =
         checked(create.shape(), PartitionTree.of(partition, editor.entries()).table());

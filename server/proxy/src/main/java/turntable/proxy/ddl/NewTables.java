@@ -53,6 +53,7 @@ final class NewTables {
     draft.checkGeneratedColumns();
     addConstraints(create.constraints(), draft);
     create.likes().forEach(like -> copyConstraints(like, draft));
+    draft.validateChecks(_ -> true);
     long tableId = finish(draft, header, create.partitionBy() != null).id();
     sources.forEach((like, source) -> copyIndexesAndComments(like, source, tableId));
     if (create.partitionBy() != null) {
@@ -131,21 +132,22 @@ final class NewTables {
     // A repeated key gives its name to the first one, if that has none.
     Map<IndexShape, KeyConstraint> distinct = new LinkedHashMap<>();
     for (KeyConstraint key : keys) {
-      IndexShape shape = IndexShape.ofColumns(key.columns(), key.included());
+      IndexShape shape = key.shape().withoutStorage();
       KeyConstraint first = distinct.putIfAbsent(shape, key);
       if (first != null && first.name() == null) {
-        distinct.put(
-            shape, new KeyConstraint(key.name(), first.primary(), key.columns(), key.included()));
+        distinct.put(shape, new KeyConstraint(key.name(), first.primary(), first.shape()));
       }
     }
     if (keys.size() > 1 && keys.get(1).primary()) {
       throw draft.secondPrimaryKey();
     }
-    distinct.forEach((shape, key) ->
-        draft.addKey(
-            key.name(),
-            key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
-            shape));
+    distinct
+        .values()
+        .forEach(key ->
+            draft.addKey(
+                key.name(),
+                key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
+                key.shape()));
   }
 
   private void copyColumns(LikeTable like, TableDraft draft) {
@@ -173,7 +175,8 @@ final class NewTables {
         column =
             draft.withSequence(
                 column,
-                new SequenceOptions(null, null, old.start(), old.increment(), old.min(), old.max()),
+                new SequenceOptions(
+                    null, null, old.start(), old.increment(), old.min(), old.max(), old.cache()),
                 from.identity());
       }
       draft.put(column);

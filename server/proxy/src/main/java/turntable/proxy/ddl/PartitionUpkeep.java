@@ -57,7 +57,15 @@ final class PartitionUpkeep {
 
   /** Any index but a plain one must be the table's, since only that is enforced. */
   void add(Item partition, @Nullable String stated, StoredObject.IndexKind kind, IndexShape shape) {
+    StorageOptions.check(shape);
     boolean primary = kind == StoredObject.IndexKind.PRIMARY_KEY;
+    if (primary
+        && Indexes.of(partition, editor).stream()
+            .anyMatch(index -> Indexes.index(index).kind() == kind)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + partition.name() + "\" are not allowed");
+    }
     String name =
         stated != null
             ? stated
@@ -120,6 +128,7 @@ final class PartitionUpkeep {
     Item table = editor.get(named.id());
     Item old = Objects.requireNonNullElse(before.byId(table.id()), table);
     PartitionTree tree = new PartitionTree(editor.entries(), table);
+    table.table().checks().forEach(each -> requireInherited(each, table));
     tree.members()
         .filter(member -> member.partitioning() != null)
         .forEach(member -> requireKey(requireNonNull(member.partitioning()), table.table()));
@@ -142,6 +151,14 @@ final class PartitionUpkeep {
     draft.removeConstraint(check.name());
     draft.addCheck(check);
     draft.save();
+  }
+
+  static void requireInherited(Definition.Check check, Item table) {
+    if (check.traits().contains(Definition.Check.Trait.NO_INHERIT)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot add NO INHERIT constraint to partitioned table \"" + table.name() + '"');
+    }
   }
 
   private static void requireKey(Partition.Key key, Definition.Table table) {
@@ -192,7 +209,7 @@ final class PartitionUpkeep {
         followOwn(index, before.table().table(), tree);
       } else if (source != null && now == null) {
         editor.drop(index);
-      } else if (now != null && !Indexes.index(now).text().equals(Indexes.index(index).text())) {
+      } else if (now != null && !Indexes.index(now).isLike(Indexes.index(index))) {
         editor.replace(
             index,
             new StoredObject.Index(

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Entry;
@@ -215,6 +216,17 @@ final class Partitions {
                 .map(column -> List.<Object>of(column.name(), column.type()))
                 .collect(Collectors.toSet());
     List<Definition.Check> checks = checks(own, table);
+    for (Definition.Check check : own.checks()) {
+      Predicate<Definition.Check> same = each -> each.name().equals(check.name());
+      if (wanted.checks().stream()
+          .filter(same)
+          .anyMatch(each -> !each.traits().containsAll(check.traits()))) {
+        throw new SqlException(
+            SqlState.INVALID_OBJECT_DEFINITION,
+            "constraint \"%s\" conflicts with NO INHERIT or NOT VALID constraint on child table \"%s\""
+                .formatted(check.name(), table.name()));
+      }
+    }
     if (!types.apply(own).equals(types.apply(wanted))
         || wanted.columns().stream()
             .anyMatch(column -> column.notNull() && !Editor.column(table, column.name()).notNull())
@@ -331,7 +343,7 @@ final class Partitions {
     editor
         .entries()
         .foreignKeysFrom(tree.table().id())
-        .forEach(key -> new ForeignKeys(editor).copy(key, editor.get(table.id())));
+        .forEach(key -> new ForeignKeys(editor).copy(key, partition, editor.get(table.id())));
     deleteRows(tree, partition);
   }
 

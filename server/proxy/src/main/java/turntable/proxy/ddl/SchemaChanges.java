@@ -173,6 +173,7 @@ public final class SchemaChanges {
         continue;
       }
       editor.rights().require(item, Privilege.TRUNCATE);
+      editor.workspace().requireIdle(item, "TRUNCATE");
       new Partitions(editor).empty(item);
     }
     List<Item> tables =
@@ -181,7 +182,7 @@ public final class SchemaChanges {
                 whole.stream().map(editor::table).distinct().toList(), truncate.cascade());
     tables.forEach(table -> editor.rights().require(table, Privilege.TRUNCATE));
     for (Item table : tables) {
-      editor.workspace().requireNoCursorOn(table, "TRUNCATE");
+      editor.workspace().requireIdle(table, "TRUNCATE");
       editor.workspace().truncate(table);
       if (truncate.restartIdentity()) {
         for (Item sequence : StoredSequences.ownedBy(table, editor)) {

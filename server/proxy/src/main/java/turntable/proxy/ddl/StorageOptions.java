@@ -13,11 +13,12 @@ import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.Statement;
 
 /**
- * A table's storage parameters. PostgreSQL's own change nothing here, but they go into dumps, so
- * only those that it would take are accepted and shown.
+ * The storage parameters of tables and indexes. PostgreSQL's own change nothing here, but they go
+ * into dumps, so only those that it would take are accepted and shown.
  */
 public final class StorageOptions {
   private static final String TOAST = "toast.";
@@ -57,6 +58,25 @@ public final class StorageOptions {
           Map.entry("autovacuum_multixact_freeze_max_age", whole(10_000, 2_000_000_000)),
           Map.entry("autovacuum_multixact_freeze_table_age", whole(0, 2_000_000_000)));
 
+  private static final Map<String, Map<String, Predicate<String>>> BY_INDEX_METHOD =
+      Map.of(
+          "btree",
+              Map.of(
+                  "fillfactor",
+                  whole(10, 100),
+                  "deduplicate_items",
+                  FLAG.asMatchPredicate(),
+                  "vacuum_cleanup_index_scale_factor",
+                  real(1e10)),
+          "hash", Map.of("fillfactor", whole(10, 100)),
+          "spgist", Map.of("fillfactor", whole(10, 100)),
+          "gin",
+              Map.of(
+                  "fastupdate", FLAG.asMatchPredicate(), "gin_pending_list_limit", whole(64, ANY)),
+          "brin",
+              Map.of(
+                  "autosummarize", FLAG.asMatchPredicate(), "pages_per_range", whole(1, 131_072)));
+
   private StorageOptions() {}
 
   /** As in C, a leading zero makes an integer octal. */
@@ -73,7 +93,7 @@ public final class StorageOptions {
     };
   }
 
-  private static Predicate<String> real(int most) {
+  private static Predicate<String> real(double most) {
     return text -> {
       double value = decimal(text.strip());
       return value >= 0 && value <= most;
@@ -98,16 +118,30 @@ public final class StorageOptions {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "tables declared WITH OIDS are not supported");
     }
-    Set<String> seen = new HashSet<>();
-    return stated.stream()
-        .filter(option -> !option.name().equals("oids"))
-        .map(option -> {
-          if (!seen.add(option.name())) {
-            throw invalid("parameter \"" + option.name() + "\" specified more than once");
-          }
-          return option.name() + "=" + value(option, partitioned, editor);
-        })
+    List<Statement.Option> kept =
+        stated.stream().filter(option -> !option.name().equals("oids")).toList();
+    requireDistinct(kept);
+    return kept.stream()
+        .map(option -> option.name() + "=" + value(option, partitioned, editor))
         .toList();
+  }
+
+  static void check(IndexShape index) {
+    requireDistinct(index.storage());
+    index
+        .storage()
+        .forEach(option ->
+            checked(
+                option, BY_INDEX_METHOD.getOrDefault(index.method(), Map.of()).get(option.name())));
+  }
+
+  private static void requireDistinct(List<Statement.Option> stated) {
+    Set<String> seen = new HashSet<>();
+    for (Statement.Option option : stated) {
+      if (!seen.add(option.name())) {
+        throw invalid("parameter \"" + option.name() + "\" specified more than once");
+      }
+    }
   }
 
   private static String value(Statement.Option option, boolean partitioned, Editor editor) {
@@ -116,11 +150,16 @@ public final class StorageOptions {
       editor.rights().requireAdministrator("set a table to merge increments");
       return Options.flag(option) ? "on" : "off";
     }
-    String value = option.values().isEmpty() ? "true" : option.values().getFirst();
-    Predicate<String> allows =
+    return checked(
+        option,
         name.startsWith(TOAST)
             ? ALSO_OF_TOAST.get(name.substring(TOAST.length()))
-            : ofTable(name, partitioned);
+            : ofTable(name, partitioned));
+  }
+
+  private static String checked(Statement.Option option, @Nullable Predicate<String> allows) {
+    String name = option.name();
+    String value = option.valueOrTrue();
     if (allows == null) {
       throw invalid("unrecognized parameter \"" + name + "\"");
     }

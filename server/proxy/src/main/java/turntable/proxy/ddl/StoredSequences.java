@@ -24,7 +24,6 @@ import turntable.sql.type.Types;
 /** Defines sequences. Their values are in the catalog, apart from their entries. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class StoredSequences {
-  static final SequenceOptions NO_OPTIONS = new SequenceOptions(null, null, null, null, null, null);
 
   private final Editor editor;
 
@@ -61,7 +60,7 @@ public final class StoredSequences {
               + max
               + ")");
     }
-    return new Sequence(start, start, increment, min, max, 0, null, type);
+    return new Sequence(start, start, increment, min, max, 0, null, type, options.cache());
   }
 
   private static long greatest(SqlType type) {
@@ -159,7 +158,9 @@ public final class StoredSequences {
   void change(Item item, ChangeSequence change) {
     Sequence old = (Sequence) item.rel().definition();
     SequenceOptions stated = change.options();
-    if (stated.equals(NO_OPTIONS) && change.unlimited().isEmpty() && change.restart() == null) {
+    if (stated.equals(SequenceOptions.NONE)
+        && change.unlimited().isEmpty()
+        && change.restart() == null) {
       lock(item);
       return;
     }
@@ -180,7 +181,8 @@ public final class StoredSequences {
                     limit(
                         stated.max(),
                         retyped && old.max() == typeMax ? greatest(type) : old.max(),
-                        change.unlimited().contains("maxvalue"))),
+                        change.unlimited().contains("maxvalue")),
+                    Objects.requireNonNullElse(stated.cache(), old.cache())),
                 type)
             .ownedBy(old.ownerTableId(), old.ownerColumnId());
     editor.replace(item, item.rel().with(fresh));
@@ -197,7 +199,7 @@ public final class StoredSequences {
     change(
         item,
         new ChangeSequence(
-            new SequenceOptions(null, type, null, null, null, null), Set.of(), null));
+            new SequenceOptions(null, type, null, null, null, null, null), Set.of(), null));
   }
 
   private static @Nullable Long limit(@Nullable Long stated, long old, boolean lifted) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -146,7 +147,7 @@ final class TableDraft {
     } else if (written.identity() != null) {
       column = withIdentity(column, written.identity());
     } else if (written.serial()) {
-      column = withSequence(column, StoredSequences.NO_OPTIONS, Identity.NONE);
+      column = withSequence(column, SequenceOptions.NONE, Identity.NONE);
     } else if (written.defaultValue() != null) {
       column =
           column.withDefault(Defaults.text(written.defaultValue(), column, editor), Identity.NONE);
@@ -231,6 +232,13 @@ final class TableDraft {
   }
 
   Check addCheck(CheckConstraint written) {
+    List<Check.Trait> traits = new ArrayList<>();
+    if (written.noInherit()) {
+      traits.add(Check.Trait.NO_INHERIT);
+    }
+    if (written.notValid()) {
+      traits.add(Check.Trait.NOT_VALID);
+    }
     List<TableColumn> read =
         Binder.checkConstraint(written.condition().tree(), relation(), editor.workspace().names());
     String chosen =
@@ -244,9 +252,8 @@ final class TableDraft {
     return addCheck(
         new Check(
             chosen,
-            editor
-                .storedText()
-                .ofExpression(written.condition().text(), relation(), SqlType.BOOL)));
+            editor.storedText().ofExpression(written.condition().text(), relation(), SqlType.BOOL),
+            List.copyOf(traits)));
   }
 
   Check addCheck(Check check) {
@@ -255,6 +262,10 @@ final class TableDraft {
     // PostgreSQL tests them in this order, which decides the one that an error names.
     checks.sort(Comparator.comparing(Check::name, Texts::compare));
     return check;
+  }
+
+  void validateChecks(Predicate<String> named) {
+    checks.replaceAll(check -> named.test(check.name()) ? check.validated() : check);
   }
 
   static void requireFewKeys(IndexShape shape) {
@@ -273,15 +284,12 @@ final class TableDraft {
       throw secondPrimaryKey();
     }
     requireFewKeys(shape);
-    if (kind == IndexKind.UNIQUE
-        && shape.keys().stream().map(IndexShape.Key::column).distinct().count()
-            < shape.keys().size()) {
-      throw SqlException.unsupported("a unique index that repeats a column");
-    }
+    StorageOptions.check(shape);
     shape.included().forEach(this::namedInKey);
     List<Integer> ids = new ArrayList<>();
     for (IndexShape.Key part : shape.keys()) {
-      TableColumn column = keyColumn(requireNonNull(part.column()), ids);
+      TableColumn column =
+          keyColumn(requireNonNull(part.column()), kind == IndexKind.UNIQUE ? List.of() : ids);
       ids.add(put(column.withNotNull(column.notNull() || primary)).id());
     }
     String chosen =
@@ -292,11 +300,10 @@ final class TableDraft {
                 primary ? "pkey" : kind == IndexKind.UNIQUE ? "idx" : "key");
     editor.claim(schema.id(), chosen, false);
     requireFreeConstraintName(chosen);
-    editor.create(
-        Editor.relationName(schema.id(), chosen),
-        Entry.Kind.INDEX,
-        new StoredObject.Index(id, kind, ids, shape.text()));
-    Key key = new Key(chosen, ids);
+    StoredObject.Index index = new StoredObject.Index(id, kind, ids, shape.text());
+    editor.create(Editor.relationName(schema.id(), chosen), Entry.Kind.INDEX, index);
+    List<Integer> distinct = ids.stream().distinct().toList();
+    Key key = new Key(chosen, distinct, distinct.equals(ids) ? null : index.kept());
     if (primary) {
       primaryKey = key;
     } else {
@@ -350,8 +357,7 @@ final class TableDraft {
     }
     uniqueKeys.replaceAll(
         key -> key.name().equals(from) ? new Key(to, key.columnIds(), key.computed()) : key);
-    checks.replaceAll(
-        check -> check.name().equals(from) ? new Check(to, check.expression()) : check);
+    checks.replaceAll(check -> check.name().equals(from) ? check.withName(to) : check);
   }
 
   private TableColumn namedInKey(String columnName) {

@@ -152,7 +152,7 @@ final class TypeUsers {
     }
 
     Definition.Check of(Definition.Check check) {
-      return new Definition.Check(check.name(), of(check.expression(), Parser::parseExpression));
+      return check.withExpression(of(check.expression(), Parser::parseExpression));
     }
 
     SqlType of(SqlType type) {

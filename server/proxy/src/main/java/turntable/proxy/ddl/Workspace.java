@@ -53,7 +53,15 @@ public interface Workspace {
   /** After a wait. Throws StalePlanException if another session has changed the entry. */
   void requireUnchanged(Item item);
 
+  /** Neither a cursor nor a deferred check may be using a table or any partition below it. */
+  void requireIdle(Item table, String command);
+
   void requireNoCursorOn(Item table, String command);
+
+  boolean hasChecksOn(Item table);
+
+  /** Hands the waiting checks of a partition's rows to the key of the table that it has become. */
+  void passChecks(Item key, Item partition, Item copy);
 
   /** Takes effect at once, or at the commit for a table that is new in this transaction. */
   void flip(Item table, Engine to, boolean force);

@@ -8,6 +8,7 @@ import turntable.catalog.api.CommitId;
 import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.SequenceProtocol.Transactions;
 import turntable.engineapi.SequenceProtocol.Turn;
+import turntable.sql.type.SequenceRef;
 
 /**
  * A proxy's way to sequences. Only it knows which of its transactions have used or altered one, so
@@ -22,6 +23,7 @@ public final class SequenceAccess {
     links.transport().serveBlocking(SequenceProtocol.USERS, this::users);
     links.transport().serveBlocking(SequenceProtocol.HOLDER, this::holder);
     links.transport().serveBlocking(SequenceProtocol.TURN, this::turn);
+    links.transport().serveBlocking(SequenceProtocol.CACHED, this::cached);
   }
 
   /** For one transaction. {@code owners} gives the ids that its session now holds locks under. */
@@ -51,6 +53,15 @@ public final class SequenceAccess {
         .findAny()
         .map(SequenceUse::asHolder)
         .orElse(Transactions.NONE);
+  }
+
+  private SequenceRef.Drawn cached(SequenceProtocol.OfSession question) {
+    return open.stream()
+        .filter(use -> use.awaits(question.request()))
+        .findAny()
+        .map(SequenceUse::cache)
+        .map(cache -> cache.swap(question.swap()))
+        .orElse(SequenceRef.Drawn.NONE);
   }
 
   /** A request that no transaction is waiting for has been cancelled, or soon will be. */

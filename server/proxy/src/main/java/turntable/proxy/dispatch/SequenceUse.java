@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.SequenceReply;
@@ -48,6 +49,7 @@ public final class SequenceUse {
   private final SequenceWait wait;
   private final RetryBudget budget = RetryBudget.current();
   private long requests;
+  private volatile @Nullable SequenceCache cache;
 
   SequenceUse(Links links, Supplier<LongStream> owners, Consumer<SequenceUse> onEnd) {
     this.links = links;
@@ -55,6 +57,16 @@ public final class SequenceUse {
     this.owners = owners;
     this.onEnd = onEnd;
     this.wait = new SequenceWait(links, id);
+  }
+
+  /** Lets engines reach the values that the session has in hand. */
+  public SequenceUse drawingFrom(SequenceCache values) {
+    cache = values;
+    return this;
+  }
+
+  @Nullable SequenceCache cache() {
+    return cache;
   }
 
   /** Sleeps, or throws, as {@link SequenceClient.Waiter#pause} does. */

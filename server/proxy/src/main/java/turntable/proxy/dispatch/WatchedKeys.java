@@ -1,6 +1,7 @@
 package turntable.proxy.dispatch;
 
 import java.util.List;
+import turntable.engineapi.KeyReport;
 import turntable.engineapi.KeyWatch;
 
 /**
@@ -11,7 +12,7 @@ public final class WatchedKeys {
   public static final WatchedKeys NONE = new WatchedKeys(List.of());
 
   private final List<KeyWatch> watches;
-  private List<byte[]> reports = List.of();
+  private List<KeyReport> reports = List.of();
 
   public WatchedKeys(List<KeyWatch> watches) {
     this.watches = List.copyOf(watches);
@@ -21,7 +22,7 @@ public final class WatchedKeys {
     return watches;
   }
 
-  void report(List<byte[]> written) {
+  void report(List<KeyReport> written) {
     if (written.size() != watches.size()) {
       throw new IllegalStateException("the writer did not report the keys that it changed");
     }
@@ -31,7 +32,7 @@ public final class WatchedKeys {
   }
 
   /** Once the write is done. */
-  public byte[] reportOf(int watch) {
+  public KeyReport reportOf(int watch) {
     return reports.get(watch);
   }
 }

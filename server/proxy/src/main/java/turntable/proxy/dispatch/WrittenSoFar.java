@@ -1,8 +1,8 @@
 package turntable.proxy.dispatch;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import turntable.engineapi.KeyReport;
 import turntable.engineapi.KeyWatch;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
@@ -12,7 +12,7 @@ import turntable.sql.memory.WorkMemory;
 final class WrittenSoFar {
   private final List<Result.Chunk> returned = new ArrayList<>();
   private Request.Resume resume = Request.Resume.FROM_START;
-  private List<byte[]> keyReports = List.of();
+  private List<KeyReport> keyReports = List.of();
   private long count;
   private long bytes;
 
@@ -32,18 +32,15 @@ final class WrittenSoFar {
     return new HeldResult(returned, count, last.engine());
   }
 
-  List<byte[]> keyReportsWith(Reply.Written next) {
+  List<KeyReport> keyReportsWith(Reply.Written next) {
     if (keyReports.isEmpty()) {
       return next.keyReports();
     }
-    List<byte[]> joined = new ArrayList<>();
+    List<KeyReport> joined = new ArrayList<>();
     long total = 0;
     for (int watch = 0; watch < keyReports.size(); watch++) {
-      byte[] earlier = keyReports.get(watch);
-      byte[] later = next.keyReports().get(watch);
-      joined.add(
-          ByteBuffer.allocate(earlier.length + later.length).put(earlier).put(later).array());
-      total += joined.getLast().length;
+      joined.add(keyReports.get(watch).followedBy(next.keyReports().get(watch)));
+      total += joined.getLast().keys().length;
     }
     if (total > KeyWatch.MAX_BYTES) {
       throw KeyWatch.tooMany();

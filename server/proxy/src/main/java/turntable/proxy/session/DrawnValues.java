@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.proxy.dispatch.Draws;
+import turntable.proxy.dispatch.SequenceCache;
 import turntable.proxy.dispatch.SequenceUse;
 
 /**
@@ -21,13 +22,19 @@ final class DrawnValues implements Draws {
 
   private final Supplier<TransactionState> transaction;
 
+  private final SequenceCache cache = new SequenceCache();
+
   DrawnValues(Supplier<TransactionState> transaction) {
     this.transaction = transaction;
   }
 
   @Override
   public SequenceUse use() {
-    return transaction.get().sequences();
+    return transaction.get().sequences().drawingFrom(cache);
+  }
+
+  SequenceCache cache() {
+    return cache;
   }
 
   @Override
@@ -56,6 +63,7 @@ final class DrawnValues implements Draws {
   @Override
   public void lost() {
     values = null;
+    cache.clear();
   }
 
   @Nullable Long valueOf(long sequenceId) {

@@ -32,7 +32,8 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
     if (!joined.isEmpty()) {
       return new JoinedLocks(session, planning, queries).run(confirmed, invocation, joined);
     }
-    List<KeySides.Side> sides = KeySides.of(confirmed.plan(), confirmed.entries());
+    List<KeySides.Side> sides =
+        KeySides.of(confirmed.plan(), confirmed.entries(), session.transaction());
     if (sides.isEmpty() && !(confirmed.runner() instanceof Transaction && isAlone(last))) {
       return queries.dispatch(confirmed, confirmed.plan().statement(), invocation);
     }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.KeyReport;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
@@ -79,10 +80,10 @@ final class KeyEnforcer {
             confirmed.plan().statement(),
             invocation.watching(watched));
     for (int i = 0; i < sides.size(); i++) {
-      if (watched.reportOf(i).length > 0) {
-        changes.add(
-            new KeyChange(
-                sides.get(i).keyId(), sides.get(i).watch().referenced(), watched.reportOf(i)));
+      KeyReport report = watched.reportOf(i);
+      boolean holdsOff = !report.partitions().isEmpty() || report.trailLength() > 0;
+      if (report.keys().length > 0 || (holdsOff && sides.get(i).watch().deferred())) {
+        changes.add(new KeyChange(sides.get(i).keyId(), sides.get(i).watch().referenced(), report));
       }
     }
     return result;
@@ -146,12 +147,19 @@ final class KeyEnforcer {
   void runDeferred(boolean all) {
     DeferredChecks before = transaction.checks();
     transaction.setChecks(before.withoutWaiting());
-    for (KeyChange change : before.merged()) {
+    List<KeyChange> due = new ArrayList<>();
+    for (KeyChange change : before.oldestFirst()) {
       Item key = transaction.entries().byId(change.keyId());
-      if (key != null && all) {
-        check(key, change);
+      if (key != null && !all && before.defers(key)) {
+        transaction.setChecks(transaction.checks().plus(change));
       } else if (key != null) {
-        checkOrDefer(key, change);
+        due.add(change);
+      }
+    }
+    for (KeyChange change : DeferredChecks.merged(due)) {
+      Item key = transaction.entries().byId(change.keyId());
+      if (key != null) {
+        check(key, change);
       }
     }
   }
@@ -380,7 +388,10 @@ final class KeyEnforcer {
                 .withSessionValues(sql.values(), confirmed.plan().sessionValues());
     Invocation invocation = queries.invocation(arguments, List.of(), null);
     try (Result result =
-        write(confirmed, invocation, KeySides.of(confirmed.plan(), confirmed.entries()))) {
+        write(
+            confirmed,
+            invocation,
+            KeySides.of(confirmed.plan(), confirmed.entries(), transaction))) {
       RowSource.of(result).count();
       return result.count();
     }

@@ -36,7 +36,7 @@ record KeyOrder(Entries entries, Predicate<KeyChange> hasChildren, Consumer<KeyC
   private static List<KeyChange> part(List<KeyChange> changes, int from, int to) {
     return changes.stream()
         .map(change -> change.with(change.rows().stream().skip(from).limit(to - from).toList()))
-        .filter(change -> change.report().length > 0)
+        .filter(change -> change.report().keys().length > 0)
         .toList();
   }
 

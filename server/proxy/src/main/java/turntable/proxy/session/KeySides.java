@@ -1,15 +1,20 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import turntable.engineapi.KeyWatch;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.plan.CachedPlan;
 import turntable.sql.plan.ChangedColumns;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.PartitionBounds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 
@@ -20,7 +25,7 @@ final class KeySides {
   private KeySides() {}
 
   /** In the order in which PostgreSQL fires their triggers: as a parent first, then as a child. */
-  static List<Side> of(CachedPlan plan, Entries entries) {
+  static List<Side> of(CachedPlan plan, Entries entries, TransactionState transaction) {
     Relation target = plan.statement().target();
     if (target == null || !entries.hasForeignKeys(target.id())) {
       return List.of();
@@ -37,13 +42,41 @@ final class KeySides {
           continue;
         }
         List<Integer> columns = end.columnIds().stream().map(ids::indexOf).toList();
+        boolean deferred = transaction.checks().defers(key);
         if (referenced
             ? ChangedColumns.mayLose(write, table, columns)
-            : ChangedColumns.mayGain(write, table, columns)) {
-          sides.add(new Side(key.id(), new KeyWatch(columns, referenced)));
+            : ChangedColumns.mayGain(write, table, columns)
+                || followsRows(key, write, entries, transaction)) {
+          PartitionBounds partitions =
+              deferred && table.isPartitioned() ? treeOf(end, entries).allBounds() : null;
+          sides.add(new Side(key.id(), new KeyWatch(columns, referenced, deferred, partitions)));
         }
       }
     }
     return sides;
+  }
+
+  /**
+   * Whether a write that sets no key matters all the same. A row takes its waiting check with it
+   * when it is deleted, and gets one when it is updated again or moves to another partition. That
+   * shows only if the check waits or can fail.
+   */
+  private static boolean followsRows(
+      Item key, Program.Write<Plan> write, Entries entries, TransactionState transaction) {
+    if (write.command() == Program.Command.DELETE) {
+      return transaction.checks().awaits(key);
+    }
+    if (write.command() != Program.Command.UPDATE
+        || (key.foreignKey().valid() && !transaction.checks().defers(key))) {
+      return false;
+    }
+    Item child = treeOf(key.foreignKey().child(), entries).table();
+    return child.partitioning() != null
+        || transaction.changesSchema()
+        || transaction.hasTaken(child.id(), LockMode.ROW_EXCLUSIVE);
+  }
+
+  private static PartitionTree treeOf(StoredObject.KeyEnd end, Entries entries) {
+    return new PartitionTree(entries, requireNonNull(entries.byId(end.tableId())));
   }
 }

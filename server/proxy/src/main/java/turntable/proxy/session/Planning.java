@@ -261,7 +261,8 @@ final class Planning {
       return null;
     }
     CachedPlan plan = current(statement);
-    if (!plan.statement().isKeyedWrite() || !KeySides.of(plan, transaction.entries()).isEmpty()) {
+    if (!plan.statement().isKeyedWrite()
+        || !KeySides.of(plan, transaction.entries(), transaction).isEmpty()) {
       return null;
     }
     Entries entries = transaction.entries();

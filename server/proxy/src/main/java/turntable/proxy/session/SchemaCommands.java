@@ -1,6 +1,7 @@
 package turntable.proxy.session;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import turntable.catalog.api.Engine;
 import turntable.engineapi.LockMode;
@@ -9,6 +10,7 @@ import turntable.proxy.ddl.AccessChanges;
 import turntable.proxy.ddl.ClusterSettings;
 import turntable.proxy.ddl.Drops;
 import turntable.proxy.ddl.Editor;
+import turntable.proxy.ddl.Enums;
 import turntable.proxy.ddl.SchemaChanges;
 import turntable.proxy.ddl.TableLocks;
 import turntable.proxy.ddl.Vacuums;
@@ -108,8 +110,13 @@ final class SchemaCommands {
         dropAtCommit(action.tableId());
       }
     }
+    if (transaction.changesSchema()) {
+      editAtCommit(editor -> new Enums(editor).releaseNewLabels());
+    }
     List<Long> indexed = transaction.newlyIndexed();
+    Runnable kept = session.drawn().cache().ifCommitted(transaction::alterationsOf);
     transaction.commit();
+    kept.run();
     for (TransactionState.Deferred action : deferred) {
       Engine to = action.flipTo();
       if (to != null) {
@@ -124,13 +131,17 @@ final class SchemaCommands {
   private void dropAtCommit(long tableId) {
     Item table = transaction.entries().byId(tableId);
     if (table != null) {
-      Editor editor =
-          new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
-      transaction.evenIfReadOnly(() -> {
-        Drops.dropWithDependents(table, editor);
-        return table;
-      });
+      editAtCommit(editor -> Drops.dropWithDependents(table, editor));
     }
+  }
+
+  private void editAtCommit(Consumer<Editor> change) {
+    Editor editor =
+        new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+    transaction.evenIfReadOnly(() -> {
+      change.accept(editor);
+      return editor;
+    });
   }
 
   /** For indexes that are committed, once the locks are free. */
@@ -184,7 +195,7 @@ final class SchemaCommands {
           transaction.pinNow();
         }
         transaction.requireReadsIntact();
-        String tag = change.apply(editor(types, call, tableMode));
+        String tag = change.apply(editor(types, call, tableMode).alone(alone));
         // It may have waited for a lock.
         transaction.requireReadsIntact();
         if (alone && transaction.atCommit().isEmpty()) {

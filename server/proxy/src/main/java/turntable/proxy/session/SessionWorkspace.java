@@ -197,12 +197,27 @@ final class SessionWorkspace implements Workspace {
   }
 
   @Override
-  public void requireNoCursorOn(Item table, String command) {
-    if (transaction.checks().concerns(table.id(), entries)) {
+  public boolean hasChecksOn(Item table) {
+    return transaction.checks().concerns(table, entries);
+  }
+
+  @Override
+  public void passChecks(Item key, Item partition, Item copy) {
+    transaction.setChecks(transaction.checks().following(key, partition.id(), copy));
+  }
+
+  @Override
+  public void requireIdle(Item table, String command) {
+    requireNoCursorOn(table, command);
+    if (hasChecksOn(table)) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE,
           "cannot " + command + " \"" + table.name() + "\" because it has pending trigger events");
     }
+  }
+
+  @Override
+  public void requireNoCursorOn(Item table, String command) {
     if (session.portals().anyReads(table.id())) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE,

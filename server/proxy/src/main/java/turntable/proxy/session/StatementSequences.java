@@ -29,7 +29,8 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
     session.transaction().requireWritable("nextval()");
     SequenceRef.Drawn drawn =
-        withClient(client -> client.draw(sequence, alteration(sequence), count));
+        withClient(client ->
+            client.draw(sequence, alteration(sequence), count, session.drawn().cache()::swap));
     session.drawn().drew(sequence.id(), drawn.last());
     return drawn;
   }
@@ -51,6 +52,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
         sequence,
         new SequenceRequest.SetValue(
             session.services().dispatcher().sequences().newCommitId(), value, called));
+    session.drawn().cache().forget(sequence.id());
     if (called) {
       session.drawn().set(sequence.id(), value);
     }

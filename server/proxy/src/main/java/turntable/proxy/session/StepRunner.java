@@ -84,7 +84,8 @@ final class StepRunner {
     if (!plan.writes()) {
       return queries.dispatch(step, plan.statement(), invocation);
     }
-    return enforcer.write(step, invocation, KeySides.of(plan, confirmed.entries()));
+    return enforcer.write(
+        step, invocation, KeySides.of(plan, confirmed.entries(), session.transaction()));
   }
 
   private void charge(Result.Chunk chunk) {

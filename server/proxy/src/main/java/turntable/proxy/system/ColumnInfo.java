@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.bind.SequenceCalls;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
@@ -99,7 +100,8 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
     if (text != null
         && Parser.parseExpression(text) instanceof Expression.FunctionCall call
         && call.name().name().equals("nextval")
-        && call.arguments().size() == 1) {
+        && call.arguments().size() == 1
+        && !SequenceCalls.namesLate(call)) {
       Expression argument = call.arguments().getFirst();
       if ((argument instanceof Expression.Cast cast ? cast.operand() : argument)
           instanceof Expression.Literal literal) {

@@ -84,6 +84,17 @@ record ConstraintInfo(
         : kind == 'u' ? "UNIQUE" : kind == 'f' ? "FOREIGN KEY" : "CHECK";
   }
 
+  List<Definition.Check.Trait> traits() {
+    return table.checks().stream()
+        .filter(check -> kind == 'c' && check.name().equals(name))
+        .flatMap(check -> check.traits().stream())
+        .toList();
+  }
+
+  boolean validated() {
+    return link == null ? !traits().contains(Definition.Check.Trait.NOT_VALID) : link.key().valid();
+  }
+
   boolean deferrable() {
     return link != null && link.key().rules().deferrable();
   }
@@ -96,7 +107,12 @@ record ConstraintInfo(
     if (link != null) {
       return ForeignKeyCatalogs.definition(link, directory);
     }
-    return typeName() + " " + (kind == 'c' ? "(" + condition(pretty, directory) + ")" : body);
+    return typeName()
+        + " "
+        + (kind == 'c' ? "(" + condition(pretty, directory) + ")" : body)
+        + traits().stream()
+            .map(trait -> " " + trait.name().replace('_', ' '))
+            .collect(Collectors.joining());
   }
 
   String condition(boolean pretty, Directory directory) {

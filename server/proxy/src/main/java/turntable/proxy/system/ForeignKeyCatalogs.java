@@ -71,7 +71,7 @@ final class ForeignKeyCatalogs {
                 c.link() != null ? index(c.link(), directory).id() : c.kind() == 'c' ? 0 : c.id())
         .with("condeferrable", ConstraintInfo::deferrable)
         .with("condeferred", ConstraintInfo::initiallyDeferred)
-        .with("convalidated", fact(key -> key.valid(), true))
+        .with("convalidated", ConstraintInfo::validated)
         .with("confrelid", fact(key -> key.parent().tableId(), 0))
         .with("confupdtype", fact(key -> letter(key.rules().onUpdate()), ' '))
         .with("confdeltype", fact(key -> letter(key.rules().onDelete()), ' '))

@@ -57,7 +57,7 @@ final class RelationCatalogs {
         ofKind('S')
             .key("seqrelid", Seek.Key.ID, RelationInfo::id)
             .with("seqtypid", r -> Types.oid(sequence(r).type()))
-            .constant("seqcache", 1)
+            .with("seqcache", r -> sequence(r).cache())
             .with("seqstart", r -> sequence(r).start())
             .with("seqincrement", r -> sequence(r).increment())
             .with("seqmin", r -> sequence(r).min())
@@ -113,7 +113,7 @@ final class RelationCatalogs {
                         ? SequenceFunctions.lastDrawn(directory.session().sequences(), r)
                         : null)
             .constant("cycle", false)
-            .constant("cache_size", 1)
+            .with("cache_size", r -> sequence(r).cache())
             .with("start_value", r -> sequence(r).start())
             .with("increment_by", r -> sequence(r).increment())
             .with("min_value", r -> sequence(r).min())
@@ -243,7 +243,9 @@ final class RelationCatalogs {
         .with("conislocal", (c, directory) -> !isInherited(c, directory))
         .with("coninhcount", (c, directory) -> isInherited(c, directory) ? 1 : 0)
         .with("conparentid", RelationCatalogs::parentOf)
-        .with("connoinherit", c -> c.kind() != 'c')
+        .with(
+            "connoinherit",
+            c -> c.kind() != 'c' || c.traits().contains(Definition.Check.Trait.NO_INHERIT))
         .with(
             "conkey",
             (c, directory) -> c.table().domain() == null ? longs(c.columnsUsed(directory)) : null)

@@ -171,6 +171,11 @@ record RelationInfo(
   }
 
   List<String> options() {
+    if (index() != null) {
+      return shape().storage().stream()
+          .map(option -> option.name() + "=" + option.valueOrTrue())
+          .toList();
+    }
     return stored() instanceof StoredObject.Rel rel ? StorageOptions.shown(rel) : List.of();
   }
 

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.EmbeddedCluster;
 import turntable.system.transactions.Client;
 
@@ -38,19 +37,16 @@ class StoredNamesTest {
   }
 
   @Test
-  @ExpectedToFail("old-names-in-strings")
   void aDefaultIgnoresTheCallersPath() throws SQLException {
     assertThat(after("SET search_path = other", LINE)).isEqualTo("7");
   }
 
   @Test
-  @ExpectedToFail("old-names-in-strings")
   void aCheckIgnoresTheCallersPath() throws SQLException {
     assertThat(after("SET search_path = other", TAG)).isEqualTo("1");
   }
 
   @Test
-  @ExpectedToFail("old-names-in-strings")
   void aViewFollowsARename() throws SQLException {
     assertThat(after("ALTER TABLE own.shown RENAME TO moved", SHOWN)).isEqualTo("own.moved");
   }

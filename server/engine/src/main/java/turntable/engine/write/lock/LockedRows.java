@@ -275,7 +275,7 @@ public final class LockedRows {
   }
 
   public void insert(Row row) {
-    run.keyLog().note(null, row);
+    run.keyLog().note(run, null, row);
     for (RowKey key : layout.keys(row)) {
       if (key.primary() && !layout.hasPrimaryKey()) {
         // No one else can want a new row id.
@@ -292,7 +292,7 @@ public final class LockedRows {
   public void update(RowKey key, Row row) {
     Slot slot = take(key, LockMode.CHANGE);
     Row old = requireNonNull(slot.row());
-    run.keyLog().note(old, row);
+    run.keyLog().note(run, old, row);
     boolean moves = !key.equals(layout.primaryKey(row));
     if (moves) {
       vacate(key);
@@ -317,7 +317,7 @@ public final class LockedRows {
 
   public void delete(RowKey key) {
     Row old = requireNonNull(take(key, LockMode.CHANGE_KEY).row());
-    run.keyLog().note(old, null);
+    run.keyLog().note(run, old, null);
     layout.keys(old).forEach(this::vacate);
   }
 

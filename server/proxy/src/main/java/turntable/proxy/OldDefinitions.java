@@ -9,6 +9,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
+import turntable.proxy.ddl.BareNames;
 import turntable.proxy.ddl.Indexes;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
@@ -16,16 +17,17 @@ import turntable.proxy.session.Services;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
 
 /**
- * Adds the list of indexes to definitions of format version 1, which lack it. A proxy does this
- * before it takes clients, so that no transaction sees a definition change. Proxies may race to do
- * it.
+ * Gives definitions of older formats what they lack: the list of indexes, and the schemas of names
+ * in strings. A proxy does this before it takes clients, so that no transaction sees a definition
+ * change. Proxies may race to do it.
  */
-final class DeclaredIndexes {
+final class OldDefinitions {
   private static final int TABLES_PER_COMMIT = 200;
 
-  private DeclaredIndexes() {}
+  private OldDefinitions() {}
 
   /** Each commit may take {@code wait}. */
   static void ensure(Services services, Duration wait) {
@@ -33,9 +35,10 @@ final class DeclaredIndexes {
     while (true) {
       Entries entries = services.mirror().confirmed(deadline);
       List<EntryChange> changes =
-          entries
-              .ofKind(Entry.Kind.TABLE)
-              .flatMap(table -> Stream.ofNullable(change(table, entries)))
+          Stream.of(Entry.Kind.TABLE, Entry.Kind.VIEW, Entry.Kind.TYPE)
+              .flatMap(entries::ofKind)
+              .filter(item -> StoredObject.hasOlderFormat(item.entry().definition()))
+              .flatMap(item -> Stream.ofNullable(change(item, entries, services)))
               .limit(TABLES_PER_COMMIT)
               .toList();
       if (changes.isEmpty()) {
@@ -61,19 +64,16 @@ final class DeclaredIndexes {
     }
   }
 
-  private static @Nullable EntryChange change(Item table, Entries entries) {
-    List<Definition.Index> declared =
-        table.table().indexes().isEmpty() ? Indexes.declared(table, entries) : List.of();
-    Entry old = table.entry();
-    return declared.isEmpty()
+  private static @Nullable EntryChange change(Item item, Entries entries, Services services) {
+    StoredObject.Rel rel = new BareNames(item, entries, services.system()).tied();
+    if (rel.definition() instanceof Definition.Table table && table.indexes().isEmpty()) {
+      rel = rel.with(table.withIndexes(Indexes.declared(item, entries)));
+    }
+    Entry old = item.entry();
+    return rel.equals(item.rel())
         ? null
         : new EntryChange.Replace(
-            new Entry(
-                old.name(),
-                old.id(),
-                old.kind(),
-                old.definedAt(),
-                table.rel().with(table.table().withIndexes(declared)).toBytes()),
+            new Entry(old.name(), old.id(), old.kind(), old.definedAt(), rel.toBytes()),
             old.definedAt());
   }
 }
