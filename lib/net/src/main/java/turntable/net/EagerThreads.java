@@ -8,11 +8,13 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -191,6 +193,21 @@ public final class EagerThreads {
     }
   }
 
+  /**
+   * Tells, on any thread, how long the calling one has worked: on a processor, or as {@link
+   * #countAsWork} says. Turns on the JDK's scheduler are not timed.
+   */
+  public static LongSupplier workWatch() {
+    return OWN.isBound() ? OWN.get()::workedNanos : () -> 0;
+  }
+
+  /** For time in which this thread had another do its work, and was not held up. */
+  public static void countAsWork(long nanos) {
+    if (OWN.isBound()) {
+      OWN.get().worked.addAndGet(nanos);
+    }
+  }
+
   /** Tells, on any thread, whether the calling one is ready to run and waits for its turn. */
   public static BooleanSupplier queueWatch() {
     if (!OWN.isBound()) {
@@ -206,13 +223,17 @@ public final class EagerThreads {
     // Of the present turn: the loop or the pool that runs it, and when it began.
     private @Nullable Loop host;
     private @Nullable Workers hostPool;
-    private long turnStart;
+    private volatile long turnStart;
     private boolean urgent;
 
     private volatile @Nullable Thread thread;
     private volatile @Nullable Trace trace;
     private long wokenAt;
     private volatile boolean queued;
+    private volatile boolean running;
+
+    /** Without the present turn. */
+    private final AtomicLong worked = new AtomicLong();
 
     /**
      * The JDK passes the same object for each turn of a thread. Any other is of a thread that this
@@ -292,6 +313,10 @@ public final class EagerThreads {
       return hostPool != pool || (!staysOn && pool.hasQueue());
     }
 
+    long workedNanos() {
+      return worked.get() + (running ? System.nanoTime() - turnStart : 0);
+    }
+
     private void run(@Nullable Loop loop, @Nullable Workers workers) {
       Runnable turn = requireNonNull(ownTurn);
       long start = System.nanoTime();
@@ -299,6 +324,7 @@ public final class EagerThreads {
       host = loop;
       hostPool = workers;
       turnStart = start;
+      running = true;
       lastTurnWasLong = true;
       Trace traced = trace;
       if (traced != null) {
@@ -315,7 +341,13 @@ public final class EagerThreads {
         turn.run();
         cpuNanos.accept(CLOCKS.getCurrentThreadCpuTime() - before);
       }
-      lastTurnWasLong = System.nanoTime() - start > LONG_TURN_NANOS;
+      long took = System.nanoTime() - start;
+      // Its next turn may have begun on another carrier.
+      if (turnStart == start) {
+        running = false;
+      }
+      worked.addAndGet(took);
+      lastTurnWasLong = took > LONG_TURN_NANOS;
       traced = trace;
       if (traced != null) {
         traced.endTurn(start);

@@ -11,7 +11,7 @@ public final class TimeLimits {
   /** The promise. Work, and waiting for a client that keeps its lock, do not count. */
   public static final Duration PROMISED = Duration.ofSeconds(10);
 
-  /** All of one statement's waits and retries together. */
+  /** All of one request's waits and retries together. */
   public static final Duration STATEMENT = Duration.ofSeconds(9);
 
   /**
@@ -21,10 +21,11 @@ public final class TimeLimits {
   public static final Duration DOUBTED = Duration.ofSeconds(4);
 
   /** An outcome is worth asking for even once that is spent. */
-  public static final Duration LAST_RESOLVE = Duration.ofMillis(700);
+  public static final Duration LAST_RESOLVE = Duration.ofMillis(600);
 
   /**
-   * No commit is begun with less left. A refusal can be sent again, and an unknown outcome cannot.
+   * A statement that has been waiting begins no commit with less left. A refusal can be sent again,
+   * and an unknown outcome cannot.
    */
   public static final Duration LEAST_FOR_COMMIT = Duration.ofMillis(1_500);
 
@@ -72,6 +73,9 @@ public final class TimeLimits {
    * lock.
    */
   public static final Duration HOLDER_STALLED = Duration.ofMillis(600);
+
+  /** Longer than healthy storage takes over one request. */
+  public static final Duration SOUND_STORAGE = Duration.ofMillis(200);
 
   /** How often a proxy asks how a long request is getting on, and renews its commit id. */
   public static final Duration PROBE_EVERY = Duration.ofMillis(500);

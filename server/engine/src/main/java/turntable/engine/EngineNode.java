@@ -189,6 +189,10 @@ public final class EngineNode implements AutoCloseable {
     if (startsHeavily(work)) {
       EagerThreads.giveWay();
     }
+    if (queries.computesElsewhere()
+        || (work instanceof Request.Read read && read.purpose() == Request.Purpose.SAMPLE)) {
+      job.noteUntimedWork();
+    }
     return switch (work) {
       case Request.Read(Call call, Request.Purpose purpose)
           when purpose == Request.Purpose.EXPLAIN ->

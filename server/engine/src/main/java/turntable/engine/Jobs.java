@@ -75,7 +75,7 @@ final class Jobs {
                         }
                         if (!job.hasMoreRows()) {
                           running.remove(job.id());
-                          job.memory().finish();
+                          job.finish();
                         }
                         answered.complete(job.withTimes(job.withDraws(reply)));
                       });

@@ -202,6 +202,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
     return heartbeats.roundTripNanos();
   }
 
+  @Override
+  public long leastRoundTripNanos() {
+    return heartbeats.leastRoundTripNanos();
+  }
+
   /** Never fails: members that do not answer are shown as down. */
   @Override
   public CompletableFuture<CatalogStatus> status(Deadline deadline) {

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.engineapi.EngineProtocol;
@@ -41,14 +42,16 @@ public final class Job {
 
   private static final long LONG_WORK_NANOS = 10_000_000;
 
-  /** Longer than healthy storage takes. */
-  private static final long STALL_NANOS = 200_000_000;
+  private static final long STALL_NANOS = TimeLimits.SOUND_STORAGE.toNanos();
 
   /** Work checks for a cancel more often, so a longer slice may have been a wait. */
   private static final long SURELY_COMPUTING_NANOS = 20_000_000;
 
   /** Work that has had this much is long by nature, and its turns among others are no wait. */
   private static final long SHARING_NANOS = 100_000_000;
+
+  /** Enough for the proxy to take the request for long work, and too little for it to be sure. */
+  private static final long UNTIMED_NANOS = 400_000_000;
 
   /** An early read may prove useless, and a longer one gains next to nothing by its head start. */
   private static final long MAX_EARLY_NANOS = 3_000_000;
@@ -73,7 +76,11 @@ public final class Job {
    */
   private volatile @Nullable Map<Long, Reply.LastValue> drawn;
 
+  /** Its slices that were surely work, its turns among other long work, and its sleep. */
   private final AtomicLong computed = new AtomicLong();
+
+  private volatile LongSupplier workOfThread = () -> 0;
+  private volatile boolean partlyUntimed;
   private volatile boolean overdue;
   private volatile boolean cancelled;
   private volatile boolean abandoned;
@@ -171,7 +178,7 @@ public final class Job {
         throw AgainException.overtaken();
       }
       if (idle) {
-        slept.addAndGet(slice);
+        noteIdle(slice);
       } else if (worked.addAndGet(slice) > LONG_WORK_NANOS) {
         EagerThreads.leaveForLongWork();
       }
@@ -186,6 +193,13 @@ public final class Job {
       if (!idle && slice < SURELY_COMPUTING_NANOS) {
         computed.addAndGet(slice + queued);
       }
+    }
+  }
+
+  private void noteIdle(long nanos) {
+    slept.addAndGet(nanos);
+    if (!queueing.isWaiting() && nanos < STALL_NANOS) {
+      computed.addAndGet(nanos);
     }
   }
 
@@ -280,13 +294,14 @@ public final class Job {
   public void runsOnThisThread() {
     thread = Thread.currentThread();
     queuedForThread = EagerThreads.queueWatch();
+    workOfThread = EagerThreads.workWatch();
     sliceStart = System.nanoTime() - (reads ? TIME_SLICE_NANOS - FIRST_SLICE_NANOS : 0);
   }
 
   /** Marks the time that it spends waiting for a lock or sleeping. */
   public void setIdle(boolean idle) {
     if (!queueing.isWaiting()) {
-      slept.addAndGet(System.nanoTime() - sliceStart);
+      noteIdle(System.nanoTime() - sliceStart);
     }
     this.idle = idle;
     if (idle) {
@@ -354,9 +369,27 @@ public final class Job {
     }
   }
 
+  /** For work on other threads than its own. All of its time in no queue then counts as work. */
+  public void noteUntimedWork() {
+    partlyUntimed = true;
+  }
+
   /** The reply, with what the proxy must know for the statement's deadline. */
   public Reply withTimes(Reply reply) {
-    return queueing.tell(reply, computed.get());
+    long work = Math.max(computed.get(), workOfThread.getAsLong());
+    if (partlyUntimed || memory.isHeavy()) {
+      long unqueued = System.nanoTime() - arrived - queueing.soFar().nanos();
+      work = Math.max(work, Math.min(unqueued, UNTIMED_NANOS));
+    }
+    return queueing.tell(reply, work);
+  }
+
+  /** For when its last row has been taken. */
+  public void finish() {
+    if (memory.isHeavy()) {
+      noteUntimedWork();
+    }
+    memory.finish();
   }
 
   public boolean hasMoreRows() {

@@ -7,7 +7,7 @@ import turntable.engineapi.Reply;
 /** One request's time in queues for locks and memory. Safe for several threads. */
 public final class Queueing {
   /** The proxy need not hear of less. */
-  private static final long WORTH_TELLING_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long WORTH_TELLING_NANOS = Duration.ofMillis(2).toNanos();
 
   /** A helper thread may wait for memory while the request's own waits for a lock. */
   private int waiters;

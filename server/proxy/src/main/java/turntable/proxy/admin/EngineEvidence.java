@@ -15,7 +15,6 @@ import turntable.controlapi.ControlProtocol.Evidence;
 import turntable.controlapi.ControlProtocol.Obstacle;
 import turntable.controlapi.ControlProtocol.Readiness;
 import turntable.metadata.Entries;
-import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.Procedure;
@@ -113,11 +112,11 @@ public final class EngineEvidence {
   }
 
   private Map<Long, TableHead> heads(Optional<long[]> named) {
-    Deadline deadline = RetryBudget.current().remaining();
-    return Transport.await(
-            named.isPresent()
-                ? catalog.readPoint(named.get(), deadline)
-                : catalog.allTables(deadline))
+    return RetryBudget.waitFor(deadline ->
+            Transport.await(
+                named.isPresent()
+                    ? catalog.readPoint(named.get(), deadline)
+                    : catalog.allTables(deadline)))
         .tables();
   }
 }

@@ -163,8 +163,9 @@ public final class MigrationProcedures {
           Migration.TYPE.replace(entry, migration.in(to, System.currentTimeMillis(), note)))) {
         return;
       }
+      Entry.Name name = entry.name();
       entry =
-          Transport.await(catalog.entry(entry.name(), RetryBudget.current().remaining()))
+          RetryBudget.waitFor(deadline -> Transport.await(catalog.entry(name, deadline)))
               .orElseThrow();
     }
     throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the migration keeps changing");

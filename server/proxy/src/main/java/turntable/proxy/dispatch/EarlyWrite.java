@@ -71,8 +71,9 @@ public final class EarlyWrite implements Runner {
    * statement's snapshot, since a later one could show a row put in the place of one it waited for.
    */
   public @Nullable ReadPoint ownPoint() {
+    CompletableFuture<ReadPoint> asked = ownPoint;
     try {
-      return ownPoint == null ? null : Transport.await(ownPoint);
+      return asked == null ? null : RetryBudget.waitFor(_ -> Transport.await(asked));
     } catch (RpcException _) {
       return null;
     }

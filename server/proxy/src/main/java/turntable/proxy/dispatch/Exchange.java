@@ -40,6 +40,12 @@ final class Exchange {
 
   private static final long SEEN_TO_WORK_NANOS = Duration.ofMillis(400).toNanos();
 
+  /** Probes tell little of a shorter exchange, so only what its node measured counts as work. */
+  private static final long PROBED_NANOS = 2 * TimeLimits.PROBE_EVERY.toNanos();
+
+  /** Work of this length also has turns to wait for, and helpers that its node does not time. */
+  private static final long LONG_BY_NATURE_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final long FIRST_PROBE_NANOS = Duration.ofMillis(90).toNanos();
 
   private final Links links;
@@ -321,7 +327,13 @@ final class Exchange {
         answer = waited.reply();
       }
       excuse(queued, budget);
-      budget.noteAttempt(workedNanos(queued, false), computed, !(answer instanceof Reply.Again));
+      long worked = workedNanos(queued, false);
+      budget.noteAttempt(
+          worked < PROBED_NANOS && computed < LONG_BY_NATURE_NANOS
+              ? Math.min(worked, computed)
+              : worked,
+          computed,
+          !(answer instanceof Reply.Again));
       Reply taken = noteDraws(answer);
       if (mayCommit && taken instanceof Reply.Written written && written.staged() == null) {
         Effect.noteMade();

@@ -274,7 +274,11 @@ public final class FleetDispatcher implements Dispatcher {
 
   /** The answers of those nodes that give one in time. */
   private <R> Stream<R> askAll(Engine engine, Method<Method.Nothing, R> question) {
-    Deadline deadline = Deadline.after(QUESTION_WAIT);
+    return RetryBudget.waitFor(
+        deadline -> askAll(engine, question, deadline.atMost(QUESTION_WAIT)).stream());
+  }
+
+  private <R> List<R> askAll(Engine engine, Method<Method.Nothing, R> question, Deadline deadline) {
     List<CompletableFuture<Stream<R>>> replies =
         links.nodes().all(engine).stream()
             .map(node ->
@@ -284,7 +288,7 @@ public final class FleetDispatcher implements Dispatcher {
                     .thenApply(reply -> Stream.of(reply))
                     .exceptionally(_ -> Stream.empty()))
             .toList();
-    return replies.stream().flatMap(CompletableFuture::join);
+    return replies.stream().flatMap(CompletableFuture::join).toList();
   }
 
   @Override

@@ -1,7 +1,10 @@
 package turntable.proxy.dispatch;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ public final class IndexBuilding {
 
   private record Newest(TableHead head, long position) {}
 
+  private record Build(Member node, long tableId) {}
+
+  private final Map<Build, Long> furthest = new ConcurrentHashMap<>();
   private final Links links;
   private final long tableId;
   private final Cancellation cancellation;
@@ -139,7 +145,7 @@ public final class IndexBuilding {
     return answer;
   }
 
-  /** Of all its builds, since this table's may be queued behind them. */
+  /** Grows when this table's build gets on, or those that it is queued behind. */
   private CompletableFuture<Long> stepsDoneOn(Member builder) {
     return links
         .transport()
@@ -148,6 +154,18 @@ public final class IndexBuilding {
             EngineProtocol.INDEX_BUILDS,
             Method.NOTHING,
             Deadline.after(TimeLimits.SILENCE))
-        .thenApply(all -> all.builds().stream().mapToLong(EngineProtocol.IndexBuild::done).sum());
+        .thenApply(all -> noteSteps(builder, all.builds()));
+  }
+
+  /** A build that fails and starts again gets on only once it is past where it had been. */
+  private long noteSteps(Member builder, List<EngineProtocol.IndexBuild> builds) {
+    boolean queued =
+        builds.stream().anyMatch(build -> build.tableId() == tableId && build.total() == 0);
+    for (EngineProtocol.IndexBuild build : builds) {
+      if (queued || build.tableId() == tableId) {
+        furthest.merge(new Build(builder, build.tableId()), build.done(), Math::max);
+      }
+    }
+    return furthest.values().stream().mapToLong(Long::longValue).sum();
   }
 }

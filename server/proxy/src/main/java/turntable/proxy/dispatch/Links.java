@@ -43,8 +43,8 @@ record Links(
   }
 
   ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
+    budget.requireTime();
     try {
-
       ReadPoint point = Transport.await(catalog.readPoint(tableIds, budget.deadline()));
       positions.note(point);
       written.forgetMoved(tableIds, point);

@@ -124,7 +124,6 @@ final class LockOwner {
   /** Waits for the nodes, so that whoever the client tells next finds the locks free. */
   private <Q> void tellAndWait(Method<Q, Method.Nothing> method, Q word) {
     Deadline deadline = Deadline.after(TimeLimits.RELEASE);
-    Deadline patience = RetryBudget.current().remaining().atMost(TimeLimits.RELEASE);
     List<CompletableFuture<Method.Nothing>> awaited = new ArrayList<>(contacted.size());
     for (Member node : contacted) {
       CompletableFuture<Method.Nothing> reply =
@@ -134,7 +133,10 @@ final class LockOwner {
         awaited.add(reply);
       }
     }
-    awaited.forEach(reply -> Futures.awaitFor(reply, patience.remainingNanos()));
+    try (RetryBudget budget = RetryBudget.resume()) {
+      Deadline patience = budget.deadline().atMost(TimeLimits.RELEASE);
+      awaited.forEach(reply -> Futures.awaitFor(reply, patience.remainingNanos()));
+    }
   }
 
   /**

@@ -13,7 +13,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -29,7 +28,6 @@ import turntable.net.Transport;
 /** Chooses among the engine nodes. It stops using one that fails before the catalog has noticed. */
 final class Nodes {
   private static final Duration WAIT_FOR_ENGINE_A = Duration.ofSeconds(5);
-  private static final Duration FLEET_POLL = Duration.ofMillis(20);
 
   /** Below this many requests at once, a node keeps its tables' reads, and its caches stay hot. */
   private static final int BUSY_REQUESTS = 16;
@@ -149,7 +147,9 @@ final class Nodes {
       if (requireNonNull(end).passed()) {
         return false;
       }
-      LockSupport.parkNanos(FLEET_POLL.toNanos());
+      try (RetryBudget budget = RetryBudget.resume()) {
+        budget.backOff("no node of engine A is available");
+      }
     }
     takenForOff.set(null);
     return true;

@@ -99,6 +99,7 @@ final class Reading {
     links.open().open(owner, scope.snapshot().position());
     Result result = null;
     try (RetryBudget budget = RetryBudget.resume()) {
+      budget.requireTime();
       while (result == null) {
         invocation.cancellation().throwIfCancelled();
         if (attempts.isEmpty() && !startAttempt(owner)) {

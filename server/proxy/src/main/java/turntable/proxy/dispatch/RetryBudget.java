@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.net.Deadline;
@@ -12,10 +13,11 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /**
- * One statement's deadline, which all its steps share. It is set when the statement arrives, and
- * only time that is no wait puts it off: an engine's work, the proxy's own, the client's pace, and
- * standing behind a client that keeps its lock. Most of those can only be estimated, and a fault
- * can pass for any of them. So their first {@link TimeLimits#DOUBTED} earn nothing.
+ * One request's deadline, which all its statements and their steps share. It is set when the
+ * request arrives, and only time that is no wait puts it off: an engine's work, the proxy's own, a
+ * long script's {@link StepPace round trips}, the client's pace, and standing behind a client that
+ * keeps its lock. Most of those can only be estimated, and a fault can pass for any of them. So
+ * their first {@link TimeLimits#DOUBTED} earn nothing.
  */
 public final class RetryBudget implements AutoCloseable {
   private static final ScopedValue<RetryBudget> CURRENT = ScopedValue.newInstance();
@@ -26,35 +28,33 @@ public final class RetryBudget implements AutoCloseable {
   private static final long FIRST_BACKOFF_NANOS = 500_000;
   private static final int MAX_DOUBLINGS = 8;
 
-  /** A quicker step is no wait. One statement may take thousands, as when it drops a schema. */
-  private static final long ORDINARY_STEP_NANOS = Duration.ofMillis(100).toNanos();
-
   /** Less may be a run of waits that were each too brief to tell from computing. */
   private static final long SURELY_COMPUTED_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
    * A script of any length meets some slow steps even on a calm cluster. So it may wait this much
-   * longer in all: one part for so many that its finished statements did not wait.
+   * longer in all: one part for so many that it did not wait.
    */
   private static final int WORK_PER_SPARE_WAIT = 10;
 
   private static final long LONG_WORK_NANOS = TimeLimits.LONGEST_SILENCE.toNanos();
 
+  private static final long STALLED_NANOS = TimeLimits.HOLDER_STALLED.toNanos();
+
+  private final StepPace pace;
   private Deadline deadline = Deadline.after(TimeLimits.STATEMENT);
 
   /** How much more estimated time will earn nothing. */
   private long doubtedNanos = TimeLimits.DOUBTED.toNanos();
 
-  /** When the last step began or ended. */
-  private long changedAt = System.nanoTime();
-
   /** How much of the present step has been found to be no wait. */
   private long creditedNanos;
 
   private int retries;
+  private long excusedAt = System.nanoTime();
 
-  /** How far the deadline has been put off since the present statement began. */
-  private long earnedNanos;
+  /** The present statement's time, as far as it is known to have been a wait. */
+  private long waitedNanos;
 
   /** The last attempt's work, as far as it still counts against the deadline. */
   private long workedNanos;
@@ -75,6 +75,22 @@ public final class RetryBudget implements AutoCloseable {
   private volatile int openSteps;
   private volatile long lastGotOn;
 
+  /** When the last step began or ended. */
+  private volatile long changedAt = System.nanoTime();
+
+  /** By how much its recent waits exceed the rest of its recent time. */
+  private volatile long behindNanos;
+
+  /** For work of a few steps. */
+  public RetryBudget() {
+    this(() -> 0);
+  }
+
+  /** {@code roundTripNanos} is that of the idle network between the nodes. */
+  public RetryBudget(LongSupplier roundTripNanos) {
+    pace = new StepPace(roundTripNanos);
+  }
+
   /** Makes this the budget of each statement that the work runs on this thread. */
   public void during(Runnable work) {
     ScopedValue.where(CURRENT, this).run(work);
@@ -91,14 +107,19 @@ public final class RetryBudget implements AutoCloseable {
     RetryBudget budget = current();
     if (budget.openSteps == 0) {
       long now = System.nanoTime();
-      budget.credit(0, now - budget.changedAt);
-      budget.changedAt = now;
-      budget.creditedNanos = 0;
+      budget.endGap(now);
       budget.lastGotOn = now;
       budget.retries = 0;
     }
     budget.openSteps++;
     return budget;
+  }
+
+  private void endGap(long now) {
+    putOff(0, now - changedAt);
+    fallBehind(changedAt - now);
+    changedAt = now;
+    creditedNanos = 0;
   }
 
   public static <T> T waitFor(Function<Deadline, T> step) {
@@ -113,21 +134,38 @@ public final class RetryBudget implements AutoCloseable {
     if (--openSteps == 0) {
       forgiveWork();
       long now = System.nanoTime();
-      long waited = now - changedAt - creditedNanos;
-      if (waited > 0 && waited <= ORDINARY_STEP_NANOS) {
-        credit(0, waited);
-      }
+      long took = now - changedAt;
+      long waited = pace.noteStep(took, Math.max(0, took - creditedNanos));
+      putOff(0, pace.takeEarned());
+      waitedNanos += waited;
+      fallBehind(waited - (took - waited));
       changedAt = now;
     }
   }
 
+  private void fallBehind(long nanos) {
+    behindNanos = Math.clamp(behindNanos + nanos, 0, 2 * STALLED_NANOS);
+  }
+
+  /** An answer may tell of work from before the step, as when a cursor's rows were made ahead. */
   private void credit(long measured, long estimated) {
+    if (measured + estimated > 0) {
+      long room = Math.max(0, System.nanoTime() - changedAt - creditedNanos);
+      long sure = Math.min(measured, room);
+      long likely = Math.min(estimated, room - sure);
+      creditedNanos += sure + likely;
+      putOff(sure, likely);
+    }
+  }
+
+  private void putOff(long measured, long estimated) {
     long doubted = Math.min(estimated, doubtedNanos);
     doubtedNanos -= doubted;
-    creditedNanos += measured + estimated;
-    if (measured + estimated > doubted) {
-      deadline = new Deadline(deadline.nanoTime() + measured + estimated - doubted);
-      earnedNanos += measured + estimated - doubted;
+    long earned = measured + estimated - doubted;
+    if (earned > 0) {
+      deadline =
+          new Deadline(deadline.nanoTime() + earned + earned / WORK_PER_SPARE_WAIT)
+              .atMost(TimeLimits.STATEMENT);
     }
   }
 
@@ -138,21 +176,25 @@ public final class RetryBudget implements AutoCloseable {
   public void goOnToNext() {
     firstLost = null;
     lostTwo = false;
-    deadline =
-        new Deadline(deadline.nanoTime() + earnedNanos / WORK_PER_SPARE_WAIT)
-            .atMost(TimeLimits.STATEMENT);
-    earnedNanos = 0;
+    waitedNanos = 0;
   }
 
-  /** For the first statement of a request. */
-  public void restart() {
-    changedAt = System.nanoTime();
-    deadline = new Deadline(changedAt + TimeLimits.STATEMENT.toNanos());
-    doubtedNanos = TimeLimits.DOUBTED.toNanos();
-    earnedNanos = 0;
+  /**
+   * For the first statement of a request. If it arrived behind an earlier one, it has had that
+   * one's waits since, but its work is no wait for this one either.
+   */
+  public void begin(long arrivedAt) {
+    goOnToNext();
     piecesNanos = 0;
-    firstLost = null;
-    lostTwo = false;
+    long now = System.nanoTime();
+    Deadline own = new Deadline(arrivedAt + TimeLimits.STATEMENT.toNanos());
+    if (arrivedAt - changedAt > 0 || own.remainingNanos() >= remaining().remainingNanos()) {
+      deadline = own;
+      doubtedNanos = TimeLimits.DOUBTED.toNanos();
+      pace.reset();
+      fallBehind(changedAt - now);
+      changedAt = now;
+    }
   }
 
   /** Within a step. */
@@ -179,18 +221,26 @@ public final class RetryBudget implements AutoCloseable {
   public void excuse(long nanos) {
     if (nanos > 0) {
       credit(0, nanos);
+      excusedAt = System.nanoTime();
       retries = 0;
       noteGettingOn();
     }
   }
 
+  /** Whether it has stood behind a client that keeps its lock, since that reading of the clock. */
+  public boolean wasExcusedSince(long nanoTime) {
+    return excusedAt - nanoTime > 0;
+  }
+
   void noteGettingOn() {
     lastGotOn = System.nanoTime();
+    behindNanos = 0;
   }
 
   /** From any thread: whether a fault or a moving queue is holding the statement up. */
   boolean isStalled() {
-    return openSteps > 0 && System.nanoTime() - lastGotOn > TimeLimits.HOLDER_STALLED.toNanos();
+    long now = System.nanoTime();
+    return behindNanos + (openSteps > 0 ? now - lastGotOn : changedAt - now) > STALLED_NANOS;
   }
 
   /**
@@ -203,7 +253,7 @@ public final class RetryBudget implements AutoCloseable {
   void noteAttempt(long worked, long computed, boolean answered) {
     long beyond = Math.max(0, worked - LONG_WORK_NANOS);
     credit(beyond, 0);
-    if (answered && computed > 0) {
+    if (answered && computed > Exchange.SLICE_NANOS) {
       noteGettingOn();
     }
     attemptNanos = worked - beyond;
@@ -226,13 +276,10 @@ public final class RetryBudget implements AutoCloseable {
    */
   void renew() {
     boolean wasLong = workedNanos >= LONG_WORK_NANOS;
-    if (wasLong || computedNanos > 0) {
-      forgiveWork();
-    }
+    forgiveWork();
     if (wasLong) {
       deadline = Deadline.after(TimeLimits.STATEMENT);
     }
-    workedNanos = 0;
   }
 
   /**
@@ -240,8 +287,12 @@ public final class RetryBudget implements AutoCloseable {
    * wait, and is not repeated unless the table flips again.
    */
   void noteProgress() {
-    piecesNanos += attemptNanos;
     credit(attemptNanos, 0);
+    finishPiece(attemptNanos);
+  }
+
+  private void finishPiece(long nanos) {
+    piecesNanos += nanos;
     attemptNanos = 0;
     workedNanos = 0;
     computedNanos = 0;
@@ -254,8 +305,8 @@ public final class RetryBudget implements AutoCloseable {
 
   /** For time within a step in which another node was seen to get on with the statement's work. */
   void noteWork(long nanos) {
-    attemptNanos = nanos;
-    noteProgress();
+    credit(0, nanos);
+    finishPiece(nanos);
     noteGettingOn();
   }
 
@@ -266,10 +317,20 @@ public final class RetryBudget implements AutoCloseable {
     computedNanos = 0;
   }
 
+  /** Quick steps would otherwise go on past the deadline, since none of them has to time out. */
+  void requireTime() {
+    if (remaining().passed()) {
+      throw refusal("the request has waited too long in all");
+    }
+  }
+
+  /** The last of many statements has met no trouble of its own, and needs less. */
   void requireTimeToCommit() {
-    if (deadline.remainingNanos() < TimeLimits.LEAST_FOR_COMMIT.toNanos()) {
+    long waited = waitedNanos + System.nanoTime() - changedAt - creditedNanos;
+    if (deadline.remainingNanos() < Math.min(waited, TimeLimits.LEAST_FOR_COMMIT.toNanos())) {
       throw refusal("the commit could not be made in time");
     }
+    pace.noteCommit();
   }
 
   /** For when no node is left. One that came back any later could not answer in time. */

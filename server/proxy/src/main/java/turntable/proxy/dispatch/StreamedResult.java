@@ -41,8 +41,8 @@ final class StreamedResult implements Result {
   private Reply.Rows receive(Exchange exchange) {
     cancellation.throwIfCancelled();
     Reply reply;
-    try {
-      reply = exchange.await(cancellation, new RetryBudget());
+    try (RetryBudget budget = RetryBudget.resume()) {
+      reply = exchange.await(cancellation, budget);
     } catch (RpcException _) {
       reply = new Reply.Again(Reply.Why.UNAVAILABLE);
     }

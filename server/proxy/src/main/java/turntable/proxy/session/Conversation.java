@@ -28,7 +28,7 @@ final class Conversation {
   private final ExtendedQuery extended;
   private final WorkMemory memory;
   private final Tracing tracing;
-  private final RetryBudget budget = new RetryBudget();
+  private final RetryBudget budget;
   private final Effect effect = new Effect();
 
   /** After an error in the extended protocol, everything up to the next Sync is ignored. */
@@ -44,6 +44,7 @@ final class Conversation {
 
   Conversation(Session session) {
     this.session = session;
+    this.budget = new RetryBudget(session.services().catalog()::leastRoundTripNanos);
     this.connection = session.connection();
     this.statements = new Statements(session);
     this.memory =
@@ -84,7 +85,7 @@ final class Conversation {
       // The commit at a Sync belongs to the statement before it.
       boolean follows = !idle && finishedStatement && type != 'S';
       if (idle) {
-        budget.restart();
+        budget.begin(message.arrivedAt());
         session.clock().forgetCancel();
         beginStatement();
       } else if (follows) {

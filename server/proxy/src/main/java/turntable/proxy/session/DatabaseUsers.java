@@ -178,7 +178,11 @@ public final class DatabaseUsers {
 
   /** It stays true of the database only while the records under it are as in these entries. */
   DatabaseUse useOf(long database, Entries entries) {
-    Deadline deadline = Deadline.after(Sessions.MAX_PEER_WAIT);
+    return RetryBudget.waitFor(
+        deadline -> useOf(database, entries, deadline.atMost(Sessions.MAX_PEER_WAIT)));
+  }
+
+  private DatabaseUse useOf(long database, Entries entries, Deadline deadline) {
     List<CompletableFuture<DatabaseUse>> answers =
         entries
             .recordsUnder(database)

@@ -24,6 +24,7 @@ import turntable.proxy.dispatch.IndexBuilding;
 import turntable.proxy.dispatch.Lockable;
 import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Planned.Recipe;
@@ -59,6 +60,13 @@ final class IndexCommand {
 
   private static final int MAX_DOUBLINGS = 5;
   private static final int PAUSE_PER_WAIT = 5;
+
+  /**
+   * Unless a client keeps the lock, all this is a wait. After so long it waits its longest, in
+   * which any other holder ends.
+   */
+  private static final Duration LONGEST_YIELDING = Duration.ofSeconds(2);
+
   private static final Duration PAUSE_SLICE = Duration.ofMillis(20);
   private static final int WITHDRAW_WAIT_MILLIS = 200;
 
@@ -242,12 +250,14 @@ final class IndexCommand {
     Cancellation cancellation = session.cancellation();
     long since = System.nanoTime();
     int overtaken = 0;
+    long unexcusedSince = since;
+    boolean pressed = false;
     for (int attempt = 1; ; attempt++) {
-      int wait =
-          FIRST_WAIT_MILLIS << Math.min(Integer.numberOfTrailingZeros(attempt), MAX_DOUBLINGS);
+      long began = System.nanoTime();
+      int doublings = pressed ? MAX_DOUBLINGS : Integer.numberOfTrailingZeros(attempt);
+      int wait = FIRST_WAIT_MILLIS << Math.min(doublings, MAX_DOUBLINGS);
       cancellation.limitLockWaits(concurrently ? wait : 0);
       try {
-
         T result = change.apply(editor());
         indexed = transaction.newlyIndexed();
         if (result instanceof Candidate) {
@@ -266,7 +276,16 @@ final class IndexCommand {
           throw failure;
         }
         transaction.discardWork();
-        pause(Duration.ofMillis((long) PAUSE_PER_WAIT * wait), since);
+        if (RetryBudget.current().wasExcusedSince(began)) {
+          pause(Duration.ofMillis((long) PAUSE_PER_WAIT * wait), since);
+          unexcusedSince = System.nanoTime();
+          pressed = false;
+        } else {
+          try (RetryBudget _ = RetryBudget.resume()) {
+            pause(Duration.ofMillis((long) PAUSE_PER_WAIT * FIRST_WAIT_MILLIS), since);
+          }
+          pressed = System.nanoTime() - unexcusedSince > LONGEST_YIELDING.toNanos();
+        }
       } finally {
         cancellation.limitLockWaits(0);
       }

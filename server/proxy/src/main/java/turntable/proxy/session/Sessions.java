@@ -18,6 +18,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.proxy.ProxySettings;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.Activity;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -157,7 +158,11 @@ public final class Sessions {
 
   /** The other proxies' answers, each empty if none came. */
   private <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request) {
-    Deadline deadline = Deadline.after(MAX_PEER_WAIT);
+    return RetryBudget.waitFor(
+        deadline -> askPeers(method, request, deadline.atMost(MAX_PEER_WAIT)));
+  }
+
+  private <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request, Deadline deadline) {
     List<CompletableFuture<Optional<R>>> calls =
         catalog.fleet().withRole(Member.Role.PROXY).stream()
             .filter(peer -> !peer.name().equals(settings.self().name()))

@@ -282,9 +282,11 @@ public final class Connection {
     public void channelRead(ChannelHandlerContext context, Object input) {
       ByteBuf bytes = (ByteBuf) input;
       try {
+        long now = System.nanoTime();
         Message message;
         while (end == null && (message = framer.next(bytes, authenticated)) != null) {
           if (started || !negotiate(message, bytes)) {
+            message.noteArrival(now);
             enqueue(message);
           }
         }

@@ -16,6 +16,7 @@ public final class Message {
   private final ByteBuffer body;
   private final @Nullable Charge charge;
   private final @Nullable Supplier<SqlException> refusal;
+  private long arrivedAt;
 
   /** A message whose body is still to be filled, with its charge if it is large. */
   Message(char type, @Nullable Charge charge, int length) {
@@ -41,6 +42,15 @@ public final class Message {
     this.body = other.body.duplicate();
     this.charge = null;
     this.refusal = other.refusal;
+  }
+
+  void noteArrival(long nanoTime) {
+    arrivedAt = nanoTime;
+  }
+
+  /** When its last byte was read, by the nanosecond clock. */
+  public long arrivedAt() {
+    return arrivedAt;
   }
 
   boolean isCharged() {

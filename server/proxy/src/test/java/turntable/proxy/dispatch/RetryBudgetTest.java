@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.engineapi.Futures;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
@@ -22,7 +21,6 @@ class RetryBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("many-short-waits")
   void shortWaitsAddUp() {
     RetryBudget budget = new RetryBudget();
     budget.excuse(TimeLimits.DOUBTED.toNanos());

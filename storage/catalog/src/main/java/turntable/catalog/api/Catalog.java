@@ -112,4 +112,9 @@ public interface Catalog {
   default long roundTripNanos() {
     return 0;
   }
+
+  /** The quickest of all its heartbeats, which no later fault can raise, or 0. */
+  default long leastRoundTripNanos() {
+    return 0;
+  }
 }

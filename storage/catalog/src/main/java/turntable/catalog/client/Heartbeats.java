@@ -62,6 +62,10 @@ public final class Heartbeats {
     return pulse.roundTripNanos();
   }
 
+  public long leastRoundTripNanos() {
+    return pulse.leastRoundTripNanos();
+  }
+
   public synchronized void join(Member self, LongSupplier oldestOpenPosition) {
     if (joined != null) {
       throw new IllegalStateException(

@@ -32,6 +32,7 @@ final class Pulse {
   private long quickest = Long.MAX_VALUE;
 
   private volatile long roundTripNanos;
+  private volatile long leastRoundTripNanos;
   private volatile @Nullable LoopQueues queues;
 
   Pulse(Scheduler scheduler) {
@@ -71,6 +72,7 @@ final class Pulse {
       quickest = Math.min(quickest, nanos);
       if (++answers % ANSWERS_PER_RUN == 0) {
         roundTripNanos = quickestOfRun;
+        leastRoundTripNanos = quickest;
         quickestOfRun = Long.MAX_VALUE;
       }
     }
@@ -94,7 +96,7 @@ final class Pulse {
 
   /** The distance alone, which no later load can raise. Zero until it is known. */
   long leastRoundTripNanos() {
-    return answers < ANSWERS_PER_RUN ? 0 : quickest;
+    return leastRoundTripNanos;
   }
 
   Lag stalls() {

@@ -10,6 +10,8 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
+import turntable.net.EagerThreads;
+import turntable.net.TimeLimits;
 import turntable.table.format.Decompressors;
 import turntable.table.format.FileIndex;
 import turntable.table.format.FileName;
@@ -77,7 +79,15 @@ public final class FileStore {
   }
 
   public void put(FileName file, byte[] contents) {
+    long start = System.nanoTime();
     blobs.put(file.toString(), contents);
+    countAsWork(start);
+  }
+
+  /** A statement that needs files is not waiting while a sound store serves them. */
+  private static void countAsWork(long since) {
+    EagerThreads.countAsWork(
+        Math.min(System.nanoTime() - since, TimeLimits.SOUND_STORAGE.toNanos()));
   }
 
   /** Stores a data file and keeps it open, so that a flush leaves nothing cold. */
@@ -97,6 +107,7 @@ public final class FileStore {
     long start = System.nanoTime();
     lastRequestAt = start;
     byte[] bytes = blobs.get(file.toString(), offsets, lengths);
+    countAsWork(start);
     requestNanos.accumulateAndGet(
         System.nanoTime() - start,
         (usual, took) ->
@@ -191,6 +202,7 @@ public final class FileStore {
     List<Segment> cold = new ArrayList<>();
     segments.forEach(segment -> collectCold(segment, range, cold));
     if (!cold.isEmpty()) {
+      long start = System.nanoTime();
       cold.stream()
           .gather(
               Gatherers.mapConcurrent(
@@ -204,6 +216,7 @@ public final class FileStore {
                     return segment;
                   }))
           .forEach(_ -> {});
+      countAsWork(start);
     }
   }
 

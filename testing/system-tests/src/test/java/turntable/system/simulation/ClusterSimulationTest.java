@@ -96,6 +96,17 @@ class ClusterSimulationTest {
             "lock kept for long: 2");
   }
 
+  @Test
+  void shortWaitsAddUpButALongScriptFinishes() throws Exception {
+    assertThat(simulate(Waits.class, 0, 1))
+        .containsExactly(
+            "100 writes, slow link: 40001 in time, n = 0",
+            "100 reads, slow link: 40001 in time, n = 0",
+            "140 reads of one snapshot, slow link: 40001 in time, n = 0",
+            "2,000 writes, calm: done later, n = 2000",
+            "500 writes, busy: done later, n = 500");
+  }
+
   private List<String> simulate(Class<?> main, long first, long count)
       throws IOException, InterruptedException {
     return simulate(main, first, count, System.getProperty("simulation.only", ".*"));

@@ -44,7 +44,7 @@ public final class Scenarios {
     play(arguments, "lock kept for long", Scenarios::keepLockForLong);
   }
 
-  private static void play(String[] arguments, String name, Function<Testbed, String> scenario) {
+  static void play(String[] arguments, String name, Function<Testbed, String> scenario) {
     long first = Long.parseLong(arguments[0]);
     Set<String> outcomes = new TreeSet<>();
     for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
@@ -68,7 +68,7 @@ public final class Scenarios {
     System.out.println(name + ": " + String.join(" | ", outcomes));
   }
 
-  private static void createCounter(Client client, String table) {
+  static void createCounter(Client client, String table) {
     client.run("CREATE TABLE " + table + " (k integer PRIMARY KEY, n bigint)");
     client.run("INSERT INTO " + table + " VALUES (1, 0)");
   }

@@ -1,0 +1,47 @@
+package turntable.system.simulation;
+
+import java.util.Collections;
+import turntable.catalog.api.Member.Role;
+import turntable.net.TimeLimits;
+
+/** Requests of many steps over slow links, played as {@link Scenarios} are. */
+public final class Waits {
+  private static final String INCREMENT = "UPDATE t SET n = n + 1 WHERE k = 1";
+  private static final String READ = "SELECT n FROM t WHERE k = 1 AND random() < 2";
+
+  private Waits() {}
+
+  public static void main(String[] arguments) {
+    Scenarios.play(arguments, "100 writes, slow link", bed -> send(bed, "", INCREMENT, 100, 95));
+    Scenarios.play(arguments, "100 reads, slow link", bed -> send(bed, "", READ, 100, 95));
+    Scenarios.play(
+        arguments,
+        "140 reads of one snapshot, slow link",
+        bed -> send(bed, "BEGIN ISOLATION LEVEL REPEATABLE READ", READ, 140, 90));
+    Scenarios.play(arguments, "2,000 writes, calm", bed -> send(bed, "", INCREMENT, 2_000, 6));
+    Scenarios.play(arguments, "500 writes, busy", bed -> send(bed, "", INCREMENT, 500, 20));
+  }
+
+  /** Each round trip of the session's proxy takes {@code millis} longer. */
+  private static String send(Testbed bed, String first, String sql, int times, int millis) {
+    Client client = bed.client(1);
+    Scenarios.createCounter(client, "t");
+    client.run(first);
+    bed.delayToAll(bed.proxy(1), Role.CATALOG, millis);
+    bed.delayToAll(bed.proxy(1), Role.ENGINE_A, millis);
+    String script = String.join(";", Collections.nCopies(times, sql));
+    long start = bed.world().now();
+    String outcome =
+        bed.meanwhile(
+                () -> {
+                  client.run(script);
+                  return "done";
+                })
+            .join();
+    boolean inTime = bed.world().now() - start <= TimeLimits.PROMISED.toNanos();
+    return outcome
+        + (inTime ? " in time" : " later")
+        + ", n = "
+        + bed.client(2).run("SELECT n FROM t").number();
+  }
+}
