@@ -8,4 +8,4 @@
 
 **Test.** `MessagesTest.failedPortals`.
 
-**Independent try.** A held cursor that fails late under a savepoint held. An error in a query's first rows comes from `DECLARE` itself, where PostgreSQL raises it at `FETCH`.
+**Independent try.** A held cursor that fails late under a savepoint held. An error in a query's first rows [came from `DECLARE` itself](bug-declare-runs-early.md).

@@ -4,11 +4,11 @@
 
 **Cause.** The statement ran whole at `DECLARE` or at the first Execute.
 
-**Fix.** If there are more rows than the client asks for, the writer only drafts them. `LockingCursor` keeps the draft and its snapshot, and each fetch locks the next rows. A fetch now takes a round trip to the writer.
+**Fix.** The rows are found without locks, and each fetch locks the next of them. A fetch now takes a round trip to the writer.
 
 Under `LIMIT`, a first version drew replacements from rows that the transaction had added since; the cursor now keeps its parts as they were.
 
-**Left.** A query with `OFFSET`, one that locks several tables, and one with over 32 MB of rows still lock all at once. Volatile calls are made for rows that are never fetched.
+The first fix had the writer draft the rows, which left out [some forms](bug-unfetched-rows.md).
 
 **Test.** `cases/locking-cursors.txt` and `QueueTest.aWorkerThatAsksForOneRowLocksOnlyThat`.
 

@@ -9,14 +9,12 @@
 are kept by rank, and spelt anew whenever it is bound again. Preparing such a statement costs a read point and one more binding. PostgreSQL reads the
 literals again when a table changes under the statement; here they stay.
 
-A cursor also kept the text of its first zone. `ZoneChanges` shows its `timestamptz` columns in the zone of each fetch. Text that the query itself
-makes from an instant is still that of the first.
+A cursor also kept the text of its first zone. `ZoneChanges` shows its `timestamptz` columns in the zone of each fetch. 
 
 **Test.** `cases/prepared-literals.txt`, and `DeclaredTypesTest` for Parse.
 
 **Independent try.** It held for arrays, `timetz`, `UPDATE`, `WITH`, swapped labels and `regclass`.
-It also held for scrolling and held cursors, but for a record with an instant in it. That is open: a record's text does not say which fields are
-instants.
+It also held for scrolling and held cursors, but for a record with an instant in it. That is [a bug of its own](bug-cursor-keeps-zone.md).
 
 At first an unnamed statement with its Bind right behind it was left out, though it can be bound again. That shortcut is gone (`MessagesTest.literals`),
 so a driver's one-off statement with such a literal pays for the extra binding too. That cost was not measured.

@@ -12,7 +12,7 @@ A first version carried computed columns, and so raised errors that a `CASE` gua
 
 **Cost.** Joining writes carry more columns, and they and sorted locking reads have one more query to rewrite and compile.
 
-**Left.** A locking read with a plain `LATERAL` subquery, and the conditions of an `EXISTS` other than equalities, are still evaluated afresh. A read that locks several tables still runs again on a new snapshot if a later table's row has changed.
+**Left.** The conditions of an `EXISTS` other than equalities are still evaluated afresh. [`LATERAL`](bug-lateral-recheck.md) and [reads that lock several tables](bug-joined-locks-rerun.md) have their own files.
 
 **Test.** `cases/rechecks.txt`.
 

@@ -13,6 +13,7 @@ import turntable.catalog.api.EntryChange;
  * @param shape a hash of the client's text, for the table's history
  * @param parameters as Values encodes them
  * @param binary the result formats: none for all text, one for all columns, or one for each
+ * @param asValues whether the rows are for the proxy, and come as Values encodes them
  * @param zone the session's time zone
  * @param alterations by sequence, the transaction's latest alteration of it
  * @param requirements for a write that its node may commit, those of the values drawn before it
@@ -24,6 +25,7 @@ public record Call(
     long shape,
     byte[] parameters,
     List<Boolean> binary,
+    boolean asValues,
     String zone,
     long transactionTime,
     long statementTime,
@@ -31,23 +33,6 @@ public record Call(
     Map<Long, Long> alterations,
     List<EntryChange> requirements,
     List<Call.Table> tables) {
-
-  public Call over(List<Table> others) {
-    return new Call(
-        hash,
-        text,
-        slots,
-        shape,
-        parameters,
-        binary,
-        zone,
-        transactionTime,
-        statementTime,
-        position,
-        alterations,
-        requirements,
-        others);
-  }
 
   public Table table(long id) {
     return tables.stream().filter(table -> table.id() == id).findFirst().orElseThrow();

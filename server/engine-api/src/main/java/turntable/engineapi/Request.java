@@ -93,13 +93,12 @@ public record Request(
       implements Work {}
 
   /**
-   * For a locking read that is fetched a few rows at a time. With a draft, the writer locks its
-   * rows until it has {@code wanted}, and counts those that it went through. Without one, it only
-   * drafts the rows if there are more than that.
+   * For a locking read whose proxy has found the rows, and sends them as a draft. The writer locks
+   * them in order until it has {@code wanted}.
    *
-   * @param passed rows of earlier drafts, which a new one leaves out
+   * @param patient false to fail as under NOWAIT where it would wait
    */
-  public record Page(int wanted, byte[] passed) {}
+  public record Page(int wanted, boolean patient) {}
 
   /**
    * For a write that was overtaken, as by a flip. If it locks many rows, it does so in chunks that

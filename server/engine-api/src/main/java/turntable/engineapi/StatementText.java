@@ -18,7 +18,7 @@ public sealed interface StatementText {
 
   record Plain(String text) implements Form {}
 
-  /** One of the {@code WriteSteps} of a statement that has so many parameters of its own. */
+  /** One of the {@code WriteSteps} or {@code RowSteps} of a statement with so many parameters. */
   record Step(String text, int parameters, int index) implements Form {}
 
   /** An insert of supplied rows into the named columns, or into all if none is named. */

@@ -61,6 +61,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             call.shape(),
             call.parameters(),
             call.binary(),
+            call.asValues(),
             call.zone(),
             call.transactionTime(),
             call.statementTime(),

@@ -3,7 +3,6 @@ package turntable.sql.bind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Parser;
@@ -76,11 +75,15 @@ final class ChangedRows {
   }
 
   /** Returns the extra columns themselves, as a locking read does. */
-  void returnExtras(List<Column> extras, UnaryOperator<Plan> pick) {
+  void returnExtras(List<Column> extras) {
     returning =
         binding.project(
-            pick.apply(scanWithExtras(binding.columns(target.columns()), extras)),
-            Field.of(extras));
+            scanWithExtras(binding.columns(target.columns()), extras), Field.of(extras));
+  }
+
+  /** Returns each row with its id and stamp, which are the extra columns. */
+  void returnStored(WriteTarget.OldRow row) {
+    returning = scanWithExtras(row.columns(), List.of(row.rowId(), row.stamp()));
   }
 
   private Plan scanWithExtras(List<Column> row, List<Column> extras) {

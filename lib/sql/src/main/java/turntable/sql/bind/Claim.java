@@ -66,6 +66,11 @@ record Claim(Query query, WriteTarget target) {
         && named.name().toString().equals(table);
   }
 
+  /** Whether the subquery is the statement's WITH query, and so does not see that name. */
+  boolean isCommonTableOf(Modification statement) {
+    return statement.with() != null && statement.with().tables().getFirst().query().equals(query);
+  }
+
   static SqlException unsupported() {
     return SqlException.unsupported("FOR UPDATE inside another statement")
         .with(
@@ -75,6 +80,11 @@ record Claim(Query query, WriteTarget target) {
 
   /** Binds the subquery's body. */
   Plan bind(Scope scope) {
+    return bind(scope, target.newOldRow(), List.of());
+  }
+
+  /** The {@code carried} values of the row follow the subquery's own. */
+  Plan bind(Scope scope, WriteTarget.OldRow row, List<Field> carried) {
     if (!(query.body() instanceof Query.Select select)
         || select.from().size() != 1
         || !(select.from().getFirst() instanceof FromItem.Named table)
@@ -85,9 +95,8 @@ record Claim(Query query, WriteTarget target) {
     target.need(Access.Privilege.SELECT);
     target.need(Access.Privilege.UPDATE);
     SelectBinder binder =
-        new SelectBinder(
-            query, select, target.scan(target.newOldRow(), table.alias(), scope), scope);
-    Plan plan = binder.bind(List.of());
+        new SelectBinder(query, select, target.scan(row, table.alias(), scope), scope);
+    Plan plan = binder.bind(carried);
     binder.requireLockable();
     if (!Plans.freeColumns(plan).isEmpty() || scope.binding().isVolatile(plan)) {
       throw unsupported();

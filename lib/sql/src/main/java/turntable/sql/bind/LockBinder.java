@@ -12,15 +12,11 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
-import turntable.sql.plan.JoinedRows;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Access;
-import turntable.sql.schema.Definition;
-import turntable.sql.schema.Relation;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Query;
 
@@ -29,35 +25,40 @@ import turntable.sql.syntax.Query;
  * through its extra columns.
  */
 final class LockBinder {
-  private final Query query;
-  private final Scope scope;
-  private final Set<String> unmatched = new LinkedHashSet<>();
-  private @Nullable WriteTarget target;
-  private List<Field> changes = List.of();
-  private final List<Field> joined = new ArrayList<>();
-
-  private LockBinder(Query query, Scope scope) {
-    this.query = query;
-    this.scope = scope;
-    query
-        .locking()
-        .forEach(locking -> locking.tables().forEach(table -> unmatched.add(table.name())));
+  /** A table of the FROM clause, and how its rows are locked. */
+  record Locked(
+      WriteTarget target,
+      WriteTarget.OldRow row,
+      Program.Command command,
+      Program.Strength strength) {
+    List<Field> changes() {
+      return target.changes(
+          WriteTarget.action(Program.Action.LOCK), row, Exprs.references(row.columns()));
+    }
   }
 
-  static BoundStatement bind(Query query, Scope root) {
-    if (!(query.body() instanceof Query.Select select)) {
+  private final Query query;
+  private final CommonTables tables;
+  private final Scope scope;
+  private final Set<String> unmatched = new LinkedHashSet<>();
+  private final List<Locked> locked = new ArrayList<>();
+  private final SelectBinder select;
+
+  /** Binds the FROM clause. */
+  LockBinder(Query query, Scope root) {
+    if (!(query.body() instanceof Query.Select body)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "FOR UPDATE is not allowed with VALUES, UNION, INTERSECT or EXCEPT");
     }
-    CommonTables tables = new CommonTables(query.with(), root);
-    return new LockBinder(query, tables.scope().nested()).bind(select, tables);
-  }
-
-  private BoundStatement bind(Query.Select select, CommonTables tables) {
-    Binding binding = scope.binding();
-    Rows from = new FromBinder(scope, this::table).list(select.from());
-    select.from().forEach(item -> rejectUnlockable(item, false));
+    this.query = query;
+    this.tables = new CommonTables(query.with(), root);
+    this.scope = tables.scope().nested();
+    query
+        .locking()
+        .forEach(locking -> locking.tables().forEach(table -> unmatched.add(table.name())));
+    Rows from = new FromBinder(scope, this::table).list(body.from());
+    body.from().forEach(item -> rejectUnlockable(item, false));
     if (!unmatched.isEmpty()) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE,
@@ -65,38 +66,67 @@ final class LockBinder {
               + unmatched.iterator().next()
               + "\" in FOR UPDATE clause not found in FROM clause");
     }
-    SelectBinder binder = new SelectBinder(query, select, from, scope);
-    Plan plan =
-        QueryBinder.typed(
-            binder.bind(Stream.concat(joined.stream(), changes.stream()).toList()), binding);
-    binder.requireLockable();
-    if (target == null) {
-      return binding.read(tables.around(plan));
-    }
-    LockedOffset offset = new LockedOffset(binding);
+    this.select = new SelectBinder(query, body, from, scope);
+  }
+
+  /** It locks only the first table. What needs more is run as {@link RowSteps}. */
+  static BoundStatement bind(Query query, Scope root) {
+    LockBinder binder = new LockBinder(query, root);
+    return binder.locked.isEmpty()
+        ? root.binding().read(binder.rows())
+        : root.binding().write(binder.write(binder.locked.getFirst()));
+  }
+
+  List<Locked> locked() {
+    return locked;
+  }
+
+  /** The query as if it locked nothing. */
+  Plan rows() {
+    return tables.around(rows(List.of()));
+  }
+
+  private Plan rows(List<Field> carried) {
+    Plan plan = QueryBinder.typed(select.bind(carried), scope.binding());
+    select.requireLockable();
+    return plan;
+  }
+
+  private Program.Write<Plan> write(Locked table) {
+    List<Field> changes = table.changes();
+    Plan plan = rows(changes);
     List<Column> output = plan.output();
     List<Column> results = output.subList(0, output.size() - changes.size());
-    ChangedRows changed = new ChangedRows(target);
+    ChangedRows changed = new ChangedRows(table.target());
     Plan reordered =
         new Plan.Project(
-            offset.takeFrom(plan),
+            plan,
             Plans.passOn(
                 Stream.concat(output.stream().skip(results.size()), results.stream()).toList()));
-    changed.returnExtras(results, rows -> tables.around(offset.applyTo(rows)));
-    return binding.write(
-        target.finish(command(query), strength(query), tables.around(reordered), null, changed));
+    changed.returnExtras(results);
+    return table
+        .target()
+        .finish(table.command(), table.strength(), tables.around(reordered), null, changed);
   }
 
   static Program.Strength strength(Query query) {
-    return query.locking().stream()
+    return strength(query.locking());
+  }
+
+  private static Program.Strength strength(List<Query.Locking> clauses) {
+    return clauses.stream()
         .map(Query.Locking::strength)
         .max(Comparator.naturalOrder())
         .orElseThrow();
   }
 
   static Program.Command command(Query query) {
+    return command(query, query.locking());
+  }
+
+  private static Program.Command command(Query query, List<Query.Locking> clauses) {
     Set<Program.Command> commands =
-        query.locking().stream().map(Query.Locking::command).collect(Collectors.toSet());
+        clauses.stream().map(Query.Locking::command).collect(Collectors.toSet());
     if (query.withTies() && commands.contains(Program.Command.LOCK_SKIP_LOCKED)) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "SKIP LOCKED and WITH TIES options cannot be used together");
@@ -111,11 +141,16 @@ final class LockBinder {
     return table.alias() != null ? table.alias().name() : table.name().name();
   }
 
-  private boolean isLocked(String name) {
+  private List<Query.Locking> clausesOf(String name) {
     return query.locking().stream()
-        .anyMatch(locking ->
+        .filter(locking ->
             locking.tables().isEmpty()
-                || locking.tables().stream().anyMatch(table -> table.name().equals(name)));
+                || locking.tables().stream().anyMatch(table -> table.name().equals(name)))
+        .toList();
+  }
+
+  private boolean isLocked(String name) {
+    return !clausesOf(name).isEmpty();
   }
 
   private boolean isLocked(FromItem.Named table) {
@@ -127,45 +162,12 @@ final class LockBinder {
       return FromBinder.read(table, scope);
     }
     unmatched.remove(visibleName(table));
-    if (target != null) {
-      return joinedTable(table);
-    }
-    target = WriteTarget.named(table, scope.binding());
+    WriteTarget target = WriteTarget.named(table, scope.binding());
     target.need(Access.Privilege.SELECT);
     target.need(Access.Privilege.UPDATE);
-    WriteTarget.OldRow old = target.newOldRow();
-    changes =
-        target.changes(
-            WriteTarget.action(Program.Action.LOCK), old, Exprs.references(old.columns()));
-    return target.scan(old, scope);
-  }
-
-  /** See {@link JoinedRows}. */
-  private Rows joinedTable(FromItem.Named table) {
-    Relation relation = scope.binding().slots().find(table.name());
-    Definition.Table definition = WriteTarget.definition(relation);
-    String obstacle =
-        command(query) == Program.Command.LOCK_SKIP_LOCKED
-            ? "with SKIP LOCKED"
-            : query.locking().stream()
-                        .map(locking -> List.of(locking.strength(), locking.command()))
-                        .distinct()
-                        .count()
-                    > 1
-                ? "in different ways"
-                : definition.primaryKey() == null
-                    ? "of which a later one has no primary key"
-                    : null;
-    if (obstacle != null) {
-      throw SqlException.unsupported("locking rows of several tables " + obstacle)
-          .with('H', "Name one with FOR UPDATE OF.");
-    }
-    scope.binding().slots().need(relation, Access.Privilege.UPDATE);
-    Rows rows = FromBinder.read(table, scope);
-    for (int i = 0; i < definition.columns().size(); i++) {
-      joined.add(new Field(JoinedRows.nameOf(i), new Expr.Reference(rows.plan().output().get(i))));
-    }
-    return rows;
+    List<Query.Locking> clauses = clausesOf(visibleName(table));
+    locked.add(new Locked(target, target.newOldRow(), command(query, clauses), strength(clauses)));
+    return target.scan(locked.getLast().row(), scope);
   }
 
   private void rejectNamed(@Nullable String name, String what) {

@@ -31,6 +31,7 @@ final class UpdateBinder {
   private final Plan matches;
   private final ChangedRows changed;
   private final List<Field> extras;
+  private final @Nullable PassedRows passed;
 
   private UpdateBinder(
       Modification statement,
@@ -64,6 +65,10 @@ final class UpdateBinder {
       claim.requireJoinByKey(
           matches instanceof Plan.Filter filter ? filter.condition() : Exprs.FALSE, old);
     }
+    passed =
+        claim == null
+            ? null
+            : new PassedRows(claim, claim.isCommonTableOf(statement) ? root : tables.scope());
     changed = new ChangedRows(target);
     extras = changed.bindReturning(returning, others, tables, level);
   }
@@ -90,8 +95,9 @@ final class UpdateBinder {
       Program.Command command, Program.Action action, List<Expr> newRow) {
     List<Field> changes = target.changes(WriteTarget.action(action), old, newRow);
     changes.addAll(extras);
+    Plan rows = scope.binding().project(matches, changes);
     return target.finish(
-        command, tables.around(scope.binding().project(matches, changes)), null, changed);
+        command, tables.around(passed == null ? rows : passed.before(rows)), null, changed);
   }
 
   /** The old row after the clauses of a SET. */

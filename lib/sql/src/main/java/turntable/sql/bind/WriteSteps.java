@@ -101,6 +101,11 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
     if (shape.stream().anyMatch(column -> column.type().kind() == TypeKind.RECORD)) {
       throw SqlException.unsupported("a whole row that passes between the writes of one statement");
     }
+    return rowsAs(parameter, binding.copies(shape), binding);
+  }
+
+  /** The first fields of a parameter's rows, as these very columns. */
+  static Plan rowsAs(int parameter, List<Column> columns, Binding binding) {
     Column row = binding.column("row", ROWS.element());
     Plan scan =
         new Plan.FunctionScan(
@@ -108,21 +113,20 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
             List.of(new Expr.Parameter(parameter, ROWS)),
             false,
             List.of(row));
-    return binding.project(
+    return new Plan.Project(
         scan,
-        IntStream.range(0, shape.size())
+        IntStream.range(0, columns.size())
             .mapToObj(i ->
-                new Field(
-                    shape.get(i).name(),
+                new Plan.Assignment(
+                    columns.get(i),
                     binding.call(
-                        Functions.field(shape.get(i).type()),
+                        Functions.field(columns.get(i).type()),
                         List.of(new Expr.Reference(row), Coercions.int4(i)))))
             .toList());
   }
 
   /** The program with just the slots that it uses. */
-  private static BoundStatement alone(
-      Program<Plan> bound, BoundStatement whole, List<SqlType> parameters) {
+  static BoundStatement alone(Program<Plan> bound, BoundStatement whole, List<SqlType> parameters) {
     List<Integer> slots = new ArrayList<>();
     if (bound instanceof Program.Write<Plan> write) {
       slots.add(write.target());
@@ -137,7 +141,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
         program instanceof Program.Write<Plan> write
             ? write.with(0, write.returning(), false)
             : program,
-        slots.stream().map(whole.sources()::get).toList(),
+        slots.stream().map(whole.sources()::get).map(it -> sourceIn(bound, it)).toList(),
         slots.stream().map(whole.relations()::get).toList(),
         whole.dependencies(),
         parameters,
@@ -148,6 +152,13 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
             .toList(),
         whole.volatility(),
         whole.uses());
+  }
+
+  /** A step that only reads has no target. */
+  private static Source sourceIn(Program<Plan> step, Source source) {
+    return step instanceof Program.Read && source.role() == Source.Role.TARGET
+        ? new Source(Source.Role.TABLE, source.names(), source.types(), source.key())
+        : source;
   }
 
   private static Plan renumbered(Plan plan, List<Integer> slots) {

@@ -160,6 +160,10 @@ final class WriteTarget {
     };
   }
 
+  int slot() {
+    return slot;
+  }
+
   Relation relation() {
     return relation;
   }
@@ -388,7 +392,7 @@ final class WriteTarget {
     Claim claim = binding.claim();
     Plan update = onConflict == null ? null : onConflict.update();
     Plan rows = writesRows ? withGenerated(changes) : changes;
-    JoinedPairs.Queries pairs =
+    SecondTest.Queries pairs =
         claim != null || command == Program.Command.INSERT
             ? null
             : JoinedPairs.of(rows, this, slot);

@@ -1,11 +1,15 @@
 package turntable.engine.run;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Call;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Values;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
@@ -28,11 +32,14 @@ public final class DataRows implements AutoCloseable {
   private final BatchStream stream;
   private final TypeCodec[] codecs;
   private final boolean[] binary;
+  private final boolean asValues;
   private final Environment session;
   private @Nullable Batch batch;
   private int row;
 
-  DataRows(BatchStream stream, List<SqlType> types, List<Boolean> formats, Environment session) {
+  DataRows(BatchStream stream, List<SqlType> types, Call call, Environment session) {
+    List<Boolean> formats = call.binary();
+    this.asValues = call.asValues();
     this.stream = stream;
     this.session = session;
     this.codecs = new TypeCodec[types.size()];
@@ -54,7 +61,11 @@ public final class DataRows implements AutoCloseable {
       if (batch == null || out.size() >= CHUNK_BYTES) {
         return new Reply.Rows(out.toBytes(), count, batch != null);
       }
-      writeRow(batch.columns(), out);
+      if (asValues) {
+        out.add(Values.encode(Arrays.asList(Batches.row(batch, row))));
+      } else {
+        writeRow(batch.columns(), out);
+      }
       row++;
       count++;
     }

@@ -284,7 +284,7 @@ public final class Execution {
 
   /** Encodes rows of these types for the client, and returns the first chunk. */
   public Reply.Rows answer(BatchStream rows, List<SqlType> types) {
-    return job.answer(new DataRows(rows, types, call.binary(), session()));
+    return job.answer(new DataRows(rows, types, call, session()));
   }
 
   /** For turning values into the text that the client would see. */

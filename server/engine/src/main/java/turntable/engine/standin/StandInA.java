@@ -1,5 +1,7 @@
 package turntable.engine.standin;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Compiled;
@@ -10,6 +12,7 @@ import turntable.engineapi.witness.Builds;
 import turntable.kernel.Planner;
 import turntable.kernel.Resources;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.RowSteps;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
@@ -21,6 +24,7 @@ import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
+import turntable.sql.type.SqlType;
 
 /** Engine A: PostgreSQL's dialect, run by the kernel. */
 public record StandInA(Resources resources) implements QueryEngine {
@@ -62,19 +66,24 @@ public record StandInA(Resources resources) implements QueryEngine {
       case StatementText.Plain(String sql) ->
           Binder.bind((Statement.Plannable) Parser.parseStatement(sql), names, text.parameters());
       case StatementText.Step(String sql, int own, int index) ->
-          WriteSteps.bind(
-                  (Statement.Plannable) Parser.parseStatement(sql),
-                  names,
-                  text.parameters().subList(0, own))
-              .steps()
-              .get(index)
-              .statement();
+          step(
+              (Statement.Plannable) Parser.parseStatement(sql),
+              names,
+              text.parameters().subList(0, own),
+              index);
       case StatementText.CopyInto(Relation table, List<String> columns) ->
           Binder.bindCopy(table, columns, names);
       case StatementText.InsertInto(Relation table, String query) ->
           Binder.bindInsertInto(
               table, (Query) Parser.parseStatement(query), names, text.parameters());
     };
+  }
+
+  private static BoundStatement step(
+      Statement.Plannable whole, Namespace names, List<SqlType> parameters, int index) {
+    return WriteSteps.areNeeded(whole)
+        ? WriteSteps.bind(whole, names, parameters).steps().get(index).statement()
+        : requireNonNull(RowSteps.bind((Query) whole, names, parameters).steps().get(index));
   }
 
   /** Only what the statement named at the proxy, so that each name resolves as it did there. */

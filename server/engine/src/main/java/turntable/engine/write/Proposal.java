@@ -61,6 +61,10 @@ public record Proposal(
     return true;
   }
 
+  Proposal onlyLocked() {
+    return new Proposal(Program.Action.LOCK, id, stamp, key, changed);
+  }
+
   boolean makesNewRow() {
     return inserts() || action == Program.Action.UPDATE;
   }

@@ -1,12 +1,14 @@
 package turntable.engine.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.RowKey;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
@@ -29,7 +32,12 @@ final class ProposalLocks {
   private final WriteRun run;
   private final Layout layout;
   private final LockedRows rows;
-  private final Program.Command command;
+
+  /** That of the clause whose locks are being taken. */
+  private Program.Command command;
+
+  /** The ids of the rows that it has followed to another key. */
+  private final Set<Long> moved = new HashSet<>();
 
   /** By id, the locked state of each row that is not as it was read. Null for one that is gone. */
   private final Map<Long, @Nullable Row> stale = new HashMap<>();
@@ -38,16 +46,29 @@ final class ProposalLocks {
     this.run = run;
     this.layout = run.layout();
     this.rows = rows;
-    this.command = Objects.requireNonNullElse(run.program().claim(), run.program().command());
+    this.command = run.program().command();
   }
 
   /** Returns the proposals as they are to be applied. */
   List<Proposal> lock(List<Proposal> atReadPoint) {
-    if (command.locksOnly()) {
+    if (run.locksOnly()) {
       return lockPicked(atReadPoint);
     }
-    lockEach(atReadPoint);
-    return WrittenOrder.ifNeeded(revise(atReadPoint), run, rows);
+    List<Proposal> proposals = run.program().claim() == null ? atReadPoint : claim(atReadPoint);
+    lockEach(proposals);
+    return WrittenOrder.ifNeeded(revise(proposals), run, rows);
+  }
+
+  /** The subquery takes its own locks first. The write then waits for those that it needs. */
+  private List<Proposal> claim(List<Proposal> atReadPoint) {
+    command = requireNonNull(run.program().claim());
+    List<Proposal> picked = lockPicked(atReadPoint);
+    command = run.program().command();
+    stale.clear();
+    // The write looks for the subquery's keys in its snapshot, which has no row under a new one.
+    return picked.stream()
+        .map(each -> moved.contains(each.id()) ? each.onlyLocked() : each)
+        .toList();
   }
 
   /** Each row stands or falls by itself, so only the changed ones are computed again. */
@@ -88,8 +109,9 @@ final class ProposalLocks {
     }
   }
 
-  /** Returns how many of the proposals it went through, and adds those that it locked. */
-  int lockPage(List<Proposal> offered, int wanted, List<Proposal> locked) {
+  /** Returns those that it has locked. */
+  List<Proposal> lockPage(List<Proposal> offered, int wanted) {
+    List<Proposal> locked = new ArrayList<>();
     int next = 0;
     while (locked.size() < wanted && next < offered.size()) {
       int end = Math.min(offered.size(), next + wanted - locked.size());
@@ -100,7 +122,7 @@ final class ProposalLocks {
           revise(some.stream().filter(each -> !skipped.contains(each.oldKey())).toList()));
       next = end;
     }
-    return next;
+    return locked;
   }
 
   /** A cursor passes over a row that its transaction has changed since it was opened. */
@@ -116,19 +138,27 @@ final class ProposalLocks {
   /** Returns the keys of the rows that SKIP LOCKED passed over. */
   private Set<RowKey> lockEach(List<Proposal> proposals) {
     Set<RowKey> skipped = new HashSet<>();
-    Set<Long> missing = new HashSet<>();
+    Map<LockMode, Set<Long>> missing = new EnumMap<>(LockMode.class);
     for (Proposal proposal : proposals) {
-      if (proposal.inserts() || isStale(proposal)) {
+      if (proposal.inserts()
+          || isStale(proposal)
+          || (proposal.action() == Program.Action.LOCK && !command.locksOnly())) {
         continue;
       }
       if (!lockOne(proposal)) {
         skipped.add(proposal.oldKey());
       } else if (isStale(proposal) && stale.get(proposal.id()) == null) {
-        missing.add(proposal.id());
+        missing
+            .computeIfAbsent(withoutChange(modeFor(proposal)), _ -> new HashSet<>())
+            .add(proposal.id());
       }
     }
-    rows.takeMoved(missing, run.locksOnly() ? run.strength() : LockMode.FOR_NO_KEY_UPDATE)
-        .forEach(row -> stale.put(row.id(), row));
+    missing.forEach((mode, ids) -> {
+      for (Row row : rows.takeMoved(ids, mode)) {
+        stale.put(row.id(), row);
+        moved.add(row.id());
+      }
+    });
     return skipped;
   }
 
@@ -137,7 +167,9 @@ final class ProposalLocks {
     RowKey key = proposal.oldKey();
     LockMode mode = modeFor(proposal);
     boolean skips = command == Program.Command.LOCK_SKIP_LOCKED;
-    boolean patient = !skips && command != Program.Command.LOCK_NOWAIT;
+    Request.Page page = run.request().page();
+    boolean patient =
+        !skips && command != Program.Command.LOCK_NOWAIT && (page == null || page.patient());
     LockedRows.Slot slot = rows.take(key, mode, patient && mode != LockMode.FOR_KEY_SHARE);
     boolean waitedForChange = false;
     if (slot == null && patient) {
@@ -157,7 +189,7 @@ final class ProposalLocks {
         || (row.stamp() != proposal.stamp()
             && (waitedForChange || !sharesKeys(row, proposal, mode)))) {
       run.noteConcurrentChange();
-      if (row != null && (!skips || run.request().page() != null)) {
+      if (row != null && (!skips || page != null)) {
         slot.keep(withoutChange(mode));
       }
       stale.put(proposal.id(), row);
@@ -166,13 +198,11 @@ final class ProposalLocks {
   }
 
   private LockMode modeFor(Proposal proposal) {
-    LockMode mode =
-        switch (proposal.action()) {
-          case LOCK -> run.strength();
-          case INSERT, DELETE -> LockMode.CHANGE_KEY;
-          case UPDATE -> proposal.keepsKey(layout) ? LockMode.CHANGE : LockMode.CHANGE_KEY;
-        };
-    return run.program().claim() == null ? mode : mode.and(run.strength());
+    return switch (command.locksOnly() ? Program.Action.LOCK : proposal.action()) {
+      case LOCK -> run.strength();
+      case INSERT, DELETE -> LockMode.CHANGE_KEY;
+      case UPDATE -> proposal.keepsKey(layout) ? LockMode.CHANGE : LockMode.CHANGE_KEY;
+    };
   }
 
   /** The lock that stays on a row which was tested again and then left as it is. */
@@ -187,8 +217,14 @@ final class ProposalLocks {
    * a lock that it waited for.
    */
   private boolean sharesKeys(Row row, Proposal proposal, LockMode mode) {
-    return mode == LockMode.FOR_KEY_SHARE
-        && layout.keys(row).equals(layout.keys(proposal.toRow(row.id(), 0, layout)));
+    if (mode != LockMode.FOR_KEY_SHARE) {
+      return false;
+    }
+    Row read =
+        proposal.action() == Program.Action.LOCK
+            ? proposal.toRow(row.id(), 0, layout)
+            : proposal.oldKey().findIn(run.view().own());
+    return read != null && layout.keys(row).equals(layout.keys(read));
   }
 
   /**

@@ -25,7 +25,6 @@ public final class RowWrite {
   private final LockedRows rows;
   private final List<@Nullable Object[]> changed = new ArrayList<>();
   private final Set<Long> done = new HashSet<>();
-  private int passedOver;
 
   public RowWrite(WriteRun run, LockedRows rows) {
     this.run = run;
@@ -58,6 +57,8 @@ public final class RowWrite {
         } catch (SqlException error) {
           throw run.blame(error, changed.size());
         }
+      } else if (proposal.action() == Program.Action.LOCK && !run.locksOnly()) {
+        rows.take(proposal.oldKey(), run.strength()).keep(run.strength());
       } else if (done.add(proposal.id())) {
         modify(proposal);
       } else if (merges) {
@@ -72,17 +73,11 @@ public final class RowWrite {
   private List<Proposal> lock(List<Proposal> atReadPoint) {
     ProposalLocks locks = new ProposalLocks(run, rows);
     Request.Page page = run.request().page();
-    if (page == null || run.request().draft() == null) {
-      return locks.lock(atReadPoint);
-    }
-    List<Proposal> locked = new ArrayList<>();
-    passedOver = locks.lockPage(atReadPoint, page.wanted(), locked) - locked.size();
-    return locked;
+    return page == null ? locks.lock(atReadPoint) : locks.lockPage(atReadPoint, page.wanted());
   }
 
-  /** The rows affected, or for a {@link Request.Page} those that it went through. */
   int count() {
-    return changed.size() + passedOver;
+    return changed.size();
   }
 
   /** The ids of the stored rows that its proposals have changed. */

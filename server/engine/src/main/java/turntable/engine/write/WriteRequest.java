@@ -171,18 +171,12 @@ final class WriteRequest {
     }
     List<@Nullable Object[]> rows = Batches.rows(Batches.stream(batches));
     EngineProtocol.Supply supply = run.request().supply();
-    Request.Page page = run.request().page();
-    boolean paged = page != null && rows.size() > page.wanted();
-    if (paged
-        || (locking != null
-            && !rows.isEmpty()
-            && run.request().early() == null
-            && (isSlowSince(busyBefore) || (supply != null && supply.more())))) {
+    if (locking != null
+        && !rows.isEmpty()
+        && run.request().early() == null
+        && (isSlowSince(busyBefore) || (supply != null && supply.more()))) {
       Iterator<@Nullable Object[]> each = rows.iterator();
-      // A cursor that has begun cannot fall back on locking all its rows.
-      byte[] encoded =
-          Values.encodeRows(
-              each, page != null && page.passed().length > 0 ? Integer.MAX_VALUE : MAX_DRAFT_BYTES);
+      byte[] encoded = Values.encodeRows(each, MAX_DRAFT_BYTES);
       if (!each.hasNext()) {
         return now(
             new Reply.Drafted(

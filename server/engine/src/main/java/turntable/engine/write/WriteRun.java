@@ -26,7 +26,6 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
-import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.Batch;
@@ -103,12 +102,6 @@ public record WriteRun(
   /** Runs the {@code changes} query at the read point. */
   BatchStream open() {
     EngineProtocol.Supply supply = request.supply();
-    Request.Page page = request.page();
-    if (page != null && page.passed().length > 0) {
-      List<RowKey> passed =
-          toProposals(Values.decodeRows(page.passed())).stream().map(Proposal::oldKey).toList();
-      return execution.open(program.changes(), Source.Role.TARGET, without(passed, view.own()));
-    }
     if (supply == null) {
       return execution.open(program.changes());
     }
@@ -156,15 +149,20 @@ public record WriteRun(
         revised.set(now.pairNumber(), now);
       }
     } else if (!newest.isEmpty()) {
-      Map<Long, Deque<Proposal>> byRow = new HashMap<>();
+      Map<List<?>, Deque<Proposal>> byRow = new HashMap<>();
       proposals(execution.open(query, Source.Role.TARGET, target))
-          .forEach(now -> byRow.computeIfAbsent(now.id(), _ -> new ArrayDeque<>(1)).add(now));
+          .forEach(now -> byRow.computeIfAbsent(rowAndUse(now), _ -> new ArrayDeque<>(1)).add(now));
       for (int i = 0; i < outdated.size(); i++) {
-        Deque<Proposal> left = byRow.get(outdated.get(i).id());
+        Deque<Proposal> left = byRow.get(rowAndUse(outdated.get(i)));
         revised.set(i, left == null ? null : left.poll());
       }
     }
     return revised;
+  }
+
+  /** A write with a locking subquery may lock a row first, and change it later. */
+  private static List<?> rowAndUse(Proposal proposal) {
+    return List.of(proposal.id(), proposal.action() == Program.Action.LOCK);
   }
 
   /** The proposals as the JOINED slot holds them. Null if the write has none. */

@@ -33,7 +33,7 @@ final class WrittenOrder {
     Set<RowKey> taken = new HashSet<>();
     Set<Long> met = new HashSet<>();
     for (Proposal proposal : proposals) {
-      if (met.add(proposal.id())) {
+      if (proposal.makesNewRow() && met.add(proposal.id())) {
         List<RowKey> before = layout.keys(requireNonNull(rows.peek(proposal.oldKey())));
         if (before.stream().anyMatch(taken::contains)) {
           return proposals.stream().sorted(AS_WRITTEN).toList();

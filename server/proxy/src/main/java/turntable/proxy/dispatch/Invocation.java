@@ -14,6 +14,7 @@ import turntable.catalog.api.Engine;
  * @param forced the engine that must run a read, or null to choose
  * @param supplied the rows of the slot with the role SUPPLIED. It is read once, maybe by another
  *     thread, and may block or throw SqlException.
+ * @param asValues whether the rows are to come as Values encodes them
  */
 public record Invocation(
     List<@Nullable Object> parameters,
@@ -27,7 +28,7 @@ public record Invocation(
     Draws draws,
     EngineGuard guard,
     WatchedKeys watched,
-    @Nullable LockingCursor cursor) {
+    boolean asValues) {
   /** A run that belongs to no session. */
   public Invocation(
       List<@Nullable Object> parameters,
@@ -50,26 +51,35 @@ public record Invocation(
         Draws.IGNORED,
         EngineGuard.NONE,
         WatchedKeys.NONE,
-        null);
+        false);
   }
 
   public Invocation guardedBy(EngineGuard other, @Nullable Engine forcedTo) {
-    return with(forcedTo, other, watched, cursor);
+    return with(forcedTo, cancellation, other, watched, asValues);
   }
 
   public Invocation watching(WatchedKeys keys) {
-    return with(forced, guard, keys, cursor);
+    return with(forced, cancellation, guard, keys, asValues);
   }
 
-  public Invocation fetching(LockingCursor from) {
-    return with(forced, guard, watched, from);
+  public Invocation forValues() {
+    return with(forced, cancellation, guard, watched, true);
+  }
+
+  public Invocation unforced() {
+    return guardedBy(guard, null);
+  }
+
+  public Invocation under(Cancellation other) {
+    return with(forced, other, guard, watched, asValues);
   }
 
   private Invocation with(
       @Nullable Engine forcedTo,
+      Cancellation under,
       EngineGuard other,
       WatchedKeys keys,
-      @Nullable LockingCursor from) {
+      boolean values) {
     return new Invocation(
         parameters,
         binary,
@@ -77,11 +87,11 @@ public record Invocation(
         transactionTime,
         statementTime,
         forcedTo,
-        cancellation,
+        under,
         supplied,
         draws,
         other,
         keys,
-        from);
+        values);
   }
 }

@@ -12,7 +12,6 @@ public abstract sealed class RerunException extends RuntimeException
         RerunException.TableWasLocked,
         RerunException.IncrementsAdded,
         RerunException.RowsTaken,
-        RerunException.JoinedRowChanged,
         RerunException.TableMoved {
   RerunException(String cause) {
     super(cause, null, false, false);
@@ -51,13 +50,6 @@ public abstract sealed class RerunException extends RuntimeException
   public static final class RowsTaken extends RerunException {
     RowsTaken() {
       super("others took the rows");
-    }
-  }
-
-  /** A locking read over a join found a row of a later table changed. It keeps its locks. */
-  public static final class JoinedRowChanged extends RerunException {
-    public JoinedRowChanged() {
-      super("a joined row changed");
     }
   }
 

@@ -19,8 +19,23 @@ import turntable.sql.schema.Relation;
  * @param snapshot the read point that gives the versions: the same, or an older one
  * @param pinned whether the snapshot is the transaction's first, as under REPEATABLE READ
  * @param work what its transaction has staged, if it has one
+ * @param fixed the tables with what was staged at some earlier time, or null to see all
  */
-record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable StagedWork work) {
+record Scope(
+    ReadPoint point,
+    ReadPoint snapshot,
+    boolean pinned,
+    @Nullable StagedWork work,
+    @Nullable List<Call.Table> fixed) {
+  Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable StagedWork work) {
+    this(point, snapshot, pinned, work, null);
+  }
+
+  /** For reading a statement's tables later on, as they are now. */
+  Scope fixedFor(Statement statement) {
+    return new Scope(point, snapshot, pinned, work, tables(statement, null, null));
+  }
+
   static boolean sameDefinitions(Statement statement, ReadPoint one, ReadPoint other) {
     return Arrays.stream(statement.tableIds())
         .allMatch(id -> definedAt(one, id) == definedAt(other, id));
@@ -46,11 +61,15 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
     return head;
   }
 
-  /** With {@code resend}, the call relies on nothing that the node should have cached. */
-  Call call(
-      Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend) {
+  /** {@code node} is one that may be relied on for what it has cached, or null. */
+  private List<Call.Table> tables(
+      Statement statement, @Nullable Relation target, @Nullable Member node) {
     List<Call.Table> tables = new ArrayList<>(statement.tableIds().length);
     for (long id : statement.tableIds()) {
+      if (fixed != null) {
+        fixed.stream().filter(table -> table.id() == id).forEach(tables::add);
+        continue;
+      }
       TableHead head = head(id);
       TableHead seen = snapshot.tables().get(id);
       long version =
@@ -62,9 +81,14 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
       if (staged != null) {
         staged.update(head, point.position());
       }
-      tables.add(
-          staged == null ? table : atSnapshot(staged.over(table, node, resend), table, statement));
+      tables.add(staged == null ? table : atSnapshot(staged.over(table, node), table, target));
     }
+    return tables;
+  }
+
+  /** With {@code resend}, the call relies on nothing that the node should have cached. */
+  Call call(
+      Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend) {
     return new Call(
         shipment.hash(),
         resend || !shipment.isCachedOn(node) ? shipment.textOf(statement) : null,
@@ -72,13 +96,14 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
         statement.shape(),
         Values.encode(invocation.parameters()),
         invocation.binary(),
+        invocation.asValues(),
         invocation.zone().getId(),
         invocation.transactionTime(),
         invocation.statementTime(),
         snapshot.position(),
         work == null ? Map.of() : work.alterations(),
         work == null && statement.target() != null ? invocation.draws().requirements() : List.of(),
-        tables);
+        tables(statement, statement.target(), resend ? null : node));
   }
 
   /**
@@ -93,13 +118,12 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
    * A lock on a table shows its newest rows, which a snapshot from before the lock must not see. A
    * read stays at the snapshot. A write that re-checks no row goes on only if the two are the same.
    */
-  private Call.Table atSnapshot(Call.Table own, Call.Table committed, Statement statement) {
+  private Call.Table atSnapshot(Call.Table own, Call.Table committed, @Nullable Relation target) {
     if (!pinned
         || own.version() == Call.Table.UNCOMMITTED
         || own.position() <= snapshot.position()) {
       return own;
     }
-    Relation target = statement.target();
     boolean written = target != null && target.id() == own.id() && !rechecks(own.id());
     Call.Table base = written ? own : committed;
     return new Call.Table(
@@ -115,7 +139,7 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
   void noteCached(Statement statement, Shipment shipment, Member node) {
     shipment.noteCachedOn(node);
     for (long id : statement.tableIds()) {
-      StagedTable staged = work == null ? null : work.table(id);
+      StagedTable staged = work == null || fixed != null ? null : work.table(id);
       if (staged != null) {
         staged.noteSentTo(node);
       }

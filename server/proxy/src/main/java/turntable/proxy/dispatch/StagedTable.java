@@ -308,11 +308,11 @@ final class StagedTable {
   }
 
   /**
-   * Lays the parts over what a statement would otherwise see. Without {@code resend}, those that
-   * the node has are left out.
+   * Lays the parts over what a statement would otherwise see. Those that the node has, if one is
+   * given, are left out.
    */
-  Call.Table over(Call.Table committed, Member node, boolean resend) {
-    int from = resend ? firstVisible : cached.getOrDefault(node, firstVisible);
+  Call.Table over(Call.Table committed, @Nullable Member node) {
+    int from = node == null ? firstVisible : cached.getOrDefault(node, firstVisible);
     long version =
         emptied ? Call.Table.UNCOMMITTED : lock != null ? lock.baseVersion() : committed.version();
     long position = lock != null ? lock.basePosition() : committed.position();

@@ -74,11 +74,26 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public Result run(Statement statement, Invocation invocation, ReadPoint point) {
+  public QueryView viewFor(Statement query, ReadPoint point) {
+    requireNoTurns();
+    return new QueryView(links, this, scopeAt(point).fixedFor(query));
+  }
+
+  private void requireNoTurns() {
     if (work.hasTurns()) {
       // It was given its read point before an earlier statement ran.
       throw new RerunException.IncrementsAdded();
     }
+  }
+
+  @Override
+  public Result run(Statement statement, Invocation invocation, ReadPoint point) {
+    return run(statement, invocation, point, null);
+  }
+
+  Result run(
+      Statement statement, Invocation invocation, ReadPoint point, @Nullable PickedRows picked) {
+    requireNoTurns();
     Relation target = statement.target();
     Result result;
     if (target == null) {
@@ -93,7 +108,8 @@ final class StagedTransaction implements Transaction {
               work.hasAlone(target.id()) && !scopeAt(point).rechecks(target.id())
                   ? Request.Mode.ALONE
                   : shared,
-              null);
+              null,
+              picked);
     }
     return result;
   }
@@ -108,7 +124,7 @@ final class StagedTransaction implements Transaction {
             statement,
             definitionsAt,
             (same, invocation, early) ->
-                write(same, invocation, early.assumed(), Request.Mode.READ_COMMITTED, early));
+                write(same, invocation, early.assumed(), Request.Mode.READ_COMMITTED, early, null));
   }
 
   @Override
@@ -197,7 +213,7 @@ final class StagedTransaction implements Transaction {
         if (!work.hasAlone(requireNonNull(insert.target()).id())) {
           throw new IllegalStateException("the table is not locked");
         }
-        return write(insert, invocation, point, Request.Mode.REPLACE, null);
+        return write(insert, invocation, point, Request.Mode.REPLACE, null, null);
       }
 
       @Override
@@ -212,14 +228,17 @@ final class StagedTransaction implements Transaction {
       Invocation invocation,
       ReadPoint point,
       Request.Mode mode,
-      @Nullable EarlyWrite early) {
+      @Nullable EarlyWrite early,
+      @Nullable PickedRows picked) {
     Savepoint before = new Savepoint(owner.step());
     try (RetryBudget budget = RetryBudget.resume()) {
       new Folder(links, owner, work, budget)
           .beforeWrite(requireNonNull(statement.target()).id(), lastSavepoint);
       work.requireMemory();
       Writing.Done done =
-          new Writing(links, statement, invocation, scopeAt(point), mode, owner, budget).run(early);
+          new Writing(links, statement, invocation, scopeAt(point), mode, owner, budget)
+              .of(picked)
+              .run(early);
       if (done.staged() != null) {
         budget.forgiveWork();
         stage(done.target(), requireNonNull(statement.target()), done.staged(), done.writer())
@@ -399,6 +418,20 @@ final class StagedTransaction implements Transaction {
     }
     lastSavepoint = owner.step();
     return new Savepoint(lastSavepoint);
+  }
+
+  @Override
+  public <T> T allOrNothing(Supplier<T> statements) {
+    int outer = lastSavepoint;
+    Savepoint before = savepoint();
+    try {
+      return statements.get();
+    } catch (RuntimeException failure) {
+      undoAfter(before);
+      throw failure;
+    } finally {
+      lastSavepoint = outer;
+    }
   }
 
   @Override

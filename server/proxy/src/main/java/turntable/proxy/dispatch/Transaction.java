@@ -25,6 +25,9 @@ public interface Transaction extends Runner {
   /** Under REPEATABLE READ, takes the snapshot here unless it has been taken. */
   void pin(ReadPoint point);
 
+  /** Keeps what a query would see at this point, for steps that run later. */
+  QueryView viewFor(Statement query, ReadPoint point);
+
   /** Stages a change to the entries. Later statements may use a table that it creates. */
   void stage(EntryChange change);
 
@@ -87,6 +90,9 @@ public interface Transaction extends Runner {
   long ownerId();
 
   Savepoint savepoint();
+
+  /** If one of the statements fails, what all of them staged and locked is given up. */
+  <T> T allOrNothing(Supplier<T> statements);
 
   /** Says that no savepoint after this one, or with null none at all, will be gone back to. */
   void releaseAfter(@Nullable Savepoint kept);

@@ -14,7 +14,6 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
-import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
@@ -43,7 +42,7 @@ final class Writing {
   private final LockOwner owner;
   private final RetryBudget budget;
   private final @Nullable Supplies supplies;
-  private final @Nullable LockingCursor cursor;
+  private Request.@Nullable Page page;
 
   /** Where its plan and its rights were checked. */
   private final ReadPoint planned;
@@ -79,14 +78,22 @@ final class Writing {
     this.links = links;
     this.statement = statement;
     this.invocation = invocation;
-    this.cursor = invocation.cursor();
-    this.scope = cursor == null ? scope : cursor.atItsSnapshot(scope);
-    this.draft = cursor == null ? null : cursor.nextRows();
+    this.scope = scope;
     this.planned = scope.point();
     this.mode = mode;
     this.table = requireNonNull(statement.target());
     this.supplies = invocation.supplied();
     this.budget = budget;
+  }
+
+  /** Has it lock these rows, at their snapshot, in place of any that it would find. */
+  Writing of(@Nullable PickedRows picked) {
+    if (picked != null) {
+      scope = new Scope(scope.point(), picked.origin().snapshot(), scope.pinned(), scope.work());
+      draft = picked.draftFor(table.id());
+      page = picked.page();
+    }
+    return this;
   }
 
   /** A write outside a transaction is committed when this returns. */
@@ -128,13 +135,6 @@ final class Writing {
     }
   }
 
-  private Call call(Shipment shipment, Member node) {
-    Call call = scope.call(statement, shipment, invocation, node, resend);
-    return cursor == null || draft != null
-        ? call
-        : cursor.toCompute(call, () -> scope.call(statement, shipment, invocation, node, true));
-  }
-
   private Request.Target target() {
     return new Request.Target(scope.head(table.id()), scope.point().position());
   }
@@ -171,7 +171,7 @@ final class Writing {
     int step = owner.nextStep();
     Request.Write write =
         new Request.Write(
-            call(shipment, node),
+            scope.call(statement, shipment, invocation, node, resend),
             target,
             planned.position(),
             step,
@@ -184,7 +184,7 @@ final class Writing {
             invocation.watched().watches(),
             soFar == null ? null : soFar.resume(),
             statement.partitions(),
-            cursor == null ? null : cursor.page(draft));
+            page);
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
@@ -232,7 +232,6 @@ final class Writing {
         draftStep = step;
         if (draft instanceof Draft.Proposals proposals) {
           WorkMemory.expect(2L * proposals.rows().length);
-          draft = cursor == null ? draft : cursor.take(proposals);
         }
         budget.renew();
         refresh();

@@ -3,6 +3,7 @@ package turntable.proxy.plan;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -22,7 +23,6 @@ import turntable.sql.SqlState;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ConstantErrors;
-import turntable.sql.plan.JoinedRows;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.SessionValues;
@@ -54,6 +54,7 @@ public final class CachedPlan {
   private volatile Object agreedWith;
 
   private volatile @Nullable PreparedQuery local;
+  private volatile @Nullable SteppedPlan stepped;
 
   /** Takes what {@code form} was bound to, and the names that served. */
   public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
@@ -113,7 +114,6 @@ public final class CachedPlan {
     agreedWith = names.entries().stamp();
     fields =
         bound.results().stream()
-            .filter(column -> !JoinedRows.isHidden(column))
             .map(column ->
                 new Field(
                     column.name(),
@@ -145,6 +145,15 @@ public final class CachedPlan {
   /** Empty unless the statement runs as these, and not as itself. */
   public List<Step> steps() {
     return steps;
+  }
+
+  /** The query as it runs row by row, which is bound when first needed. */
+  public SteppedPlan stepped(Supplier<SteppedPlan> bind) {
+    SteppedPlan plan = stepped;
+    if (plan == null) {
+      stepped = plan = bind.get();
+    }
+    return plan;
   }
 
   public Statement statement() {

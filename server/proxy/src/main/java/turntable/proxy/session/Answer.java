@@ -16,7 +16,7 @@ final class Answer implements AutoCloseable {
   private final @Nullable List<Field> fields;
   private final RowReader rows;
   private final LongFunction<String> tag;
-  private boolean readsTablesLater;
+  private boolean recordsAsValues;
 
   /** {@code fields} is null if it returns no rows. {@code tag} is given the number of rows sent. */
   Answer(@Nullable List<Field> fields, RowSource rows, LongFunction<String> tag) {
@@ -46,15 +46,13 @@ final class Answer implements AutoCloseable {
     return fields;
   }
 
-  /**
-   * Says that it opens tables as rows are taken, and so would see its transaction's later writes.
-   */
-  void setReadsTablesLater(boolean value) {
-    readsTablesLater = value;
+  /** Says that its rows are from {@link ZoneChanges#encode}. */
+  void noteRecordsAsValues() {
+    recordsAsValues = true;
   }
 
-  boolean readsTablesLater() {
-    return readsTablesLater;
+  boolean hasRecordsAsValues() {
+    return recordsAsValues;
   }
 
   RowReader rows() {

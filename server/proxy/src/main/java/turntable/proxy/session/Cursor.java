@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.rows.RowReader;
+import turntable.proxy.rows.RowSource;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;
@@ -50,7 +52,7 @@ final class Cursor {
   private boolean unsettled;
 
   Cursor(Answer answer, Scrolling scrolling, boolean held, Session session) {
-    this.zones = new ZoneChanges(session, answer.fields());
+    this.zones = new ZoneChanges(session, answer);
     this.memory = session.services().memory().open("the rows of this cursor");
     this.answer = answer;
     this.held = held;
@@ -98,8 +100,8 @@ final class Cursor {
     }
     Chunk rows =
         !keeps
-            ? answer.rows().read(max)
-            : position < kept.size() || keepNext() ? kept.get((int) position) : null;
+            ? read(max)
+            : position < kept.size() || keepNext(max) ? kept.get((int) position) : null;
     afterLast = rows == null;
     position += rows == null ? 1 : rows.rows();
     unsettled = false;
@@ -123,17 +125,9 @@ final class Cursor {
     return position == 0 ? null : zones.applyTo(kept.get((int) position - 1));
   }
 
-  /** Called before the first fetch, if other statements may run before the last. */
-  void keepSnapshot() {
-    if (answer.readsTablesLater()) {
-      keeps = true;
-      readAll();
-    }
-  }
-
   void readAll() {
     unsettled = true;
-    while (keepNext()) {}
+    while (keepNext(Long.MAX_VALUE)) {}
     unsettled = false;
   }
 
@@ -143,14 +137,23 @@ final class Cursor {
     memory.close();
   }
 
-  private boolean keepNext() {
-    Chunk row = answer.rows().read(1);
-    if (row == null) {
+  private @Nullable Chunk read(long max) {
+    zones.noteZone();
+    return answer.rows().read(max);
+  }
+
+  private boolean keepNext(long max) {
+    Chunk rows = read(max);
+    if (rows == null) {
       return false;
     }
-    long bytes = (long) row.dataRows().length + ROW_OVERHEAD_BYTES;
+    long bytes = rows.dataRows().length + (long) ROW_OVERHEAD_BYTES * rows.rows();
     memory.add(bytes);
     keptBytes += bytes;
-    return kept.add(row);
+    RowReader each = new RowReader(RowSource.of(List.of(rows)));
+    for (Chunk row = each.read(1); row != null; row = each.read(1)) {
+      kept.add(row);
+    }
+    return true;
   }
 }

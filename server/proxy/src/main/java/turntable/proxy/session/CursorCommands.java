@@ -67,15 +67,13 @@ final class CursorCommands {
             call.parameters(),
             List.of(declare.binary()),
             session.cancellation());
-    Cursor cursor =
-        portal.start(() ->
-            new Cursor(
-                queries.run(query, portal.call(false).taking(0)),
-                scrolling(declare),
-                declare.hold(),
-                session));
+    portal.start(() ->
+        new Cursor(
+            queries.run(query, portal.call(false).taking(0)),
+            scrolling(declare),
+            declare.hold(),
+            session));
     session.portals().put(declare.name(), portal);
-    cursor.keepSnapshot();
     return Answer.done("DECLARE CURSOR");
   }
 
@@ -122,6 +120,10 @@ final class CursorCommands {
     RowSource rows = rows(cursor, fetch.direction(), fetch.count());
     if (fetch.move()) {
       return Answer.done("MOVE " + rows.count());
+    }
+    if (call.firstRows() != Long.MAX_VALUE) {
+      // A row limit on the FETCH itself does not cut its move short.
+      rows = RowSource.held(rows, session.services().memory().open("the rows of this FETCH"));
     }
     // A Bind message's formats outrank the cursor's own.
     List<Field> wanted =

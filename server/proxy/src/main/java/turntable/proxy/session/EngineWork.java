@@ -14,6 +14,7 @@ import turntable.proxy.session.Planned.Recipe;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.RowSteps;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
@@ -109,11 +110,15 @@ record EngineWork(Session session, Planning planning, Entries entries) {
     return found;
   }
 
-  private static List<Statement> sent(Planned planned) {
+  private List<Statement> sent(Planned planned) {
     CachedPlan whole = requireNonNull(planned.plan());
-    return (whole.steps().isEmpty()
-            ? Stream.of(whole)
-            : whole.steps().stream().map(CachedPlan.Step::plan))
+    Stream<CachedPlan> parts =
+        !whole.steps().isEmpty()
+            ? whole.steps().stream().map(CachedPlan.Step::plan)
+            : RowSteps.areNeeded(whole.bound())
+                ? RowByRow.stepsOf(whole, session, entries).all()
+                : Stream.of(whole);
+    return parts
         .filter(plan -> plan.writes() || !plan.needsProxy())
         .map(CachedPlan::statement)
         .filter(statement -> statement.tableIds().length > 0)

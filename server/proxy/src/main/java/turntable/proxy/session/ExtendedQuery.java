@@ -52,7 +52,7 @@ final class ExtendedQuery {
     }
     session.startRunning(portal.cancellation());
     try {
-      start(portal, false, 0).keepSnapshot();
+      start(portal, false, 0);
     } catch (SqlException error) {
       portal.failed(error);
     } finally {
@@ -250,9 +250,6 @@ final class ExtendedQuery {
             followsParse(portal.statement())
                 ? startUndescribed((Planned) portal.statement(), portal, last, max)
                 : start(portal, last, max);
-        if (limit > 0) {
-          cursor.keepSnapshot();
-        }
       } else if (cursor.answer().fields() == null) {
         throw Portal.cannotRun(name);
       }

@@ -14,7 +14,6 @@ import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.session.Planning.Confirmed;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.plan.JoinedRows;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Statement;
 
@@ -28,10 +27,6 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
    * if a failure costs it a lock.
    */
   Result write(Confirmed confirmed, Invocation invocation, boolean last) {
-    List<JoinedRows> joined = JoinedRows.of(confirmed.plan().bound());
-    if (!joined.isEmpty()) {
-      return new JoinedLocks(session, planning, queries).run(confirmed, invocation, joined);
-    }
     List<KeySides.Side> sides =
         KeySides.of(confirmed.plan(), confirmed.entries(), session.transaction());
     if (sides.isEmpty() && !(confirmed.runner() instanceof Transaction && isAlone(last))) {
@@ -67,7 +62,8 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
     return last && session.transaction().untouched();
   }
 
-  private Result enforced(boolean last, boolean repeatable, Function<KeyEnforcer, Result> writes) {
+  /** Runs a statement's steps in the transaction, and commits that if it has no other. */
+  Result enforced(boolean last, boolean repeatable, Function<KeyEnforcer, Result> writes) {
     TransactionState transaction = session.transaction();
     boolean alone = isAlone(last);
     transaction.workForLocks(last);

@@ -63,7 +63,7 @@ final class LocalQuery {
         new StatementContext(session, confirmed.point() == null ? null : confirmed.entries());
   }
 
-  RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
+  ValueRows values(List<@Nullable Object> arguments) {
     if (confirmed.plan().needsProxy()) {
       EagerThreads.giveWay();
       AdvisoryLocks.requireEveryRowWanted(
@@ -77,42 +77,31 @@ final class LocalQuery {
             .plan()
             .local(session.services().kernel(), slot -> data.apply(slot).estimatedRows())
             .open(data, arguments, context);
+    return new ValueRows(
+        () -> {
+          Batch batch = batches.next();
+          return batch == null
+              ? null
+              : IntStream.range(0, batch.size()).mapToObj(row -> Batches.row(batch, row)).toList();
+        },
+        batches::close);
+  }
+
+  RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
+    ValueRows values = values(arguments);
     RowFormat format = new RowFormat(fields, context);
     RowSource rows =
         RowSource.of(
             () -> {
-              Batch batch = batches.next();
-              return batch == null
-                  ? null
-                  : format.encode(
-                      IntStream.range(0, batch.size())
-                          .mapToObj(row -> Batches.row(batch, row))
-                          .toList());
+              List<@Nullable Object[]> lot = values.lots().get();
+              return lot == null ? null : format.encode(lot);
             },
-            batches::close);
+            values::close);
+    // A statement whose table has been replaced can run again only before its first rows.
     return confirmed.plan().statement().tableIds().length > 0
             && confirmed.plan().bound().volatility() != ScalarFunction.Volatility.VOLATILE
-        ? started(rows)
+        ? RowSource.started(rows, Long.MAX_VALUE)
         : rows;
-  }
-
-  /**
-   * Takes the first rows now, while a statement whose table has been replaced can still run again.
-   */
-  private static RowSource started(RowSource rows) {
-    try {
-      Chunk first = rows.next();
-      RowSource taken = RowSource.of(first == null ? List.of() : List.of(first));
-      return RowSource.of(
-          () -> {
-            Chunk chunk = taken.next();
-            return chunk != null || first == null ? chunk : rows.next();
-          },
-          rows::close);
-    } catch (RuntimeException failure) {
-      rows.close();
-      throw failure;
-    }
   }
 
   /** A literal such as {@code 't'::regclass} must name something, even if no row needs it. */

@@ -236,7 +236,7 @@ final class Queries {
         session.drawn(),
         EngineGuard.NONE,
         WatchedKeys.NONE,
-        null);
+        false);
   }
 
   private Answer run(Planned statement, Confirmed confirmed, Call call) {
@@ -250,26 +250,28 @@ final class Queries {
           plan,
           foreignKeys().writeSteps(confirmed, statement.arguments(call.parameters()), call));
     }
+    if (!runsHere(plan)) {
+      requireWritable(plan);
+    }
+    Answer byRow =
+        statement.isQuery()
+            ? new RowByRow(session, this)
+                .run(
+                    confirmed, statement.arguments(call.parameters()), requireNonNull(fields), call)
+            : null;
+    if (byRow != null) {
+      return byRow;
+    }
     List<@Nullable Object> arguments = arguments(statement, confirmed, call.parameters());
     if (runsHere(plan)) {
-      Answer answer =
-          new Answer(
-              fields,
-              new LocalQuery(session, this, confirmed).open(arguments, requireNonNull(fields)),
-              sent -> SELECT + sent);
-      answer.setReadsTablesLater(plan.statement().tableIds().length > 0);
-      return answer;
+      return new Answer(
+          fields,
+          new LocalQuery(session, this, confirmed).open(arguments, requireNonNull(fields)),
+          sent -> SELECT + sent);
     }
-    requireWritable(plan);
     Invocation invocation = invocation(arguments, call.binary(), null);
     if (!plan.writes()) {
       return new Answer(fields, read(confirmed, invocation), sent -> SELECT + sent);
-    }
-    if (call.firstRows() != Long.MAX_VALUE
-        && !(call.last() && session.transaction().untouched())
-        && FetchedLocks.suits(confirmed)) {
-      RowSource rows = new FetchedLocks(session, this, confirmed, invocation, call.firstRows());
-      return new Answer(fields, rows, sent -> SELECT + sent);
     }
     return written(fields, plan, foreignKeys().write(confirmed, invocation, call.last()));
   }
@@ -332,7 +334,7 @@ final class Queries {
     }
   }
 
-  private void requireWritable(CachedPlan plan) {
+  void requireWritable(CachedPlan plan) {
     if (session.transaction().readOnly() && drawsFromLastingSequence(plan)) {
       session.transaction().requireWritable("nextval()");
     }

@@ -3,39 +3,85 @@ package turntable.proxy.session;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Values;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.wire.Replies.Field;
-import turntable.sql.pack.FixedZone;
+import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
-/** A cursor's rows are encoded in the zone of its start, and shown in that of each fetch. */
+/**
+ * A cursor's rows may have been made in another time zone than that of the fetch that shows them.
+ */
 final class ZoneChanges {
   private static final Field AS_IT_IS = Field.of("", SqlType.of(TypeKind.BYTEA)).inFormat(true);
 
   private final Session session;
   private final List<Field> fields;
+  private final boolean hasValues;
   private final ZoneId first;
+  private boolean changed;
 
-  ZoneChanges(Session session, @Nullable List<Field> fields) {
+  ZoneChanges(Session session, Answer answer) {
     this.session = session;
-    this.fields = Objects.requireNonNullElse(fields, List.of());
+    this.fields = Objects.requireNonNullElse(answer.fields(), List.of());
+    this.hasValues = answer.hasRecordsAsValues() && fields.stream().anyMatch(ZoneChanges::isRecord);
     this.first = session.settings().values().zone();
   }
 
-  Chunk applyTo(Chunk rows) {
-    ZoneId now = session.settings().values().zone();
-    if (now.equals(first)) {
-      return rows;
+  /** A record's text does not say which of its fields are instants, so it stays a value. */
+  static Chunk encode(List<@Nullable Object[]> rows, List<Field> fields, Environment environment) {
+    convertRecords(rows, fields, value -> Values.encode(List.of(value)));
+    return new RowFormat(
+            fields.stream().map(field -> isRecord(field) ? AS_IT_IS : field).toList(), environment)
+        .encode(rows);
+  }
+
+  private static boolean isRecord(Field field) {
+    return field.type().kind() == TypeKind.RECORD && !field.binary();
+  }
+
+  private static void convertRecords(
+      List<@Nullable Object[]> rows,
+      List<Field> fields,
+      Function<Object, @Nullable Object> convert) {
+    for (int i = 0; i < fields.size(); i++) {
+      for (@Nullable Object[] row :
+          isRecord(fields.get(i)) ? rows : List.<@Nullable Object[]>of()) {
+        Object value = row[i];
+        row[i] = value == null ? null : convert.apply(value);
+      }
     }
-    RowFormat format =
-        new RowFormat(
-            fields.stream()
-                .map(field -> field.type().kind() == TypeKind.TIMESTAMPTZ ? field : AS_IT_IS)
-                .toList(),
-            new FixedZone(FixedZone.UTC, now));
-    return format.encode(format.decode(rows));
+  }
+
+  /** Call it before rows are made. */
+  void noteZone() {
+    changed |= !session.settings().values().zone().equals(first);
+  }
+
+  Chunk applyTo(Chunk chunk) {
+    noteZone();
+    if (!changed && !hasValues) {
+      return chunk;
+    }
+    List<@Nullable Object[]> rows = format(false).decode(chunk);
+    if (hasValues) {
+      convertRecords(rows, fields, bytes -> Values.decode((byte[]) bytes).getFirst());
+    }
+    return format(hasValues).encode(rows);
+  }
+
+  private RowFormat format(boolean withRecords) {
+    return new RowFormat(
+        fields.stream()
+            .map(field ->
+                field.type().kind() == TypeKind.TIMESTAMPTZ || (withRecords && isRecord(field))
+                    ? field
+                    : AS_IT_IS)
+            .toList(),
+        new StatementContext(session));
   }
 }

@@ -100,6 +100,41 @@ final class MessagesTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> rowsThatAreNotAskedFor() {
+    return Stream.of(
+        same(
+            "a query that is only bound does nothing",
+            query("CREATE TEMP SEQUENCE s; BEGIN"),
+            parse("", "SELECT nextval('s') FROM t"),
+            bind("p", "", 0),
+            parse("", "SELECT set_config('application_name', 'bound', false)"),
+            bind("q", "", 0),
+            SYNC,
+            query("SELECT nextval('s'), current_setting('application_name') = 'bound'"),
+            execute("p", 1),
+            SYNC,
+            query("SELECT nextval('s')")),
+        same(
+            "a row limit stops the draws of a statement on its own",
+            query("CREATE TEMP SEQUENCE s"),
+            parse("", "SELECT nextval('s') FROM t"),
+            bind("", "", 0),
+            execute("", 1),
+            SYNC,
+            query("SELECT nextval('s')")),
+        same(
+            "but not the move of a FETCH",
+            query("BEGIN; DECLARE k CURSOR FOR SELECT id FROM t ORDER BY id"),
+            parse("", "FETCH 2 FROM k"),
+            bind("p", "", 0),
+            execute("p", 1),
+            SYNC,
+            query("FETCH k"),
+            execute("p", 0),
+            SYNC));
+  }
+
+  @TestFactory
   Stream<DynamicTest> failedPortals() {
     String late = "SELECT 1 / (g - 20000) FROM generate_series(1, 40000) g";
     byte[] back = query("ROLLBACK TO s");

@@ -1,0 +1,16 @@
+# The locking subquery of a write locked only the rows that were written
+
+**Seen.** `UPDATE ... WHERE id IN (SELECT ... OFFSET 1 FOR UPDATE)` neither locked nor waited for the first row. A search against PostgreSQL found more:
+
+- The rows were locked in the write's order, not in the subquery's.
+- Under `SKIP LOCKED`, a row was skipped if the write would have had to wait, though the subquery's weaker lock was free.
+- A row whose key had changed during the wait was written. PostgreSQL looks for the new key in its snapshot, and finds nothing.
+- A `DELETE` that followed a row to a new key, and left it, kept too weak a lock.
+
+**Cause.** The subquery was only a filter of the write, whose rows were locked once, in both modes together.
+
+**Fix.** `PassedRows` puts the rows that the subquery goes through ahead of the changes, as rows that are only locked. `ProposalLocks` takes the subquery's locks first, and then the write's.
+
+**Cost.** A sorted subquery without `SKIP LOCKED` runs twice, and one with `OFFSET` or `WITH TIES` three times. The writer holds each of its rows twice.
+
+**Test.** `cases/rechecks.txt` and `cases/row-by-row.txt`.

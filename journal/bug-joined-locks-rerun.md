@@ -1,0 +1,13 @@
+# A read that locked several tables took a new snapshot after a wait (B10)
+
+**Seen.** `SELECT ... FROM a JOIN b ... FOR UPDATE` waited for a row of `b`, and then returned rows that had been added meanwhile. It also held every row of `a` during that wait.
+
+**Cause.** A writer locks one table. The proxy locked the others by key afterwards, and ran the statement again if one of their rows had changed.
+
+**Fix.** Such a read runs as `RowSteps`, all on one snapshot. An engine finds the joined rows without locks. The proxy has each table's writer lock them, puts the newest states in their
+places, and tests those rows again. It takes many rows together only while none has to be waited for, so it never holds a later row during a wait.
+`SKIP LOCKED`, mixed strengths, views and tables without a key need no refusal any more.
+
+**Cost.** One round trip to find the rows, and two for each table and each few thousand rows. The proxy computes the select list.
+
+**Test.** `cases/row-by-row.txt`, and the last case of `cases/rechecks.txt`.

@@ -1,0 +1,64 @@
+package turntable.proxy.dispatch;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.Request;
+import turntable.engineapi.witness.Sample;
+
+/**
+ * The tables as one query of a transaction saw them when it was opened. Reads that it runs see none
+ * of the transaction's later writes. It must be closed.
+ */
+public final class QueryView implements Runner, AutoCloseable {
+  private final Links links;
+  private final StagedTransaction transaction;
+  private final Scope scope;
+  private final long id;
+  private final @Nullable PickedRows picked;
+
+  QueryView(Links links, StagedTransaction transaction, Scope scope) {
+    this(links, transaction, scope, links.newId(), null);
+    links.open().open(id, scope.snapshot().position());
+  }
+
+  private QueryView(
+      Links links,
+      StagedTransaction transaction,
+      Scope scope,
+      long id,
+      @Nullable PickedRows picked) {
+    this.links = links;
+    this.transaction = transaction;
+    this.scope = scope;
+    this.id = id;
+    this.picked = picked;
+  }
+
+  /** Runs a locking read on these of the view's rows, in place of those that it would find. */
+  public Runner locking(List<@Nullable Object[]> rows, Request.Page page) {
+    return new QueryView(links, transaction, scope, id, new PickedRows(rows, page, scope));
+  }
+
+  @Override
+  public ReadPoint readPoint(long[] tableIds) {
+    return transaction.readPoint(tableIds);
+  }
+
+  @Override
+  public Result run(Statement statement, Invocation invocation, ReadPoint point) {
+    return picked == null
+        ? new Reading(links, statement, invocation, scope).run()
+        : transaction.run(statement, invocation, point, picked);
+  }
+
+  @Override
+  public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
+    return new Reading(links, statement, invocation, scope).sample();
+  }
+
+  @Override
+  public void close() {
+    links.open().close(id);
+  }
+}
