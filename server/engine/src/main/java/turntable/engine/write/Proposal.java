@@ -3,6 +3,7 @@ package turntable.engine.write;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,11 @@ public record Proposal(
   public static final int OLD_KEY = 3;
 
   public static final int ID = 1;
+
+  /** By when the stored rows were written, as far as stamps and ids tell. */
+  public static final Comparator<Proposal> AS_WRITTEN =
+      Comparator.comparingLong(Proposal::stamp).thenComparingLong(Proposal::id);
+
   private static final List<Program.Action> ACTIONS = List.of(Program.Action.values());
 
   static Proposal of(@Nullable Object[] row, Layout layout) {

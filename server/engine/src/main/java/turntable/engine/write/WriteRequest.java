@@ -21,6 +21,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.write.bulk.BulkDraft;
 import turntable.engine.write.bulk.CatchUp;
 import turntable.engine.write.bulk.ChunkedWrite;
+import turntable.engine.write.bulk.Reordering;
 import turntable.engine.write.chain.Head;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.LockedRows;
@@ -42,6 +43,8 @@ import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.net.EagerThreads;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Program;
 import turntable.table.Change;
 
 /** Takes one write from its request to its reply, by the way that suits its size. */
@@ -234,7 +237,31 @@ final class WriteRequest {
     if (locking != null) {
       EagerThreads.hurry();
     }
-    return new ChunkedWrite(run, locking, memory).apply(first, rest);
+    try {
+      return new ChunkedWrite(run, locking, memory).apply(first, rest);
+    } catch (SqlException error) {
+      if (error.state() != SqlState.UNIQUE_VIOLATION
+          || run.program().command() != Program.Command.UPDATE) {
+        throw error;
+      }
+      rest.close();
+      return inWrittenOrder(error);
+    }
+  }
+
+  /** A new draft for an update that has met a taken key. See {@link WrittenOrder}. */
+  private Reply inWrittenOrder(SqlException duplicate) {
+    memory.close();
+    try (BatchStream rows =
+            run.request().draft() instanceof Draft.Spooled spooled
+                ? run.execution().openSpooled(run.program(), spooled.rows(), 0)
+                : run.open();
+        BatchStream sorted = Reordering.asWritten(run, rows)) {
+      if (sorted == null) {
+        throw duplicate;
+      }
+      return spool(List.of(), sorted);
+    }
   }
 
   private CompletableFuture<Reply> apply(List<@Nullable Object[]> proposals) {

@@ -2,7 +2,6 @@ package turntable.engine.write;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,8 +15,6 @@ import turntable.sql.plan.Program;
  * do.
  */
 final class WrittenOrder {
-  private static final Comparator<Proposal> AS_WRITTEN =
-      Comparator.comparingLong(Proposal::stamp).thenComparingLong(Proposal::id);
 
   private WrittenOrder() {}
 
@@ -36,7 +33,7 @@ final class WrittenOrder {
       if (proposal.makesNewRow() && met.add(proposal.id())) {
         List<RowKey> before = layout.keys(requireNonNull(rows.peek(proposal.oldKey())));
         if (before.stream().anyMatch(taken::contains)) {
-          return proposals.stream().sorted(AS_WRITTEN).toList();
+          return proposals.stream().sorted(Proposal.AS_WRITTEN).toList();
         }
         layout.keys(proposal.toRow(proposal.id(), 0, layout)).stream()
             .filter(key -> !before.contains(key))

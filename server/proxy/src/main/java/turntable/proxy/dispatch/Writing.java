@@ -228,6 +228,11 @@ final class Writing {
         refresh();
       }
       case Reply.Drafted drafted -> {
+        if (draft instanceof Draft.Spooled) {
+          // Its rows go in another order, from the first.
+          owner.releaseAfter(draftStep);
+          soFar = null;
+        }
         draft = drafted.draft();
         draftStep = step;
         if (draft instanceof Draft.Proposals proposals) {
