@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import turntable.sql.SqlException;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -148,6 +149,9 @@ record Unions(PlanPrinter plans) {
   }
 
   private String distinctRounds(String name, String seed, String step, int width) {
+    if (width == 0) {
+      throw SqlException.unsupported("a recursive UNION of no columns on engine B");
+    }
     plans.context().use(Rule.DISTINCT_RECURSION);
     String columns =
         IntStream.range(0, width).mapToObj(i -> "r.c" + i).collect(Collectors.joining(", "));

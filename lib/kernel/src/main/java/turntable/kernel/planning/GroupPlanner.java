@@ -1,7 +1,5 @@
 package turntable.kernel.planning;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -162,8 +160,11 @@ final class GroupPlanner {
                         || Exprs.freeColumns(term).stream()
                             .allMatch(column -> isExact(column.type()))));
     BitSet needed = Terms.with(demand.columns(), here);
+    // Grouped by nothing, no rows would still make a group. So rows of no columns get a constant.
     List<Column> columns =
-        set.output().stream().filter(column -> !appends || needed.get(column.id())).toList();
+        set.output().isEmpty()
+            ? List.of(planner.catalogue().newColumn(SqlType.BOOL))
+            : set.output().stream().filter(column -> !appends || needed.get(column.id())).toList();
     boolean tagged = set.kind() != Plan.SetKind.UNION;
     Planned left = side(set, set.left(), columns, pushed, tagged ? Exprs.TRUE : null);
     Planned right = side(set, set.right(), columns, pushed, tagged ? Exprs.FALSE : null);
@@ -199,7 +200,7 @@ final class GroupPlanner {
     List<Assignment> assignments =
         new ArrayList<>(
             columns.stream()
-                .map(column -> new Assignment(column, requireNonNull(values.get(column.id()))))
+                .map(column -> new Assignment(column, values.getOrDefault(column.id(), Exprs.TRUE)))
                 .toList());
     BitSet read = Terms.with(new BitSet(), assignments.stream().map(Assignment::value).toList());
     if (tag != null) {

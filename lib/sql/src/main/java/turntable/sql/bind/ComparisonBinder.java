@@ -225,6 +225,9 @@ final class ComparisonBinder {
         row
             ? Field.values(CompositeBinder.fields(value, scope.binding()))
             : List.of(Coercions.typed(scope.binding(), value));
+    if (parts.isEmpty() && negated) {
+      return new Expr.Not(new Expr.IsNull(value));
+    }
     return Exprs.and(Exprs.map(parts, part -> negatedIf(negated, new Expr.IsNull(part))));
   }
 
