@@ -100,6 +100,9 @@ record Literals(Context context) {
   }
 
   private Sql packed(SqlType type, Sql text) {
+    if (type.isVector()) {
+      throw SqlException.unsupported("a vector of the catalogs on engine B");
+    }
     context.use(Rule.PACKED_VALUE);
     return Sql.atom(
         "pg_value('" + TypeLabel.of(type.unmodified()) + "', " + text.text() + ")",

@@ -195,6 +195,7 @@ final class Binding {
   /** Every call is made here, so that the statement's volatility is known. */
   Expr call(ScalarFunction function, List<Expr> arguments) {
     note(function.volatility());
+    JsonPaths.check(function.name(), arguments);
     return new Expr.Call(function, arguments);
   }
 

@@ -108,9 +108,13 @@ final class CallBinder {
         && arguments.size() == 1
         && Types.exists(name)
         && !arguments.getFirst().type().plain().equals(SqlType.of(TypeKind.RECORD))) {
+      Expr operand = arguments.getFirst();
+      SqlType taken = FunctionNames.preferredSource(name);
+      if (taken != null && operand instanceof Expr.Parameter && Coercions.isUntyped(operand)) {
+        operand = Coercions.exact(binding, operand, taken);
+      }
       Expr cast =
-          Coercions.attempt(
-              binding, arguments.getFirst(), Types.named(name, List.of()), Casts.Context.EXPLICIT);
+          Coercions.attempt(binding, operand, Types.named(name, List.of()), Casts.Context.EXPLICIT);
       if (cast != null) {
         return cast;
       }

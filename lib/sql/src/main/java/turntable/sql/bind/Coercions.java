@@ -135,7 +135,11 @@ final class Coercions {
       Expr base =
           isUntyped(value) && value instanceof Expr.Parameter parameter
               ? binding.parameters().infer(parameter.index(), type)
-              : attempt(binding, value, type.plain(), context);
+              : attempt(
+                  binding,
+                  isUntyped(value) && type.array() ? readByFields(binding, value, type) : value,
+                  type.plain(),
+                  context);
       return base == null ? null : binding.call(DomainCast.to(type), List.of(base));
     }
     Literals.noteConversion(value, type);
@@ -150,6 +154,18 @@ final class Coercions {
     }
     Expr folded = source instanceof Expr.Constant constant ? fold(cast, constant.value()) : null;
     return folded != null ? folded : binding.call(cast, List.of(source));
+  }
+
+  /**
+   * Reads a text as COPY would, if the type is an interval with fields, in which a bare number
+   * counts the last. Any other text is returned as it is.
+   */
+  static Expr readByFields(Binding binding, Expr text, SqlType type) {
+    return type.kind() == TypeKind.INTERVAL && type.hasModifier()
+        ? binding.call(
+            requireNonNull(Casts.find(SqlType.UNKNOWN, type.plain(), Context.IMPLICIT)),
+            List.of(text))
+        : text;
   }
 
   private static @Nullable Expr fold(ScalarFunction cast, @Nullable Object value) {
@@ -177,8 +193,11 @@ final class Coercions {
     if (!(constant.value() instanceof String text)) {
       return nullOf(type);
     }
-    // Only an interval's modifier changes how its text is read.
-    SqlType input = type.kind() == TypeKind.INTERVAL ? type : type.unmodified();
+    // Only an interval's modifier changes how its text is read, and not through an array.
+    SqlType input =
+        (type.kind() == TypeKind.INTERVAL && !type.array()) || type.isVector()
+            ? type
+            : type.unmodified();
     ScalarFunction.Volatility volatility = Casts.literalVolatility(text, input);
     Object parsed =
         volatility == ScalarFunction.Volatility.SESSION

@@ -2,6 +2,9 @@ package turntable.sql.bind;
 
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /** What a call's name alone says. */
 public final class FunctionNames {
@@ -57,6 +60,19 @@ public final class FunctionNames {
           0);
 
   private FunctionNames() {}
+
+  /**
+   * The type of a parameter in a cast that is written as a call, such as {@code date($1)}, where
+   * PostgreSQL picks one of the functions of that name.
+   */
+  static @Nullable SqlType preferredSource(String typeName) {
+    return switch (typeName) {
+      case "date", "timestamp", "timetz" -> SqlType.TIMESTAMPTZ;
+      case "interval" -> SqlType.of(TypeKind.TIME);
+      case "oid" -> SqlType.INT8;
+      default -> null;
+    };
+  }
 
   /** The name under which the function library knows a built-in function. */
   public static String inLibrary(String name) {

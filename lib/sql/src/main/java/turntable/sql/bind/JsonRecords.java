@@ -81,7 +81,11 @@ final class JsonRecords {
             List.of(object, new Expr.Constant(name, SqlType.TEXT)));
     return Coercions.assign(
         binding,
-        Coercions.convert(binding, text, type.unmodified(), Casts.Context.EXPLICIT),
+        Coercions.convert(
+            binding,
+            Coercions.readByFields(binding, text, type),
+            type.unmodified(),
+            Casts.Context.EXPLICIT),
         name,
         type);
   }

@@ -106,6 +106,7 @@ final class SetFunctions {
 
   static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
     TableFunction function = Functions.table(name, Coercions.types(arguments));
+    JsonPaths.check(name, arguments);
     List<Column> output =
         IntStream.range(0, function.columnNames().size())
             .mapToObj(

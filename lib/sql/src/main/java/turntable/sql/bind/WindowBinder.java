@@ -316,7 +316,18 @@ final class WindowBinder {
     return new WindowCall.Bound(
         bound.edge(),
         offset,
-        ExpressionBinder.operator(scope.binding(), toward, List.of(key.value(), offset)));
+        ExpressionBinder.operator(
+            scope.binding(), toward, List.of(key.value(), addable(offset, scope.binding()))));
+  }
+
+  /** A distance that spans all integers of 32 bits is cut, so that adding it cannot overflow. */
+  private static Expr addable(Expr distance, Binding binding) {
+    long span = 1L << Integer.SIZE;
+    return !distance.type().equals(SqlType.INT8)
+            || (distance instanceof Expr.Constant(Long steps, var _) && steps <= span)
+        ? distance
+        : CallBinder.scalar(
+            binding, "least", List.of(distance, new Expr.Constant(span, SqlType.INT8)));
   }
 
   private static Expr distance(SqlType key, Expr offset, Binding binding) {

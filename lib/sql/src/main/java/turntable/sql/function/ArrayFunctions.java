@@ -20,6 +20,7 @@ import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeCodec;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Array constructors, subscripts, operators and functions. */
@@ -183,7 +184,7 @@ final class ArrayFunctions {
   }
 
   private static Predicate<@Nullable Object> containedIn(Arguments a, int index) {
-    Set<Object> members = new TreeSet<>(Types.codec(a.type(index).element())::compare);
+    Set<Object> members = new TreeSet<>(equality(a.type(index).element())::compare);
     for (Object item : SqlArrays.flatten(a.array(index))) {
       if (item != null) {
         members.add(item);
@@ -193,7 +194,15 @@ final class ArrayFunctions {
   }
 
   private static boolean isSought(Arguments a, @Nullable Object item) {
-    return SqlArrays.compareElements(item, a.nullable(1), a.codec(1)) == 0;
+    return SqlArrays.compareElements(item, a.nullable(1), equality(a.type(1))) == 0;
+  }
+
+  private static TypeCodec equality(SqlType element) {
+    if (element.kind() == TypeKind.JSON) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
+    }
+    return Types.codec(element);
   }
 
   private static List<Long> positions(Arguments a) {

@@ -56,7 +56,10 @@ final class Conversions {
     if (from.kind() == TypeKind.CHAR && to.kind() == TypeKind.INT4) {
       return (value, _) -> value.equals("") ? 0L : (long) ((String) value).getBytes(UTF_8)[0];
     }
-    if (Casts.isTextual(from.kind()) && to.array() && to.hasModifier()) {
+    // The text is read before the modifier applies, so a bare number is an interval's seconds.
+    if (Casts.isTextual(from.kind())
+        && to.hasModifier()
+        && (to.kind() == TypeKind.INTERVAL ? from.kind() != TypeKind.UNKNOWN : to.array())) {
       TypeCodec codec = Types.codec(to.unmodified());
       Conversion fit = between(to.unmodified(), to, truncate);
       return (value, environment) ->

@@ -150,8 +150,13 @@ final class Intervals {
   }
 
   static Interval justify(Interval x) {
-    Interval inDays = justifyHours(of(0, (long) x.months() * DAYS_IN_MONTH + x.days(), x.micros()));
-    return justifyDays(inDays);
+    long days = (long) x.months() * DAYS_IN_MONTH + x.days() + x.micros() / DAY;
+    long micros = x.micros() % DAY;
+    long borrowed = borrow(days, micros);
+    return of(
+        (days - borrowed) / DAYS_IN_MONTH,
+        (days - borrowed) % DAYS_IN_MONTH,
+        micros + borrowed * DAY);
   }
 
   /** How many of the larger unit to break up, so that both fields have one sign. */

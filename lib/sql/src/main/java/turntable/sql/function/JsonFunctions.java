@@ -143,7 +143,11 @@ final class JsonFunctions {
   }
 
   static @Nullable Integer subscript(String step) {
-    return step.matches("\\s*[+-]?[0-9]{1,9}") ? Integer.valueOf(step.strip()) : null;
+    try {
+      return step.matches("\\s*[+-]?[0-9]+") ? Integer.valueOf(step.strip()) : null;
+    } catch (NumberFormatException _) {
+      return null;
+    }
   }
 
   private static @Nullable Json follow(Json start, List<?> path) {

@@ -3,6 +3,7 @@ package turntable.sql.function;
 import java.util.List;
 import turntable.sql.NameList;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /** Gathers the families of functions. */
 final class Library {
@@ -25,6 +26,13 @@ final class Library {
           "- or & or |(inet, inet): inet",
           "~(inet): inet",
           "@@(text, text): bool",
+          "timestamp or timestamptz(date, time): timestamp",
+          "timestamptz(date, timetz): timestamptz",
+          "timestamp or timestamptz(timestamptz, int4): timestamp",
+          "time or timetz(timetz, int4): time",
+          "interval(interval, int4): interval",
+          "numeric(numeric, int4): numeric",
+          "varchar or bpchar(text, int4, bool): text",
           "pg_terminate_backend(int4, int8): bool");
 
   private Library() {}
@@ -74,6 +82,8 @@ final class Library {
    * and not the client's mistake.
    */
   static boolean existsInPostgres(String name) {
-    return NameList.contains(Library.class, "postgres-functions.txt", name);
+    // A type's name may be called as a cast.
+    return NameList.contains(Library.class, "postgres-functions.txt", name)
+        || (Types.isBuiltIn(name) && !Types.exists(name));
   }
 }

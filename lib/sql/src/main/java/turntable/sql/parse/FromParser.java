@@ -87,6 +87,7 @@ final class FromParser {
       return false;
     }
     return in.peek(1).is("(")
+        || in.at("collation", "for")
         || (in.peek(1).is(".") && in.peek(3).is("("))
         || (!in.peek().isName() && in.peek().text().startsWith("current_"));
   }

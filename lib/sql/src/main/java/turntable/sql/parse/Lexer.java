@@ -132,8 +132,8 @@ final class Lexer {
     if ((first == 'u' || first == 'U') && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
       at += 2;
       return peek(0) == '"'
-          ? token(Kind.QUOTED_NAME, Identifiers.truncate(Escapes.unicode(quotedName())))
-          : token(Kind.STRING, Escapes.unicode(string(false)));
+          ? token(Kind.QUOTED_NAME, Identifiers.truncate(unicode(quotedName())))
+          : token(Kind.STRING, unicode(string(false)));
     }
     while (isNameStart(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
       at++;
@@ -198,6 +198,16 @@ final class Lexer {
     at = end;
     String whole = joined == null ? text : joined.toString();
     return backslashes ? Escapes.backslashes(whole) : whole;
+  }
+
+  private String unicode(String text) {
+    int end = at;
+    skipSpaceAndLineComments();
+    if (source.regionMatches(true, at, "uescape", 0, 7) && !isNameStart(peek(7))) {
+      throw SqlException.unsupported("UESCAPE");
+    }
+    at = end;
+    return Escapes.unicode(text);
   }
 
   private String quotedName() {

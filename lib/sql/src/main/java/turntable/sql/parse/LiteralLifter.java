@@ -148,7 +148,6 @@ final class LiteralLifter {
         || next.is("with")
         || next.is("without")
         || next.is("array")
-        || next.is("uescape")
         || (passedMinus && hasTypeBySign(token))) {
       return true;
     }

@@ -52,9 +52,6 @@ final class OperandParser {
 
   private static Expression string(Tokens in) {
     Token token = in.expect(Token.Kind.STRING);
-    if (in.at("uescape") && in.peek(1).kind() == Token.Kind.STRING) {
-      throw in.unsupported("UESCAPE");
-    }
     return new Literal(LiteralKind.STRING, token.text(), token.position());
   }
 

@@ -35,6 +35,10 @@ final class DateTimeParser {
   private int month = UNSET;
   private int day = UNSET;
   private long time = UNSET;
+
+  /** The hour before a leap second or a rounded fraction carries into it. */
+  private int writtenHour = UNSET;
+
   private @Nullable ZoneId zone;
   private @Nullable Long special;
   private boolean dateAllowed;
@@ -93,7 +97,10 @@ final class DateTimeParser {
   }
 
   private void joined(String field) {
-    if (dateAllowed && (month == UNSET || day == UNSET)) {
+    if (isAfterJulianMark() && field.indexOf('-') > 0) {
+      number(field.substring(0, field.indexOf('-')));
+      offset(field.substring(field.indexOf('-')));
+    } else if (dateAllowed && (month == UNSET || day == UNSET)) {
       date(field);
     } else if (!Texts.isDigit(field.charAt(0))) {
       setZone(Zones.parse(field));
@@ -124,7 +131,8 @@ final class DateTimeParser {
         require(month > 0);
         namedMonth = true;
       }
-      start = Math.max(end, start + 1);
+      // Whatever follows a part is taken for a separator.
+      start = end + 1;
     }
     numbers.forEach(this::datePart);
     require(hasDate() && time == UNSET && marks.isEmpty());
@@ -135,21 +143,25 @@ final class DateTimeParser {
 
   private void number(String field) {
     int point = field.indexOf('.');
-    if (previousWord.equals("j") || previousWord.equals("julian")) {
+    if (isAfterJulianMark()) {
       setDate(integer(point < 0 ? field : field.substring(0, point)) - DateTimes.JULIAN_EPOCH);
       julian = true;
       if (point >= 0) {
         setTime((long) (Double.parseDouble("0" + field.substring(point)) * DateTimes.DAY));
       }
     } else if (kind == TypeKind.TIME
-        || (point > 2 && hasDate())
-        || (point < 0 && field.length() >= 6 && (time == UNSET || year == UNSET))) {
+        || (point > 2 && hasPartOfDate())
+        || (point < 0 && field.length() >= 6 && (time == UNSET || !hasPartOfDate()))) {
       runTogether(field);
     } else if (point >= 0) {
       date(field);
     } else {
       datePart(field);
     }
+  }
+
+  private boolean isAfterJulianMark() {
+    return previousWord.equals("j") || previousWord.equals("julian");
   }
 
   /** Gives a number to the first field that it can be, month before day. */
@@ -199,6 +211,9 @@ final class DateTimeParser {
     long micros = clockMicros(field, this::badFormat, this::overflow);
     checkRange(micros <= DateTimes.DAY);
     setTime(micros);
+    int colon = field.indexOf(':');
+    boolean startsAtMinutes = field.contains(".") && colon == field.lastIndexOf(':');
+    writtenHour = startsAtMinutes ? 0 : integer(field.substring(0, colon));
   }
 
   /** Reads h:m, h:m:s or m:s.f, for intervals too. */
@@ -237,8 +252,8 @@ final class DateTimeParser {
   private void offset(String field) {
     String[] parts = field.substring(1).split(":", -1);
     int hours = integer(parts[0]);
-    int minutes = parts.length > 1 ? integer(parts[1]) : 0;
-    int seconds = parts.length > 2 ? integer(parts[2]) : 0;
+    int minutes = parts.length > 1 ? integer("0" + parts[1]) : 0;
+    int seconds = parts.length > 2 ? integer("0" + parts[2]) : 0;
     if (parts.length == 1 && field.length() > 3) {
       minutes = hours % 100;
       hours /= 100;
@@ -318,7 +333,7 @@ final class DateTimeParser {
   private long result() {
     require(!previousWord.equals("t"));
     if (special != null) {
-      if (year != UNSET || month != UNSET || day != UNSET || time != UNSET) {
+      if (hasPartOfDate() || time != UNSET) {
         throw unsupported("a date or time beside infinity or epoch");
       }
       return special;
@@ -347,8 +362,10 @@ final class DateTimeParser {
     if (meridiem.isEmpty()) {
       return clock;
     }
-    checkRange(clock < 13 * DateTimes.HOUR);
-    return clock % (12 * DateTimes.HOUR) + (meridiem.equals("pm") ? 12 * DateTimes.HOUR : 0);
+    long hour = writtenHour == UNSET ? clock / DateTimes.HOUR : writtenHour;
+    long moved = clock + (hour % 12 - hour + (meridiem.equals("pm") ? 12 : 0)) * DateTimes.HOUR;
+    checkRange(hour <= 12 && (kind != TypeKind.TIME || moved <= DateTimes.DAY));
+    return moved;
   }
 
   private long epochDay() {
@@ -369,6 +386,10 @@ final class DateTimeParser {
 
   private boolean hasDate() {
     return year != UNSET && month != UNSET && day != UNSET;
+  }
+
+  private boolean hasPartOfDate() {
+    return year != UNSET || month != UNSET || day != UNSET;
   }
 
   private void setDate(long epochDay) {

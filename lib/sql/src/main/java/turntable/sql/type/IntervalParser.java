@@ -25,6 +25,7 @@ final class IntervalParser {
 
   private final String text;
   private final Set<TimeField> seen = EnumSet.noneOf(TimeField.class);
+  private int years;
   private int months;
   private int days;
   private long micros;
@@ -47,7 +48,11 @@ final class IntervalParser {
     if (parser.seen.isEmpty()) {
       throw parser.badFormat();
     }
-    return new Interval(parser.months, parser.days, parser.micros);
+    long months = parser.years * 12L + parser.months;
+    if (months != (int) months) {
+      throw DateTimes.outOfRange("interval");
+    }
+    return new Interval((int) months, parser.days, parser.micros);
   }
 
   /** Reads from the right, so that a unit is known before its number. */
@@ -82,6 +87,7 @@ final class IntervalParser {
       }
     }
     if (ago) {
+      years = Math.negateExact(years);
       months = Math.negateExact(months);
       days = Math.negateExact(days);
       micros = Math.negateExact(micros);
@@ -170,13 +176,13 @@ final class IntervalParser {
       case DAY -> addDays(whole, fraction, 1);
       case WEEK -> addDays(whole, fraction, 7);
       case MONTH -> {
-        addMonths(whole, 0, 1);
+        months = Math.addExact(months, Math.toIntExact(whole));
         addDays(0, fraction, 30);
       }
-      case YEAR -> addMonths(whole, fraction, 12);
-      case DECADE -> addMonths(whole, fraction, 120);
-      case CENTURY -> addMonths(whole, fraction, 1200);
-      case MILLENNIUM -> addMonths(whole, fraction, 12_000);
+      case YEAR -> addYears(whole, fraction, 1);
+      case DECADE -> addYears(whole, fraction, 10);
+      case CENTURY -> addYears(whole, fraction, 100);
+      case MILLENNIUM -> addYears(whole, fraction, 1000);
       default -> throw badFormat();
     }
   }
@@ -193,11 +199,9 @@ final class IntervalParser {
     addMicros(0, part % 1, DateTimes.DAY);
   }
 
-  private void addMonths(long whole, double fraction, int size) {
-    months =
-        Math.toIntExact(
-            Math.addExact(
-                Math.multiplyExact(whole, size), months + (long) Math.rint(fraction * size)));
+  private void addYears(long whole, double fraction, int size) {
+    years = Math.addExact(years, Math.multiplyExact(Math.toIntExact(whole), size));
+    months = Math.addExact(months, (int) Math.rint(fraction * size * 12));
   }
 
   private void claim(TimeField unit) {

@@ -22,6 +22,10 @@ class MissingFeaturesTest {
         "SELECT COLLATION FOR ('a'::text)",
         "INSERT INTO t VALUES (1) ON CONFLICT (id int4_ops) DO NOTHING",
         "SET seed = 0.5",
+        "SELECT tsquery('a')",
+        "SELECT timestamptz(current_date, localtime)",
+        "SELECT U&' \\' UESCAPE '!'",
+        "SELECT * FROM COLLATION FOR ('a'::text)",
         "COPY pg_am TO STDOUT"
       })
   void isRefusedAsUnsupported(String sql) throws SQLException {

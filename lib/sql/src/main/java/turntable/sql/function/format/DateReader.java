@@ -163,8 +163,14 @@ public final class DateReader {
       }
       case "Y,YYY" -> {
         int thousands = number(item, 1, false);
-        at += text.startsWith(",", at) ? 1 : 0;
-        set(Part.YEAR, thousands * 1000 + number(item, 3, true));
+        if (!text.startsWith(",", at++)) {
+          throw badValue(item);
+        }
+        long year = thousands * 1000L + number(item, 3, true);
+        if (year != (int) year) {
+          throw overflow();
+        }
+        set(Part.YEAR, (int) year);
       }
       default -> numberField(item, fixedWidth);
     }
@@ -188,7 +194,7 @@ public final class DateReader {
         set(Part.HOUR, value);
         twelveHour = true;
       }
-      case "ID" -> set(Part.WEEKDAY, value % 7 + 1);
+      case "ID" -> set(Part.WEEKDAY, value >= 7 ? 1 : value + 1);
       case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
         fractionDigits =
             keyword.startsWith("F") ? DateWriter.fractionDigits(keyword) : fractionDigits;
@@ -357,10 +363,14 @@ public final class DateReader {
   private int year() {
     int year = get(Part.YEAR);
     int century = get(Part.CENTURY);
+    int era = get(Part.BEFORE_CHRIST) == 1 ? -1 : 1;
+    int signed = era * year;
     if (century != 0 && (year == 0 || shortYear)) {
-      year = (century - 1) * 100 + (year == 0 ? 1 : year % 100 == 0 ? 100 : year % 100);
+      era *= Integer.signum(century);
+      // A century alone means its earliest year, which before Christ is its hundredth.
+      int within = year == 0 && era > 0 ? 1 : year % 100 == 0 ? 100 : year % 100;
+      signed = era * ((Math.abs(century) - 1) * 100 + within);
     }
-    int signed = get(Part.BEFORE_CHRIST) == 1 ? -year : year;
     return signed < 0 ? signed + 1 : signed;
   }
 

@@ -32,7 +32,9 @@ public final class NumberReader {
     NumberReader reader = new NumberReader(text, template);
     template.items.stream().takeWhile(_ -> reader.at < text.length()).forEach(reader::read);
     BigDecimal value = (BigDecimal) Numerics.parse(reader.sign + reader.digits);
-    return Numerics.fit(value, SqlType.numeric(template.before + value.scale(), value.scale()));
+    return value.signum() == 0
+        ? value
+        : Numerics.fit(value, SqlType.numeric(template.before + value.scale(), value.scale()));
   }
 
   private void read(Item item) {

@@ -1,6 +1,7 @@
 package turntable.sql.function.format;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.stream.Collectors;
 import turntable.sql.SqlException;
@@ -72,14 +73,17 @@ public final class NumberWriter {
           case Long number -> BigDecimal.valueOf(number);
           case Double number ->
               Double.isFinite(number)
-                  ? new BigDecimal(number * Math.pow(10, template.shift))
+                  ? new BigDecimal(shifted(number, kind, template.shift))
                       .movePointLeft(template.shift)
                   : NonFinite.of(number);
           default -> value;
         };
     RoundingMode mode = value instanceof Double ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
     if (template.has("EEEE")) {
-      return scientific(exact, template, mode);
+      // PostgreSQL writes an integer of 32 bits as a float too.
+      return value instanceof Double || kind == TypeKind.INT4
+          ? scientificFloat(((Number) value).doubleValue(), template)
+          : scientific(exact, template);
     }
     if (!(exact instanceof BigDecimal number)) {
       if (template.has("RN")) {
@@ -110,19 +114,37 @@ public final class NumberWriter {
         .write();
   }
 
+  private static double shifted(double number, TypeKind kind, int places) {
+    double product = number * Math.pow(10, places);
+    return kind == TypeKind.FLOAT4 && Float.isFinite((float) product) ? (float) product : product;
+  }
+
   /** A float shows no more digits than it is sure to hold. */
   private static void fitDecimals(NumberTemplate template, TypeKind kind, int wholeDigits) {
     template.after =
         Math.clamp((kind == TypeKind.FLOAT4 ? 6 : 15) - wholeDigits, 0, template.after);
   }
 
-  private static String scientific(Object value, NumberTemplate template, RoundingMode mode) {
+  /** Unlike a numeric's, its exponent is that of the rounded value. */
+  private static String scientificFloat(double value, NumberTemplate template) {
+    if (!Double.isFinite(value)) {
+      return scientific(NonFinite.of(value), template);
+    }
+    MathContext digits = new MathContext(template.after + 1, RoundingMode.HALF_EVEN);
+    String magnitude = scientific(new BigDecimal(Math.abs(value), digits), template);
+    return Double.compare(value, 0) < 0 ? "-" + magnitude.strip() : magnitude;
+  }
+
+  private static String scientific(Object value, NumberTemplate template) {
     if (!(value instanceof BigDecimal number)) {
       return " " + "#".repeat(template.before) + "." + "#".repeat(template.after + 4);
     }
     int exponent = number.signum() == 0 ? 0 : number.precision() - number.scale() - 1;
     return (number.signum() < 0 ? "" : " ")
-        + number.movePointLeft(exponent).setScale(template.after, mode).toPlainString()
+        + number
+            .movePointLeft(exponent)
+            .setScale(template.after, RoundingMode.HALF_UP)
+            .toPlainString()
         + Floats.exponentText(exponent);
   }
 
@@ -167,7 +189,8 @@ public final class NumberWriter {
     boolean loneZero = !leadingZeros && next == 0 && digits.startsWith("0") && template.after > 0;
     boolean endsAtPoint = lastShown >= 0 && digits.charAt(lastShown) == '.';
     boolean signLeads =
-        template.digitsBeforeSign >= 0 && template.digitsBeforeSign < template.before;
+        template.digitsBeforeSign >= 0
+            && template.digitsBeforeSign < template.before + template.shift;
     if (signPending
         && (slot >= blanks || slot == template.firstZero)
         && (!loneZero || endsAtPoint)) {

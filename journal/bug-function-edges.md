@@ -1,0 +1,18 @@
+# Functions differed at the ends of their arguments
+
+Found by calling each of PostgreSQL's overloads with random values. The test is `cases/edge-values.txt`.
+
+| Showed | Cause |
+| --- | --- |
+| `to_char(9990::float8, '9.9EEEE')` was `10.0e+03` | The exponent was taken before rounding, which is right only for `numeric` and `bigint` |
+| `to_char(1.2, '99V9S')` had its sign last, and `to_number('0', '.99')` overflowed | The digits after `V` were not counted, and zero was fitted to no digits |
+| `jsonb - 2147483647` gave `22P02` | A subscript could have only nine digits |
+| `justify_interval`, `regr_count` and an `integer` key's `RANGE` frame overflowed | Each computed a value on the way that the answer does not need |
+| `array_remove` and `&&` compared `json` as text | They did not ask for an equality |
+| A mistake in a JSON path passed until a row reached it | The path is text. A written one is now parsed when it is bound. |
+
+**Open.** `json-path-is-text`: a path from a `text` column is accepted. Refusing it would leave no way to compute a path without the type `jsonpath`,
+which would be a new feature.
+
+`binary-record-ids`: a record's value holds the plain types of its fields, because tables of one shape share a plan and its values must name none of them.
+The proxy would have to rewrite each record as it is sent, from a shape that only the binder knows, and that a `UNION` or a `CASE` loses. No fix was tried.
