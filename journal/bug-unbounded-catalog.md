@@ -17,5 +17,5 @@ A cluster whose entries' bare bytes exceed a heap still needs a larger `memory_m
 
 **Tries.** Clusters that the last release had filled until its proxies died, with comments and with enum columns, start, read and drop. The second at first still killed a
 proxy, because plans and system views kept every decoded copy of the labels; these are now shared (`SharedLabelsTest`), and plans are weighed with their definitions. An independent try found that a
-full catalog could not drop a view, whose lock needs a table that is made at first use: that commit now passes the room. A `REVOKE` that makes an entry larger is still refused
-when the catalog is full. Keys held in twelve forms. Very wide tables were not tried up to the bound.
+full catalog could not drop a view, whose lock needs a table that is made at first use: that commit now passes the room. A full catalog also
+[refused some `REVOKE`s](bug-revoke-needs-room.md). Keys held in twelve forms. Very wide tables were not tried up to the bound.

@@ -11,6 +11,7 @@ import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
+import turntable.proxy.dispatch.RoomExemption;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
@@ -42,7 +43,12 @@ final class Grants {
         editor.rights(), Privilege.CREATE, editor.workspace().session().database());
   }
 
+  /** For a new owner, which is the only way to take the old one's rights. */
   static void setAccess(Item item, Access access, Editor editor) {
+    RoomExemption.around(editor.workspace()::stage, () -> replace(item, access, editor));
+  }
+
+  private static void replace(Item item, Access access, Editor editor) {
     editor.replace(
         item,
         item.object() instanceof StoredObject.Schema schema
@@ -83,7 +89,7 @@ final class Grants {
       }
       Access changed = new Access(item.access().owner(), List.copyOf(grants));
       if (!changed.equals(item.access())) {
-        setAccess(item, changed, editor);
+        replace(item, changed, editor);
       }
     }
   }

@@ -97,7 +97,9 @@ final class Committing {
         new Commit(
             new CommitId(position, links.newId()),
             seals.stream().map(Reply.Sealed::part).toList(),
-            Stream.concat(work.changes().stream(), work.requirements().stream()).toList());
+            Stream.concat(
+                    RoomExemption.settle(work.changes()).stream(), work.requirements().stream())
+                .toList());
     List<Addition> additions = new ArrayList<>(0);
     seals.forEach(seal -> additions.addAll(seal.additions()));
     NamedLocks guard = work.guard();

@@ -8,6 +8,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.ClusterSettings;
 import turntable.proxy.dispatch.RetryBudget;
+import turntable.proxy.dispatch.RoomExemption;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.spi.SystemCatalog;
@@ -67,36 +68,39 @@ final class AdvisoryTable {
   private static void create(Services services, Entries entries) {
     Transaction work = services.dispatcher().begin(Transaction.Isolation.READ_COMMITTED);
     try {
-      Engine engine = ClusterSettings.defaultEngine(entries);
-      Item schema = entries.schema(SCHEMA);
-      long schemaId = schema != null ? schema.id() : RetryBudget.waitFor(services.entryIds()::next);
-      if (schema == null) {
-        byte[] bytes = new StoredObject.Schema(Access.ownedBy(Access.NO_ROLE), null).toBytes();
-        work.stage(
-            new EntryChange.Create(
-                new Entry(
-                    new Entry.Name(Entry.Space.SCHEMA, 0, SCHEMA),
-                    schemaId,
-                    Entry.Kind.SCHEMA,
-                    0,
-                    bytes),
-                engine));
-      }
-      work.stage(
-          new EntryChange.Create(
-              new Entry(
-                  new Entry.Name(Entry.Space.RELATION, schemaId, NAME),
-                  RetryBudget.waitFor(services.entryIds()::next),
-                  Entry.Kind.TABLE,
-                  0,
-                  StoredObject.tableBytes(DEFINITION)),
-              engine));
-      work.stage(new EntryChange.BeyondRoom());
+      RoomExemption.around(work::stage, () -> define(work, services, entries));
       work.commit();
     } catch (StalePlanException _) {
       // Another session has made it.
     } finally {
       work.rollback();
     }
+  }
+
+  private static void define(Transaction work, Services services, Entries entries) {
+    Engine engine = ClusterSettings.defaultEngine(entries);
+    Item schema = entries.schema(SCHEMA);
+    long schemaId = schema != null ? schema.id() : RetryBudget.waitFor(services.entryIds()::next);
+    if (schema == null) {
+      byte[] bytes = new StoredObject.Schema(Access.ownedBy(Access.NO_ROLE), null).toBytes();
+      work.stage(
+          new EntryChange.Create(
+              new Entry(
+                  new Entry.Name(Entry.Space.SCHEMA, 0, SCHEMA),
+                  schemaId,
+                  Entry.Kind.SCHEMA,
+                  0,
+                  bytes),
+              engine));
+    }
+    work.stage(
+        new EntryChange.Create(
+            new Entry(
+                new Entry.Name(Entry.Space.RELATION, schemaId, NAME),
+                RetryBudget.waitFor(services.entryIds()::next),
+                Entry.Kind.TABLE,
+                0,
+                StoredObject.tableBytes(DEFINITION)),
+            engine));
   }
 }

@@ -37,7 +37,7 @@ public sealed interface EntryChange {
 
   /**
    * Lets the commit pass the {@link Room}, for the few entries without which nothing can be
-   * dropped.
+   * dropped, and for taking rights away.
    */
   record BeyondRoom() implements EntryChange {}
 }
