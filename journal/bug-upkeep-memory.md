@@ -14,4 +14,4 @@ size and work in parts, and merges charge for their files. The controller weighs
 **Test.** `DurableBoundsTest.anIndexOnLongComputedValuesIsBuilt`, `LongTailTest`, `ShapeRegistryTest`, `SetbacksTest`.
 
 **An independent try.** Four other long index expressions, frozen blob nodes under writes, and 2,500 long updates killed no node. An insert that computes 1,500 values of 210 kB
-for such indexes gets `53200`, where PostgreSQL takes it.
+for such indexes got `53200`, where PostgreSQL takes it: see [long computed keys](bug-long-computed-keys.md).

@@ -17,6 +17,7 @@ import turntable.kernel.vector.Vector;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -88,6 +89,7 @@ public record Aggregation(
 
   void add(States states, Rows rows, int[] groups, int groupCount, Run run) {
     Runnable addition;
+    long mark = WorkMemory.mark();
     try {
       addition = prepare(states, rows, groups, groupCount, run);
     } catch (SqlException e) {
@@ -95,6 +97,7 @@ public record Aggregation(
         throw e;
       }
       // The values on the way may fit for fewer rows at a time.
+      WorkMemory.forgetValuesSince(mark);
       int half = rows.size() / 2;
       add(states, rows.slice(0, half), Arrays.copyOf(groups, half), groupCount, run);
       add(

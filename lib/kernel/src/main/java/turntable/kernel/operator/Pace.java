@@ -13,6 +13,7 @@ import turntable.kernel.runtime.Rows;
 import turntable.sql.SqlException;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 
@@ -147,6 +148,7 @@ public enum Pace {
         if (rows == null) {
           return null;
         }
+        long mark = WorkMemory.mark();
         try {
           result = step.apply(rows);
           if (result.size() > 0) {
@@ -156,6 +158,7 @@ public enum Pace {
           if (rows.size() == 1 || !e.state().isAboutData()) {
             throw e;
           }
+          WorkMemory.forgetValuesSince(mark);
           replay = singly(rows).map(step);
         }
       }

@@ -3,6 +3,7 @@ package turntable.sql.memory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -50,7 +51,7 @@ public final class WorkMemory {
   private long state;
   private long values;
   private long scratch;
-  private @Nullable Map<Maker, Long> valuesByMaker;
+  private @Nullable Map<Maker, Made> valuesByMaker;
   private @Nullable Habit habit;
   private RecentStarts.@Nullable Start recent;
   private boolean hadTurn;
@@ -58,6 +59,7 @@ public final class WorkMemory {
   private boolean apart;
   private Standing standing = Standing.NEW;
   private volatile boolean heavy;
+  private volatile long raises;
 
   /** How much would be lost by refusing the work. */
   public enum Standing {
@@ -81,6 +83,9 @@ public final class WorkMemory {
       return System.identityHashCode(expression);
     }
   }
+
+  /** {@code raise} numbers the last time that the bytes grew. */
+  private record Made(long bytes, long raise) {}
 
   /** The time that a statement has for all its waits. */
   public interface Allowance {
@@ -189,9 +194,50 @@ public final class WorkMemory {
   /** Says how much the values of an expression's present batch take. */
   public static void madeValues(Object expression, long bytes) {
     WorkMemory memory = current();
-    Thread thread = Thread.currentThread();
     if (memory != null) {
-      memory.raiseValues(new Maker(expression, thread.isVirtual() ? null : thread), bytes);
+      memory.raiseValues(new Maker(expression, helper()), bytes);
+    }
+  }
+
+  private static @Nullable Thread helper() {
+    return Thread.currentThread().isVirtual() ? null : Thread.currentThread();
+  }
+
+  /** For {@link #forgetValuesSince}. */
+  public static long mark() {
+    WorkMemory memory = current();
+    return memory == null ? 0 : memory.raises;
+  }
+
+  /** Says that the values which this thread has made since the mark are garbage. */
+  public static void forgetValuesSince(long mark) {
+    WorkMemory memory = current();
+    if (memory != null && memory.raises != mark) {
+      memory.forgetValues(helper(), mark);
+    }
+  }
+
+  private synchronized void forgetValues(@Nullable Thread helper, long mark) {
+    if (valuesByMaker != null) {
+      for (var each = valuesByMaker.entrySet().iterator(); each.hasNext(); ) {
+        Map.Entry<Maker, Made> made = each.next();
+        if (Objects.equals(made.getKey().helper, helper) && made.getValue().raise > mark) {
+          values -= made.getValue().bytes;
+          each.remove();
+        }
+      }
+      trim();
+    }
+  }
+
+  /** Counts this much, if it is anything, until this thread's statement ends. */
+  public static void keptValue(long bytes) {
+    WorkMemory memory = current();
+    if (memory != null && bytes > 0) {
+      synchronized (memory) {
+        memory.require(bytes);
+        memory.values += bytes;
+      }
     }
   }
 
@@ -290,11 +336,14 @@ public final class WorkMemory {
     if (valuesByMaker == null) {
       valuesByMaker = new HashMap<>();
     }
-    long more = bytes - valuesByMaker.getOrDefault(maker, 0L);
+    Made before = valuesByMaker.get(maker);
+    long more = bytes - (before == null ? 0 : before.bytes);
     if (more > 0) {
       require(more);
       values += more;
-      valuesByMaker.put(maker, bytes);
+      long raise = raises + 1;
+      raises = raise;
+      valuesByMaker.put(maker, new Made(bytes, raise));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.PlannedQuery;
+import turntable.engine.write.lock.PackedValues;
 import turntable.engine.write.lock.RowKey;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.Batch;
@@ -17,9 +18,11 @@ import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.Types;
+import turntable.table.format.KeyLimit;
 
 /** Checks NOT NULL and CHECK constraints, and words violations as PostgreSQL does. */
 public final class Constraints {
@@ -34,6 +37,21 @@ public final class Constraints {
       }
     }
     checkConditions(run, rows, 0);
+    if (run.layout().computesKeys()) {
+      proposals.stream()
+          .filter(Proposal::makesNewRow)
+          .forEach(proposal ->
+              run.layout()
+                  .keys(proposal.toRow(0, 0, run.layout()))
+                  .forEach(key -> checkLength(run, key)));
+    }
+  }
+
+  private static void checkLength(WriteRun run, RowKey key) {
+    if (key.values() instanceof PackedValues packed
+        && packed.bytes().length > KeyLimit.COMPRESSED_BYTES) {
+      throw KeyLimit.tooLong(packed.bytes().length, run.layout().constraint(key.constraint()));
+    }
   }
 
   /** Whether rows that have no new nulls pass every check. */
@@ -124,9 +142,12 @@ public final class Constraints {
   }
 
   private static @Nullable String firstName(BatchStream names) {
+    long mark = WorkMemory.mark();
     try (names) {
       Batch batch = names.next();
       return batch == null ? null : (String) batch.columns()[0].get(0);
+    } finally {
+      WorkMemory.forgetValuesSince(mark);
     }
   }
 

@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.write.lock.PackedValues;
 import turntable.engine.write.lock.RowKey;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
@@ -29,6 +32,8 @@ public final class Layout {
 
   /** By constraint, what makes the values of a computed key. */
   private final @Nullable TableIndex[] computed;
+
+  private final boolean computesKeys;
 
   public Layout(Definition.Table definition) {
     this.definition = definition;
@@ -57,6 +62,7 @@ public final class Layout {
         keyCodecs[i] = index.keyTypes().stream().map(Types::codec).toArray(TypeCodec[]::new);
       }
     }
+    computesKeys = Arrays.stream(computed).anyMatch(index -> index != null);
   }
 
   Definition.Table definition() {
@@ -74,6 +80,10 @@ public final class Layout {
 
   public boolean hasPrimaryKey() {
     return definition.primaryKey() != null;
+  }
+
+  boolean computesKeys() {
+    return computesKeys;
   }
 
   public int constraints() {
@@ -110,10 +120,14 @@ public final class Layout {
   }
 
   /** A unique key's values in rows that are laid out as a snapshot's fields. */
-  public Batch keyValues(int constraint, Batch rows) {
+  public void keyValues(int constraint, Batch rows, TableIndex.Keys sink) {
     Batch read = Batches.select(rows, fieldsRead(constraint));
     TableIndex index = computed[constraint];
-    return index == null ? read : index.keys(read);
+    if (index == null) {
+      sink.accept(0, read);
+    } else {
+      index.keys(read, sink);
+    }
   }
 
   /** For a computed key, all that it reads. */
@@ -131,6 +145,14 @@ public final class Layout {
     return new RowKey(constraint, values, keyCodecs[constraint]);
   }
 
+  public RowKey sentKey(int constraint, Object sent) {
+    return key(
+        constraint,
+        sent instanceof byte[] packed
+            ? new PackedValues(packed, keyCodecs[constraint].length)
+            : List.copyOf((List<?>) sent));
+  }
+
   public RowKey primaryKey(Row row) {
     return requireNonNull(key(RowKey.PRIMARY, row));
   }
@@ -140,7 +162,7 @@ public final class Layout {
     TableIndex index = computed[constraint];
     if (index != null) {
       List<Object> values = index.keyOf(row);
-      return values == null ? null : key(constraint, values);
+      return values == null ? null : key(constraint, packedIfLong(values, row));
     }
     int[] columns = keyColumns[constraint];
     if (columns.length == 0) {
@@ -155,6 +177,17 @@ public final class Layout {
       values[i] = value;
     }
     return key(constraint, Arrays.asList(values));
+  }
+
+  /** A write's memory is counted by its rows, which allows only for keys of about their size. */
+  private static List<Object> packedIfLong(List<Object> values, Row row) {
+    long excess = values.stream().mapToLong(ValueSizes::of).sum() - RowMemory.ROW_OVERHEAD_BYTES;
+    if (excess <= 0 || excess <= Arrays.stream(row.values()).mapToLong(ValueSizes::of).sum()) {
+      return values;
+    }
+    PackedValues packed = PackedValues.of(values);
+    WorkMemory.keptValue(packed.bytes().length - RowMemory.ROW_OVERHEAD_BYTES);
+    return packed;
   }
 
   public List<RowKey> keys(Row row) {

@@ -16,7 +16,7 @@ import turntable.table.Row;
  * of each run. PostgreSQL takes 2,704 bytes once they are compressed, which is within both limits.
  */
 public final class KeyLimit {
-  private static final int COMPRESSED_BYTES = 8191;
+  public static final int COMPRESSED_BYTES = 8191;
   private static final int WHOLE_BYTES = 256 << 10;
 
   /** No value's stored form is this many times its size on the heap. */
@@ -62,16 +62,15 @@ public final class KeyLimit {
     }
     byte[] bytes = Values.toBytes(key);
     if (bytes.length > WHOLE_BYTES || (bytes.length > COMPRESSED_BYTES && !compresses(bytes))) {
-      Definition.Key primaryKey = schema.definition().primaryKey();
-      throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "index row requires %d bytes, maximum size is %d"
-                  .formatted(bytes.length, COMPRESSED_BYTES))
-          .with(
-              'D',
-              "The key of \"%s\" is too long."
-                  .formatted(primaryKey == null ? "" : primaryKey.name()));
+      throw tooLong(bytes.length, schema.definition().primaryKey());
     }
+  }
+
+  public static SqlException tooLong(int bytes, Definition.@Nullable Key key) {
+    return new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "index row requires %d bytes, maximum size is %d".formatted(bytes, COMPRESSED_BYTES))
+        .with('D', "The key of \"%s\" is too long.".formatted(key == null ? "" : key.name()));
   }
 
   private static boolean compresses(byte[] bytes) {

@@ -55,6 +55,16 @@ public final class TableIndex {
     void accept(int row, EntryBytes entry, boolean exact);
   }
 
+  /** Takes the keys of some rows, from {@code first} on. A row that it does not hold has NULLs. */
+  public interface Keys {
+    void accept(int first, Batch keys);
+  }
+
+  /** {@code keys} leaves out the rows that are excluded. */
+  private interface Computed {
+    void accept(int first, Batch rows, Vector[] keys, BitSet excluded);
+  }
+
   private static final Resources RESOURCES = Resources.serial();
 
   /** For the values that are computed together. A single row draws on the node's account. */
@@ -230,10 +240,20 @@ public final class TableIndex {
     entries(rows, false, sink);
   }
 
-  /**
-   * An entry keeps only the start of a value, so long ones are computed for a few rows at a time.
-   */
   private void entries(Batch rows, boolean withValues, Sink sink) {
+    inParts(
+        rows,
+        (first, some, keys, excluded) ->
+            entries(
+                some,
+                keys,
+                excluded,
+                withValues,
+                (row, entry, exact) -> sink.accept(first + row, entry, exact)));
+  }
+
+  /** Long values are computed for a few rows at a time. */
+  private void inParts(Batch rows, Computed sink) {
     for (int start = 0, step = rows.size(); start < rows.size(); ) {
       Batch some =
           step == rows.size()
@@ -246,13 +266,7 @@ public final class TableIndex {
       if (keys == null) {
         step = Math.max(1, step / FEWER_ROWS);
       } else {
-        int first = start;
-        entries(
-            some,
-            keys,
-            excluded,
-            withValues,
-            (row, entry, exact) -> sink.accept(first + row, entry, exact));
+        sink.accept(start, some, keys, excluded);
         start += some.size();
       }
     }
@@ -293,12 +307,13 @@ public final class TableIndex {
     return parts.stream().map(KeyPart::type).toList();
   }
 
-  /**
-   * The keys of rows whose columns are {@link #fieldsRead}. A row that it does not hold has NULLs.
-   */
-  public Batch keys(Batch rows) {
-    BitSet excluded = new BitSet(0);
-    Vector[] keys = compute(rows, excluded, true);
+  /** Makes the keys of rows whose columns are {@link #fieldsRead}. */
+  public void keys(Batch rows, Keys sink) {
+    inParts(
+        rows, (first, some, keys, excluded) -> sink.accept(first, spread(some, keys, excluded)));
+  }
+
+  private Batch spread(Batch rows, Vector[] keys, BitSet excluded) {
     if (excluded.cardinality() == rows.size()) {
       Arrays.setAll(keys, i -> Vectors.constant(parts.get(i).type(), null, rows.size()));
     } else if (!excluded.isEmpty()) {
@@ -320,7 +335,9 @@ public final class TableIndex {
         read[i] =
             fieldsRead[i] < row.values().length ? row.values()[fieldsRead[i]] : (Object) row.id();
       }
-      key = Batches.row(keys(Batches.of(typesRead, Collections.singletonList(read))), 0);
+      Batch one = Batches.of(typesRead, Collections.singletonList(read));
+      BitSet excluded = new BitSet(0);
+      key = Batches.row(spread(one, compute(one, excluded, true), excluded), 0);
     }
     List<Object> values = new ArrayList<>(key.length);
     for (int i = 0; i < key.length; i++) {

@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
-import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.TypeCodec;
@@ -102,11 +101,15 @@ final class UniqueProbe {
     PageReader reader = new PageReader(file, projection, false);
     long[] entries = new long[file.index().rows()];
     int pages = file.index().pages();
-    for (int page = 0, done = 0; page < pages; page++) {
-      Batch rows = index.keys(projection.output(requireNonNull(reader.read(page, null, pages))));
-      for (int row = 0; row < rows.size(); row++, done++) {
-        entries[done] = hash(Batches.row(rows, row)) | done;
-      }
+    for (int page = 0; page < pages; page++) {
+      int before = page * file.index().pageRows();
+      index.keys(
+          projection.output(requireNonNull(reader.read(page, null, pages))),
+          (first, keys) -> {
+            for (int row = 0, number = before + first; row < keys.size(); row++, number++) {
+              entries[number] = hash(Batches.row(keys, row)) | number;
+            }
+          });
     }
     Arrays.sort(entries);
     return new Hashes(entries);

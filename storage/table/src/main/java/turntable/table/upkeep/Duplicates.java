@@ -41,16 +41,19 @@ record Duplicates(Snapshot rows, Schema schema) {
     for (BatchStream stream : rows.scan(index.fieldsRead(), List.of(), 1)) {
       try (stream) {
         for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
-          Batch keys = index.keys(batch);
-          for (int row = 0; row < keys.size() && found.size() < MAX_SHOWN; row++) {
-            List<Object> values =
-                Arrays.stream(Batches.row(keys, row)).filter(Objects::nonNull).toList();
-            if (values.size() == codecs.size()
-                && !add(hash(values, codecs), seen, size)
-                && rows.findAll(key, values).size() > 1) {
-              found.add(text(values, codecs));
-            }
-          }
+          index.keys(
+              batch,
+              (_, keys) -> {
+                for (int row = 0; row < keys.size() && found.size() < MAX_SHOWN; row++) {
+                  List<Object> values =
+                      Arrays.stream(Batches.row(keys, row)).filter(Objects::nonNull).toList();
+                  if (values.size() == codecs.size()
+                      && !add(hash(values, codecs), seen, size)
+                      && rows.findAll(key, values).size() > 1) {
+                    found.add(text(values, codecs));
+                  }
+                }
+              });
         }
       }
     }

@@ -53,6 +53,7 @@ final class DurableBoundsTest {
         Statement sql = session.createStatement()) {
       sql.execute(
           "create schema wordy; create table wordy.kept as select 7 as n; create view seen as select 1 as n");
+      sql.execute("create role leaver login");
       assertNoRoom(sql, "comment on table wordy.kept is '" + "x".repeat(9 << 20) + "'");
       for (int i = 0; i < 18; i++) {
         sql.execute("create table wordy.t" + i + " (); comment on table wordy.t" + i + comment);
@@ -69,6 +70,16 @@ final class DurableBoundsTest {
       assertNoRoom(sql, "create table one_more ()");
       sql.execute("insert into wordy.kept values (8); truncate wordy.t0");
       assertThat(Psql.query(cluster, "select sum(n) from wordy.kept")).isEqualTo("15");
+      String revoke = "revoke temporary on database " + session.getCatalog() + " from public";
+      assertNoRoom(sql, revoke + "; create table one_more ()");
+      assertNoRoom(sql, "grant select on wordy.kept to leaver; " + revoke);
+      sql.execute(revoke + "; alter role leaver nologin password 'changed' connection limit 1000");
+      sql.execute("alter table wordy.kept owner to leaver");
+      assertThat(
+              Psql.query(
+                  cluster,
+                  "select has_database_privilege('leaver', current_database(), 'temporary')"))
+          .isEqualTo("f");
       sql.execute("drop view seen");
       sql.execute("drop schema wordy cascade");
       sql.execute("create table one_more ()");
@@ -94,6 +105,22 @@ final class DurableBoundsTest {
             Psql.query(
                 cluster, "select k from words where repeat(s, 90000) = repeat(md5('77'), 90000)"))
         .isEqualTo("77");
+  }
+
+  @Test
+  void aWriteMayComputeMoreForItsIndexesThanTheHeapHolds() throws SQLException {
+    String rows = " select g, md5(g::text) from generate_series(1, 1100) g";
+    try (Connection session = cluster.connect();
+        Statement sql = session.createStatement()) {
+      sql.execute(
+          "create table padded (k int, s text); create index on padded (lpad(s, 210000, 'x')); create index on padded ((repeat(s, 3000) || repeat(s, 3001)))");
+      assertThat(sql.executeUpdate("insert into padded" + rows)).isEqualTo(1100);
+      sql.execute(
+          "create table distinct_words (k int primary key, s text); create unique index on distinct_words (repeat(s, 7000)); insert into distinct_words values (0, md5('7'))");
+      assertThat(sql.executeUpdate("insert into distinct_words" + rows + " on conflict do nothing"))
+          .isEqualTo(1099);
+      assertNoRoom(sql, "insert into distinct_words values (-1, repeat(md5(''), 20))");
+    }
   }
 
   @Test

@@ -52,21 +52,26 @@ final class UniqueKeys implements AutoCloseable {
 
   /** Takes rows laid out as a snapshot's fields. */
   void add(Batch rows) {
+    Batch hidden = Batches.select(rows, new int[] {layout.columns(), layout.columns() + 1});
     for (Sorter sorter : sorters) {
-      Batch keys =
-          Batches.beside(
-              layout.keyValues(sorter.constraint(), rows),
-              Batches.select(rows, new int[] {layout.columns(), layout.columns() + 1}));
-      int[] whole = IntStream.range(0, keys.size()).filter(row -> hasNoNull(keys, row)).toArray();
-      try {
-        sorter
-            .writer()
-            .add(
-                whole.length == keys.size() ? keys : Batches.gather(keys, whole, whole.length),
-                false);
-      } catch (SqlException error) {
-        throw blame.apply(error, sorter.writer());
-      }
+      layout.keyValues(
+          sorter.constraint(),
+          rows,
+          (first, keys) ->
+              add(sorter, Batches.beside(keys, Batches.slice(hidden, first, keys.size()))));
+    }
+  }
+
+  private void add(Sorter sorter, Batch keys) {
+    int[] whole = IntStream.range(0, keys.size()).filter(row -> hasNoNull(keys, row)).toArray();
+    try {
+      sorter
+          .writer()
+          .add(
+              whole.length == keys.size() ? keys : Batches.gather(keys, whole, whole.length),
+              false);
+    } catch (SqlException error) {
+      throw blame.apply(error, sorter.writer());
     }
   }
 

@@ -20,7 +20,7 @@ public final class LockedKeys {
   public static byte[] encode(Map<RowKey, LockMode> keys) {
     List<@Nullable Object[]> rows = new ArrayList<>(keys.size());
     keys.forEach((key, mode) ->
-        rows.add(new Object[] {(long) key.constraint(), key.values(), (long) MODES.indexOf(mode)}));
+        rows.add(new Object[] {(long) key.constraint(), key.sent(), (long) MODES.indexOf(mode)}));
     return Values.encodeRows(rows.iterator(), Integer.MAX_VALUE);
   }
 
@@ -28,9 +28,7 @@ public final class LockedKeys {
     Map<RowKey, LockMode> keys = new LinkedHashMap<>();
     for (@Nullable Object[] row : Values.decodeRows(bytes)) {
       keys.put(
-          layout.key(
-              ((Long) requireNonNull(row[0])).intValue(),
-              List.copyOf((List<?>) requireNonNull(row[1]))),
+          layout.sentKey(((Long) requireNonNull(row[0])).intValue(), requireNonNull(row[1])),
           MODES.get(((Long) requireNonNull(row[2])).intValue()));
     }
     return keys;

@@ -43,6 +43,11 @@ public final class RowKey {
     return values;
   }
 
+  /** The values as they are sent, for {@code Layout.sentKey}. */
+  public Object sent() {
+    return values instanceof PackedValues packed ? packed.bytes() : values;
+  }
+
   /** The same on every node. */
   public long hash() {
     return hash;

@@ -51,16 +51,14 @@ public final class Expectations {
   public byte[] toBytes() {
     List<@Nullable Object[]> rows = new ArrayList<>(stamps.size());
     stamps.forEach(
-        (key, stamp) -> rows.add(new Object[] {(long) key.constraint(), key.values(), stamp}));
+        (key, stamp) -> rows.add(new Object[] {(long) key.constraint(), key.sent(), stamp}));
     return Values.encodeRows(rows.iterator(), Integer.MAX_VALUE);
   }
 
   void addAll(byte[] bytes, Layout layout) {
     for (@Nullable Object[] row : Values.decodeRows(bytes)) {
       int constraint = ((Long) requireNonNull(row[0])).intValue();
-      expect(
-          layout.key(constraint, List.copyOf((List<?>) requireNonNull(row[1]))),
-          (Long) requireNonNull(row[2]));
+      expect(layout.sentKey(constraint, requireNonNull(row[1])), (Long) requireNonNull(row[2]));
     }
   }
 }
