@@ -6,7 +6,7 @@
 **Cause.** The lists of what PostgreSQL has were short, and two views shared an id.
 
 **Fix.** The lists were compared with PostgreSQL's and completed, and those columns are filled. Still open: the catalogs of built-in operators and
-casts are empty, and cannot be refused because `pg_dump` reads them; an active session shows no wait event; some options without effect are not kept.
+casts are empty, and cannot be refused because `pg_dump` reads them; some options without effect are not kept.
 
 Later finds of the same kind: a missing type called as a function, `timestamptz(date, time)`, `UESCAPE`, and `COLLATION FOR` in `FROM`.
 

@@ -159,9 +159,18 @@ public final class EngineProtocol {
   public record HandOver(
       long newestEpoch, @Nullable TableLocks locks, @Nullable List<Long> standsInFor) {}
 
-  /** All the locks that statements have kept under one writer. */
+  /** All the locks that statements have kept under one writer, and its queues in their order. */
   public record TableLocks(
-      long epoch, long definedAt, long tenure, long lockedUntil, List<Holding> holdings) {}
+      long epoch,
+      long definedAt,
+      long tenure,
+      long lockedUntil,
+      List<Holding> holdings,
+      List<Place> places) {}
+
+  /** A session's place in a queue. {@code key} is null for the table's own lock. */
+  public record Place(
+      int session, long transaction, Address caller, byte @Nullable [] key, LockMode mode) {}
 
   public record Holding(
       long transaction,
@@ -174,8 +183,14 @@ public final class EngineProtocol {
 
   public record Warm(long position, List<Relation> tables) {}
 
-  /** The transaction {@code waiter} waits for a lock that {@code holder} has. */
-  public record LockWait(long tableId, long waiter, long holder, long waitedMillis) {}
+  /**
+   * The transaction {@code waiter} waits for a lock that {@code holder} has.
+   *
+   * @param session as in the waiter's {@link Terms}
+   * @param whole whether the lock is the table's own, and not that of a key
+   */
+  public record LockWait(
+      long tableId, long waiter, long holder, long waitedMillis, int session, boolean whole) {}
 
   public record LockWaits(List<LockWait> waits) {}
 

@@ -17,19 +17,24 @@ import turntable.sql.SqlState;
  * @param trace the name under which every node logs its part, or null for silence
  * @param companion another owner of locks in the same session, which waits whenever this one does;
  *     or zero
+ * @param session the process id of the client's session, or zero
  */
 public record Terms(
-    int lockTimeoutMillis, long memoryBytes, @Nullable String trace, long companion) {
+    int lockTimeoutMillis, long memoryBytes, @Nullable String trace, long companion, int session) {
   public static final Terms NONE = new Terms(0, 0, null);
 
   private static final Logger LOG = LoggerFactory.getLogger("Trace");
 
   public Terms(int lockTimeoutMillis, long memoryBytes, @Nullable String trace) {
-    this(lockTimeoutMillis, memoryBytes, trace, 0);
+    this(lockTimeoutMillis, memoryBytes, trace, 0, 0);
+  }
+
+  public Terms forSession(int processId) {
+    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, processId);
   }
 
   public Terms tracedAs(String name) {
-    return new Terms(lockTimeoutMillis, memoryBytes, name, companion);
+    return new Terms(lockTimeoutMillis, memoryBytes, name, companion, session);
   }
 
   public Terms withLockTimeoutAtMost(int millis) {
@@ -37,11 +42,14 @@ public record Terms(
         lockTimeoutMillis == 0 ? millis : Math.min(millis, lockTimeoutMillis),
         memoryBytes,
         trace,
-        companion);
+        companion,
+        session);
   }
 
   public Terms withCompanion(long owner) {
-    return owner == companion ? this : new Terms(lockTimeoutMillis, memoryBytes, trace, owner);
+    return owner == companion
+        ? this
+        : new Terms(lockTimeoutMillis, memoryBytes, trace, owner, session);
   }
 
   public boolean traced() {

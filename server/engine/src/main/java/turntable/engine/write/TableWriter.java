@@ -12,6 +12,7 @@ import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Futures;
 import turntable.engineapi.Request;
 import turntable.sql.schema.Definition;
 import turntable.table.Snapshot;
@@ -20,6 +21,9 @@ import turntable.table.Snapshot;
 public final class TableWriter {
 
   private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A whole queue waits for the answer. */
+  private static final Duration ROUTE_CHECK = Duration.ofMillis(100);
 
   private final long id;
   private final long tableId;
@@ -46,8 +50,19 @@ public final class TableWriter {
     this.layout = new Layout(definition);
     this.changes = new Changes(services.tables(), tableId, layout);
     this.epoch = target.head().route().epoch();
-    this.locks = new Locks(services.ids()::next);
+    this.locks = new Locks(services.ids()::next, () -> isSuperseded(services));
     this.head = new Head(services, layout, changes, Version.of(target), this::noteLostLinks);
+  }
+
+  /** Without an answer it says no, as only the order of a queue depends on it. */
+  private boolean isSuperseded(Services services) {
+    CompletableFuture<ReadPoint> point =
+        services.catalog().readPoint(new long[] {tableId}, Services.catalogDeadline());
+    TableHead table =
+        Futures.awaitFor(point, ROUTE_CHECK.toNanos()) && !point.isCompletedExceptionally()
+            ? point.join().tables().get(tableId)
+            : null;
+    return table != null && table.route().epoch() > epoch;
   }
 
   private synchronized void noteLostLinks() {
@@ -120,7 +135,7 @@ public final class TableWriter {
   void follow(ReadPoint point) {
     TableHead newest = point.tables().get(tableId);
     if (newest == null || newest.definedAt() != definedAt) {
-      locks.retireAtNewDefinition();
+      locks.retireEarly();
     } else {
       head.catchUp(new Version(newest.version(), point.position()));
     }

@@ -27,6 +27,7 @@ import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.schema.Definition;
 
@@ -41,6 +42,9 @@ final class TableWriters {
    * Long enough for proxies to hear of a node that joined. Until then they are told to try again.
    */
   private static final Duration GIVEN_AWAY_FOR = Duration.ofMillis(500);
+
+  /** The waiters are planned again, and one that then fails never takes up its place. */
+  private static final Duration PLACES_AT_NEW_DEFINITION = Duration.ofMillis(200);
 
   /** Forgetting a table's epoch costs one more question to the other engine. */
   private static final int MAX_KNOWN_EPOCHS = 200_000;
@@ -199,6 +203,13 @@ final class TableWriters {
                 .toList();
         whole &= parts.isEmpty() || regrant(writer, holding, parts, target.position());
       }
+      writer
+          .locks()
+          .places()
+          .keep(
+              locks.places().stream().filter(place -> !redefined || place.key() == null).toList(),
+              writer.layout(),
+              redefined ? PLACES_AT_NEW_DEFINITION : TimeLimits.SILENCE);
       if (whole) {
         if (locks.epoch() == writer.epoch()) {
           catchUp(writer);
@@ -280,6 +291,7 @@ final class TableWriters {
   void dropIdle() {
     givenAway.values().removeIf(given -> given.until().passed());
     current.forEach((id, writer) -> {
+      writer.locks().places().expire();
       if (writer.retireIfIdle()) {
         drop(id, writer);
       }

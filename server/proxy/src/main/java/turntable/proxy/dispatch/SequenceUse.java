@@ -244,6 +244,11 @@ public final class SequenceUse {
     return id;
   }
 
+  /** For any thread. */
+  public boolean isWaiting() {
+    return wait.isUnderWay();
+  }
+
   /** All those under which it may wait, or be waited for. */
   long[] ids() {
     return LongStream.concat(

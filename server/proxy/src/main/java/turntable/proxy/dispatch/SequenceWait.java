@@ -55,7 +55,9 @@ final class SequenceWait {
                         sequenceId,
                         own[0],
                         others.ids()[0],
-                        Duration.ofNanos(now - began).toMillis())))
+                        Duration.ofNanos(now - began).toMillis(),
+                        0,
+                        true)))
             .join();
     Turn turn =
         verdicts.contains(Verdict.DEADLOCK)
@@ -67,6 +69,10 @@ final class SequenceWait {
     }
     suspect = turn != Turn.WAIT;
     return others.stalled() ? Turn.HELD_UP : Turn.WAIT;
+  }
+
+  boolean isUnderWay() {
+    return since != 0;
   }
 
   /** It does not block. */

@@ -43,7 +43,7 @@ final class EarlyReads {
             session.transaction().startTime(),
             session.statementTime(),
             values.forcedEngine(),
-            new Cancellation(values.terms()),
+            new Cancellation(session.terms()),
             null);
     try {
       session.roles().rights(session.transaction().entries()).requireAll(plan.bound().uses());

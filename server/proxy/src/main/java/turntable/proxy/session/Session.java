@@ -100,7 +100,7 @@ final class Session {
     this.settings = settings;
     this.peer = connection.peer();
     this.transaction = new TransactionState(services, settings, portals);
-    this.clock = new StatementClock(services.timer(), this::cancelRunning);
+    this.clock = new StatementClock(processId, services.timer(), this::cancelRunning);
     this.roles = new SessionRoles(role, settings);
     this.temporary = new TemporarySchema(services, processId);
   }
@@ -306,9 +306,13 @@ final class Session {
     }
   }
 
+  Terms terms() {
+    return settings.values().terms().forSession(processId);
+  }
+
   Cancellation newCancellation() {
     Values values = settings.values();
-    Terms terms = values.terms().withCompanion(transaction.advisoryOwnerId());
+    Terms terms = terms().withCompanion(transaction.advisoryOwnerId());
     return new Cancellation(
         values.traced() ? terms.tracedAs(processId + "." + ++tracedStatements) : terms);
   }
@@ -389,6 +393,7 @@ final class Session {
         statementTime,
         stateTime,
         shown,
+        transaction.waitsForSequence() ? LockEvents.RELATION : null,
         text);
   }
 

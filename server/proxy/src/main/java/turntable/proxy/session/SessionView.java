@@ -130,7 +130,7 @@ final class SessionView implements SessionInfo {
   @Override
   public List<Activity> activity() {
     Rights rights = session.roles().rights(session.transaction().entries());
-    return session.services().sessions().everywhere().stream()
+    return LockEvents.addTo(session.services().sessions().everywhere(), session.services())
         .map(each ->
             rights.actsAs(each.userId())
                 ? each
@@ -148,6 +148,7 @@ final class SessionView implements SessionInfo {
                     0,
                     0,
                     "",
+                    null,
                     "<insufficient privilege>"))
         .toList();
   }

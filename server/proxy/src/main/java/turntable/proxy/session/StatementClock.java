@@ -15,6 +15,7 @@ import turntable.sql.SqlState;
  * stands still while the next message has yet to arrive, and a cancel then means nothing.
  */
 final class StatementClock {
+  private final int processId;
   private final ScheduledExecutorService timer;
   private final Consumer<SqlException> onCancel;
 
@@ -29,7 +30,8 @@ final class StatementClock {
   private volatile @Nullable SqlException asked;
 
   /** {@code onCancel} is told of each cancel and time-out, on the thread that brings it. */
-  StatementClock(ScheduledExecutorService timer, Consumer<SqlException> onCancel) {
+  StatementClock(int processId, ScheduledExecutorService timer, Consumer<SqlException> onCancel) {
+    this.processId = processId;
     this.timer = timer;
     this.onCancel = onCancel;
   }
@@ -73,7 +75,7 @@ final class StatementClock {
       return;
     }
     running = true;
-    Cancellation own = new Cancellation(settings.terms());
+    Cancellation own = new Cancellation(settings.terms().forSession(processId));
     cancellation = own;
     if (limited) {
       resumedAt = System.nanoTime();

@@ -97,7 +97,7 @@ final class TransactionState {
   private @Nullable AdvisoryLocks advisory;
 
   /** Begun when the transaction first names a sequence. */
-  private @Nullable SequenceUse sequences;
+  private volatile @Nullable SequenceUse sequences;
 
   private Block block = Block.NONE;
   private String isolation = "";
@@ -235,6 +235,12 @@ final class TransactionState {
               .begin(() -> LongStream.of(ownerId(), advisoryOwnerId()));
     }
     return sequences;
+  }
+
+  /** For any thread. */
+  boolean waitsForSequence() {
+    SequenceUse use = sequences;
+    return use != null && use.isWaiting();
   }
 
   List<EntryChange> sequenceRequirements() {

@@ -1,6 +1,12 @@
 package turntable.proxy.spi;
 
-/** One row of pg_stat_activity. Times are microseconds since 1970, or 0 for none. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of pg_stat_activity. Times are microseconds since 1970, or 0 for none.
+ *
+ * @param awaitedLock PostgreSQL's name for the kind of lock that the session waits for
+ */
 public record Activity(
     int processId,
     String proxy,
@@ -15,4 +21,25 @@ public record Activity(
     long statementStart,
     long stateChange,
     String state,
-    String query) {}
+    @Nullable String awaitedLock,
+    String query) {
+
+  public Activity awaiting(@Nullable String lock) {
+    return new Activity(
+        processId,
+        proxy,
+        databaseId,
+        userId,
+        user,
+        application,
+        clientAddress,
+        clientPort,
+        sessionStart,
+        transactionStart,
+        statementStart,
+        stateChange,
+        state,
+        lock,
+        query);
+  }
+}

@@ -29,6 +29,11 @@ final class ServerCatalogs {
 
   private ServerCatalogs() {}
 
+  /** Another role's session has no state. */
+  private static Function<Activity, @Nullable Object> ifShown(Function<Activity, Object> column) {
+    return session -> session.state().isEmpty() ? null : column.apply(session);
+  }
+
   static void register(BiConsumer<String, Contents<?>> add) {
     add.accept(
         "pg_roles",
@@ -110,17 +115,22 @@ final class ServerCatalogs {
             .with("usesysid", Activity::userId)
             .with("usename", Activity::user)
             .with("application_name", Activity::application)
-            .with("client_addr", Activity::clientAddress)
-            .with("client_port", Activity::clientPort)
+            .with("client_addr", ifShown(Activity::clientAddress))
+            .with("client_port", ifShown(Activity::clientPort))
             .with("backend_start", a -> timeOrNull(a.sessionStart()))
             .with("xact_start", a -> timeOrNull(a.transactionStart()))
             .with("query_start", a -> timeOrNull(a.statementStart()))
             .with("state_change", a -> timeOrNull(a.stateChange()))
-            .with("wait_event_type", a -> a.state().startsWith("idle") ? "Client" : null)
-            .with("wait_event", a -> a.state().startsWith("idle") ? "ClientRead" : null)
-            .with("state", Activity::state)
+            .with(
+                "wait_event_type",
+                a ->
+                    a.state().startsWith("idle")
+                        ? "Client"
+                        : a.awaitedLock() != null ? "Lock" : null)
+            .with("wait_event", a -> a.state().startsWith("idle") ? "ClientRead" : a.awaitedLock())
+            .with("state", ifShown(Activity::state))
             .with("query", Activity::query)
-            .constant("backend_type", "client backend"));
+            .with("backend_type", ifShown(_ -> "client backend")));
     add.accept(
         "pg_prepared_statements",
         new Contents<>(

@@ -106,7 +106,7 @@ class CasesTest {
           new Play(
               server,
               () -> new Client(server.endpoint().connect(Map.of("PGDBNAME", database))),
-              "SELECT count(*) FROM turntable.lock_waits")) {
+              "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")) {
         return play.run(played.steps());
       } finally {
         admin.must("DROP DATABASE " + database + " WITH (FORCE)");

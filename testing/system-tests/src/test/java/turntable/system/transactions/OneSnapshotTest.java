@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import turntable.catalog.protocol.Request.Submit;
 import turntable.engineapi.Request;
@@ -193,25 +192,6 @@ class OneSnapshotTest extends TappedCluster {
           .noneMatch(answer -> answer.startsWith("error"));
     }
     assertThat(two.must("SELECT count(*) FROM queue")).isEqualTo("0");
-  }
-
-  @Test
-  @ExpectedToFail("flip-reorders-waiters")
-  void aWaiterKeepsItsPlaceThroughAFlip() throws SQLException {
-    try (Client later = new Client(cluster.connect("proxy-2"), schema)) {
-      two.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
-      CompletableFuture<String> first = one.start("UPDATE t SET v = v + 1 WHERE id = 1");
-      two.awaitLockWaitOf(first);
-      Tap.Trap slow = holdWrite(write -> write.target().head().route().epoch() > 1);
-      later.must("ALTER TABLE t SET ENGINE b");
-      CompletableFuture<String> second = later.start("UPDATE t SET v = v * 10 WHERE id = 1");
-      slow.awaitSprung();
-      two.must("COMMIT");
-      var _ = second.thenRun(slow::open);
-      slow.opened().completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
-      assertThat(List.of(first.join(), second.join())).containsOnly("1 rows");
-    }
-    assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("20");
   }
 
   @Test

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
@@ -39,6 +42,10 @@ public final class Holder {
   volatile boolean keepsWritersOff;
   volatile boolean passedTurns;
   boolean ended;
+
+  /** That of its latest wait. */
+  int session;
+
   private long keptBytes;
 
   /** When it came, or last stopped waiting for a lock here. */
@@ -118,6 +125,16 @@ public final class Holder {
   /** Throws if there is no memory for these keys beside those that it keeps. */
   void requireRoomFor(byte[] keys) {
     memory.add(Math.max(0, keptBytes + (long) LOCK_GROWTH * keys.length - memory.bytes()));
+  }
+
+  /** What it has locked for a statement that has not ended. */
+  Stream<Lock.Hold> unkept() {
+    Set<Integer> ended =
+        kept.stream()
+            .filter(part -> part.id() != Locking.UNSTAGED)
+            .map(part -> requireNonNull(part.grant()).step())
+            .collect(Collectors.toSet());
+    return uses.stream().filter(use -> !ended.contains(use.step())).map(Use::hold);
   }
 
   void forgetKept(int first, int last) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
 import turntable.net.TimeLimits;
@@ -18,6 +19,9 @@ import turntable.net.TimeLimits;
 final class Lock {
   private static final int LONG_QUEUE = 16;
   private static final long LEAST_TURN_NANOS = 100_000;
+
+  /** About what a flip takes. */
+  private static final long LONG_TURN_NANOS = 5_000_000;
 
   /** One holder's lock in one mode. Holds form a list, as thousands may share a table's lock. */
   static final class Hold {
@@ -65,6 +69,8 @@ final class Lock {
   private int wantedByWaiters;
 
   private long lastPassedAt;
+  private long firstQueuedAt;
+  private boolean lastTurnWasLong;
 
   /** How often it has been granted for a change. */
   private int changes;
@@ -109,12 +115,30 @@ final class Lock {
 
   private void noteTurn() {
     long now = System.nanoTime();
-    long turn = now - lastPassedAt;
+    long turn = now - (lastPassedAt != 0 ? lastPassedAt : firstQueuedAt);
     if (lastPassedAt != 0 && turn < TimeLimits.LOCK_KEPT.toNanos()) {
       turnNanos =
           Math.max(LEAST_TURN_NANOS, turnNanos + (turn > turnNanos ? turnNanos : -turnNanos) / 16);
     }
+    lastTurnWasLong = turn > LONG_TURN_NANOS;
     lastPassedAt = now;
+  }
+
+  /** Whether a queue is left, which stood still for long before it last moved. */
+  boolean hasJustResumed() {
+    return lastTurnWasLong && !waiters.isEmpty();
+  }
+
+  /** Leaves the time so far out of the present turn. */
+  void restartTurn() {
+    lastPassedAt = System.nanoTime();
+  }
+
+  Stream<Places.Place> places() {
+    return waiters.stream()
+        .filter(waiter -> !waiter.granted().isDone())
+        .map(waiter ->
+            new Places.Place(waiter.holder().session, waiter.holder(), key, waiter.mode()));
   }
 
   /** Another's hold that keeps the holder from this mode, or null. */
@@ -249,6 +273,9 @@ final class Lock {
 
   /** One who strengthens a lock goes first, as the others may be waiting for it. */
   void enqueue(Waiter waiter) {
+    if (lastPassedAt == 0 && waiters.isEmpty()) {
+      firstQueuedAt = System.nanoTime();
+    }
     if (blockedBy(waiter.holder()) != 0
         && ahead(waiter.holder(), waiter.mode(), waiter.inTurn()).isEmpty()) {
       waiters.addFirst(waiter);

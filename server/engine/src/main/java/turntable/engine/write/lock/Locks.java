@@ -27,6 +27,7 @@ import turntable.engineapi.Futures;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 
 /**
  * One table's locks: on the table, on keys, and claims on all the keys of a change that is too
@@ -79,6 +80,8 @@ public final class Locks {
   private record Obstacle(Holder holder, CompletableFuture<Void> gone) {}
 
   private final LongSupplier ids;
+  private final BooleanSupplier superseded;
+  private final Places places = new Places();
   private final Set<Holder> holders = new LinkedHashSet<>();
   private final Lock table = new Lock(null);
 
@@ -102,12 +105,18 @@ public final class Locks {
 
   private boolean retired;
 
-  /** Whether it has retired at a new definition, and has its readers' locks still to pass on. */
+  /** Whether it has retired before its successor asked, and has its locks still to pass on. */
   private boolean outdated;
 
-  public Locks(LongSupplier ids) {
+  /** {@code superseded} asks the catalog whether the table has moved on to another writer. */
+  public Locks(LongSupplier ids, BooleanSupplier superseded) {
     this.ids = ids;
+    this.superseded = superseded;
     this.tenure = ids.getAsLong();
+  }
+
+  public Places places() {
+    return places;
   }
 
   public synchronized void join(Holder holder) {
@@ -199,6 +208,7 @@ public final class Locks {
       boolean patient,
       boolean inTurn,
       Waiting waiting) {
+    awaitPlaces(holder, key, mode, waiting);
     long apartThrough = 0;
     while (true) {
       long version = claimsVersion;
@@ -227,6 +237,7 @@ public final class Locks {
         lock = key == null ? table : keys.computeIfAbsent(key, Lock::new);
         if (lock.obstacle(holder, mode) == null && lock.ahead(holder, mode, inTurn).isEmpty()) {
           lock.grant(holder, mode, step);
+          places.take(waiting.session(), key);
           return true;
         }
         if (!patient
@@ -238,9 +249,25 @@ public final class Locks {
         waiter = new Lock.Waiter(holder, mode, step, inTurn, new CompletableFuture<>());
         lock.enqueue(waiter);
         holder.waits.add(waiter.granted());
+        holder.session = waiting.session();
+        places.take(waiting.session(), key);
       }
       awaitTurn(lock, waiter, waiting);
       return true;
+    }
+  }
+
+  private void awaitPlaces(Holder holder, @Nullable RowKey key, LockMode mode, Waiting waiting) {
+    while (true) {
+      Places.Kept kept = places.ahead(waiting.session(), key, mode);
+      if (kept == null) {
+        return;
+      }
+      await(
+          holder,
+          kept.gone(),
+          new Waiting.Blockers(List.of(), List.of(kept.place().holder())),
+          waiting);
     }
   }
 
@@ -265,7 +292,16 @@ public final class Locks {
                 lock.promote(waiter);
               }
             }
+
+            @Override
+            public boolean isTableLock() {
+              return lock.key == null;
+            }
           });
+      // After a flip the fence would turn one waiter after another away, and they would race.
+      if (hasJustResumed(lock)) {
+        requireCurrent(lock);
+      }
     } finally {
       synchronized (this) {
         holder.stopWaiting(waiter.granted());
@@ -278,15 +314,35 @@ public final class Locks {
     }
   }
 
+  private synchronized boolean hasJustResumed(Lock lock) {
+    return lock.hasJustResumed();
+  }
+
+  private void requireCurrent(Lock lock) {
+    if (superseded.getAsBoolean()) {
+      retireEarly();
+      throw AgainException.overtaken();
+    }
+    synchronized (this) {
+      lock.restartTurn();
+    }
+  }
+
   private void awaitEnd(
       Holder holder, CompletableFuture<Void> end, Holder blocker, Waiting waiting) {
+    await(holder, end, new Waiting.Blockers(List.of(blocker), List.of()), waiting);
+  }
+
+  private void await(
+      Holder holder, CompletableFuture<Void> end, Waiting.Blockers blockers, Waiting waiting) {
     CompletableFuture<Void> own = end.copy();
     synchronized (this) {
       requireOpen(holder);
       holder.waits.add(own);
+      holder.session = waiting.session();
     }
     try {
-      waiting.until(own, () -> new Waiting.Blockers(List.of(blocker), List.of()));
+      waiting.until(own, () -> blockers);
     } finally {
       synchronized (this) {
         holder.stopWaiting(own);
@@ -661,11 +717,36 @@ public final class Locks {
 
   /** Grants no more. Whoever wants a lock here must start again, at the table's next writer. */
   public synchronized void retire() {
+    if (!retired) {
+      notePlaces();
+    }
     retired = true;
     holders.forEach(Locks::interrupt);
   }
 
-  public synchronized void retireAtNewDefinition() {
+  /** A statement that waits will start again, so what it has locked is a first place too. */
+  private void notePlaces() {
+    Stream<Places.Place> held =
+        holders.stream()
+            .filter(holder -> !holder.waits.isEmpty())
+            .flatMap(Holder::unkept)
+            .filter(hold -> hold.lock.queueLength() > 0)
+            .map(hold ->
+                new Places.Place(hold.holder.session, hold.holder, hold.lock.key, hold.mode));
+    Stream<Places.Place> queued =
+        Stream.concat(Stream.of(table), keys.values().stream())
+            .filter(lock -> lock.queueLength() > 0)
+            .flatMap(Lock::places);
+    places.keep(
+        Stream.of(held, queued, places.handOver().stream())
+            .flatMap(each -> each)
+            .filter(place -> place.session() != 0)
+            .toList(),
+        TimeLimits.SILENCE);
+  }
+
+  /** As {@link #retire}, before the next writer has asked for the locks. */
+  public synchronized void retireEarly() {
     outdated |= !retired;
     retire();
   }
@@ -701,7 +782,8 @@ public final class Locks {
                         holder.keptNanos(),
                         holder.passedTurns,
                         List.copyOf(holder.kept)))
-                .toList());
+                .toList(),
+            places.handOver().stream().map(Places.Place::toGive).toList());
     // Otherwise each flip would leave another copy of an open transaction's locks behind.
     holders.forEach(holder -> release(holder, 0, Integer.MAX_VALUE));
     return given;

@@ -34,10 +34,19 @@ public interface Waiting {
     Blockers blockers();
 
     default void passQueue() {}
+
+    default boolean isTableLock() {
+      return false;
+    }
   }
 
   /** Waits for the event, or fails it and throws if the wait must end. */
   void until(CompletableFuture<Void> event, Cause cause);
+
+  /** The client's session, or zero. */
+  default int session() {
+    return 0;
+  }
 
   /** For long work between waits. It throws if the request is cancelled. */
   default void giveWay() {}

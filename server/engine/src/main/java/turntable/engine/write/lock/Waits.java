@@ -82,6 +82,11 @@ public final class Waits {
       }
 
       @Override
+      public int session() {
+        return job.terms().session();
+      }
+
+      @Override
       public void giveWay() {
         job.checkCancelled();
       }
@@ -207,7 +212,9 @@ public final class Waits {
                                     wait.tableId,
                                     wait.job.owner(),
                                     holder.transaction,
-                                    Duration.ofNanos(wait.nanos()).toMillis()))))
+                                    Duration.ofNanos(wait.nanos()).toMillis(),
+                                    wait.job.terms().session(),
+                                    wait.cause.isTableLock()))))
             .toList());
   }
 }

@@ -24,7 +24,7 @@ class LocksTest {
       new RowKey(RowKey.PRIMARY, List.of(1L), new TypeCodec[] {Types.codec(SqlType.INT8)});
 
   private final AtomicLong ids = new AtomicLong();
-  private final Locks locks = new Locks(ids::incrementAndGet);
+  private final Locks locks = new Locks(ids::incrementAndGet, () -> false);
 
   private Holder holder() {
     Holder holder = new Holder(ids.incrementAndGet(), PROXY);

@@ -173,10 +173,8 @@ final class Play {
     }
     boolean locked = sessions.stream().anyMatch(each -> each.transaction.locks(flip.table()));
     tally.add((flip.force() ? "forced flips" : "flips") + (locked ? " of a locked table" : ""));
-    List<Session> waiting = busy(each -> each.statement().tables().contains(flip.table()));
-    waiting.forEach(Session::mayLosePlace);
     if (flip.force()) {
-      interrupt(waiting);
+      interrupt(busy(each -> each.statement().tables().contains(flip.table())));
       sessions.forEach(session -> session.transaction.forcedOff(flip.table()));
     }
     settle();

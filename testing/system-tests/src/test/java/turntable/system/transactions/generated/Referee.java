@@ -28,7 +28,7 @@ final class Referee {
   private static final String STARTED_OVER =
       "a write that waited through a crash or FORCE started over behind a locker";
 
-  private static final String LOST_PLACE = "a wait lost its place in the queue at a flip";
+  private static final String LOST_PLACE = "a wait lost its place in the queue at a crash or FORCE";
 
   private final List<Session> sessions;
   private final Tally tally;

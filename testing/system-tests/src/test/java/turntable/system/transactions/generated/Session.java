@@ -49,7 +49,7 @@ final class Session {
     mayHaveStartedOver = true;
   }
 
-  /** A statement that waits through any flip asks the new writer for its lock. */
+  /** No queue outlasts a crash or a forced flip. */
   void mayLosePlace() {
     mayHaveLostPlace = true;
   }

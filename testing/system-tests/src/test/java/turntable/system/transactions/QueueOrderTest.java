@@ -1,0 +1,121 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import turntable.engineapi.Request;
+
+/** Waiters get a lock in the order that they came, also if its table gets another writer. */
+class QueueOrderTest extends TappedCluster {
+  private static final String APPEND = "UPDATE t SET v = v * 10 + %d WHERE id = 1";
+
+  private final List<Client> clients = new ArrayList<>();
+  private final List<CompletableFuture<String>> answers = new ArrayList<>();
+
+  @AfterEach
+  void closeClients() throws SQLException {
+    for (Client client : clients) {
+      client.close();
+    }
+    clients.clear();
+    answers.clear();
+  }
+
+  private CompletableFuture<String> start(String proxy, String sql) throws SQLException {
+    clients.add(new Client(cluster.connect(proxy), schema));
+    answers.add(clients.getLast().start(sql));
+    return answers.getLast();
+  }
+
+  private void awaitWaiters(int count, CompletableFuture<String> last) {
+    String waits = "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
+    while (Integer.parseInt(one.must(waits)) < count && !last.isDone()) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private String valueAtTheEnd() {
+    assertThat(answers).map(CompletableFuture::join).noneMatch(each -> each.startsWith("error"));
+    return two.must("SELECT v FROM t WHERE id = 1");
+  }
+
+  private Tap.Trap holdAfterFlip() {
+    return tap("proxy-1")
+        .holdRequest(message ->
+            message instanceof Request request
+                && request.work() instanceof Request.Write write
+                && write.target().head().route().epoch() > 1);
+  }
+
+  @Test
+  void aNewcomerDoesNotPassAWaiterThatIsSlowToFollowAFlip() throws SQLException {
+    two.must("BEGIN", APPEND.formatted(1));
+    awaitWaiters(1, start("proxy-1", APPEND.formatted(2)));
+    Tap.Trap slow = holdAfterFlip();
+    one.must("ALTER TABLE t SET ENGINE b");
+    CompletableFuture<String> newcomer = start("proxy-2", APPEND.formatted(3));
+    slow.awaitSprung();
+    two.must("COMMIT");
+    awaitWaiters(1, newcomer);
+    slow.open();
+    assertThat(valueAtTheEnd()).isEqualTo("123");
+  }
+
+  @Test
+  void norDoesItTakeARowThatTheWaiterHadLocked() throws SQLException {
+    two.must("BEGIN", "UPDATE t SET v = 7 WHERE id = 2");
+    awaitWaiters(1, start("proxy-1", "UPDATE t SET v = v * 10 + 1"));
+    CompletableFuture<String> second = start("proxy-2", APPEND.formatted(2));
+    awaitWaiters(2, second);
+    Tap.Trap slow = holdAfterFlip();
+    one.must("ALTER TABLE t SET ENGINE b");
+    two.must("COMMIT");
+    slow.awaitSprung();
+    awaitWaiters(1, second);
+    slow.open();
+    assertThat(valueAtTheEnd()).isEqualTo("12");
+  }
+
+  @Test
+  void aPlaceThatIsNotTakenUpIsLost() throws SQLException {
+    two.must("BEGIN", APPEND.formatted(1));
+    awaitWaiters(1, start("proxy-1", APPEND.formatted(3)));
+    Tap.Trap slow = holdAfterFlip();
+    one.must("ALTER TABLE t SET ENGINE b");
+    two.must("COMMIT");
+    slow.awaitSprung();
+    two.must(APPEND.formatted(2));
+    slow.open();
+    assertThat(valueAtTheEnd()).isEqualTo("123");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE t SET v = 0        | COMMIT   | %s
+          UPDATE t SET v = 0        | ROLLBACK | %s
+          SELECT FROM t FOR UPDATE  | COMMIT   | %s
+          UPDATE t SET v = 0        | COMMIT   | BEGIN; %s; COMMIT
+          LOCK t                    | COMMIT   | BEGIN; LOCK t; %s; COMMIT
+          LOCK t; TRUNCATE t; INSERT INTO t VALUES (1, 0) | COMMIT | BEGIN; LOCK t; %s; COMMIT
+          """)
+  void aWholeQueueKeepsItsOrder(String hold, String end, String waiter) throws SQLException {
+    two.must("BEGIN", hold);
+    for (int place = 1; place <= 8; place++) {
+      String sql = waiter.formatted(APPEND.formatted(place));
+      awaitWaiters(place, start("proxy-" + (1 + place % 2), sql));
+    }
+    one.must("ALTER TABLE t SET ENGINE b");
+    two.must(end);
+    assertThat(valueAtTheEnd()).isEqualTo("12345678");
+  }
+}
