@@ -1,9 +1,9 @@
-# A reader's lock holds off `REVOKE` (B93, open)
+# A reader's lock held off `REVOKE` (B93)
 
-**Showed.** A role with only `SELECT` runs `LOCK TABLE ... IN ACCESS SHARE MODE`. `REVOKE` waits, and the role reads on.
+**Showed.** A role with only `SELECT` ran `LOCK TABLE ... IN ACCESS SHARE MODE`. `REVOKE` waited, and the role read on.
 
-**Cause.** Rights are part of a table's definition, and a new definition waits for every lock that `LOCK TABLE` has taken.
+**Cause.** Rights are part of a table's definition, and a new definition waited for every lock that `LOCK TABLE` had taken.
 
-**Fix.** None yet. The mode `READ` agrees with a new definition and might serve, but it is held more loosely than `LOCK TABLE` promises. That was read, not tried.
+**Fix.** `ACCESS SHARE` agrees with the mode in which rights are changed, and [passes on](bug-readers-take-no-lock.md) to the new definition.
 
-**Test.** `cases/rights.txt`, as an expected failure.
+**Test.** `cases/rights.txt`, which was an expected failure until then.
