@@ -1,10 +1,24 @@
-# Long waits on cold nodes, and others that were seen once (B115, B120; open)
+# A cold engine node stalled clients (B115)
 
-**Showed.** An engine node that restarted under load held statements for 16 to 28 s, and a cold cluster of 68 nodes for 11 s. Waits of 11 to 13 s were also seen behind a cut-off proxy, in a restart
-with two proxies, and beside a long job.
+**Showed.** An engine node that restarted under load held statements for 16 to 28 s, and a cold cluster of 68 nodes for 11 s.
 
-**Cause.** A node that joins takes its whole share at once, with nothing compiled or cached. By reading, its queue for a thread counted as work, so the deadline did not end the wait. The others were not traced.
+**Cause.** A node that joined took its whole share at once, with nothing compiled or cached, and kept it however far it fell behind. Its queue for a thread counted as work, so the deadline did not end the wait.
 
-**Done.** [That queue now counts as a wait](bug-wedged-threads.md), which should turn such a wait into `40001` at the deadline. The runs need eight cores or more, and were not repeated.
+**A first fix** made [that queue a wait](bug-wedged-threads.md). Each statement then ended in time, but a client that sent it again still waited 18 s.
 
-**Not done.** A joining node does not take its tables in waves. No test makes any of these waits certain.
+**Fix.** A node whose peers are busy asks for one sixteenth of its tables, in its heartbeat, and for more while its threads have no queue. It gives half back when they have.
+The leader puts the shares in the fleet, so all proxies agree on each table's writer. The node judges itself: with a queue it is doing all that it can, whatever its peers' load.
+
+| Longest wait with retries, at 70 transactions a second, the new node on a fifth of a core | First 12 s | After that |
+| --- | --- | --- |
+| All tables at once | 8.5 s | 5.8 s |
+| In waves | 2.4 s | 2.1 s |
+
+Each row is one run on three cores.
+
+**Cost.** Peers carry more for at least 8 s. Tables change writers more often meanwhile. Heartbeats and the fleet have a new field, within protocol 3.
+
+**Test.** `WavesTest`, `FleetTest.aJoiningNodeGetsItsTablesInWavesUnlessItIsTheLast`, and the simulation's "lock through waves".
+
+**A failed try** lost locks, which that scenario showed. A node that had once heard that its peer stood in for no table never asked it again, not even for a table that had been away.
+That word now holds for one version of the fleet, so a node that has limped gets its tables back with their locks too.

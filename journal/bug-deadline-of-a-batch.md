@@ -8,8 +8,5 @@
 
 **Test.** `RetryBudgetTest`.
 
-**Still open.** After a request's first four seconds, a step of under 100 ms counts as no wait, and so does whatever seems to be an engine's work. That is what lets a long script
-finish, and nothing tells those steps from the same ones on a lossy link. `RetryBudgetTest.shortWaitsAddUp` is the expected failure. A fix needs a measure of what a step takes when calm.
-
 **Independent try.** The promise check still saw waits of over ten seconds, and no wrong answer. Through a proxy that lost one packet in five, beside two other faults, an `UPDATE` took 10.7 s,
-a `DROP INDEX CONCURRENTLY` 11.7 s and a pipeline of 100 statements 10.3 s. On a cold cluster whose blob nodes then froze, batches of 100 took 12.1 and 13.5 s. The cause above is by reading; these were not traced.
+a `DROP INDEX CONCURRENTLY` 11.7 s and a pipeline of 100 statements 10.3 s. On a cold cluster whose blob nodes then froze, batches of 100 took 12.1 and 13.5 s. Those had [another cause](bug-many-short-waits.md).

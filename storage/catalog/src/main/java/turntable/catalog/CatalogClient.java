@@ -193,6 +193,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
+  public void askForShare(int sixteenths) {
+    heartbeats.askForShare(sixteenths);
+  }
+
+  @Override
   public Fleet fleet() {
     return heartbeats.fleet();
   }

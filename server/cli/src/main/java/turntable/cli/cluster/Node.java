@@ -29,6 +29,7 @@ import turntable.cli.monitor.Monitor;
 import turntable.control.ControllerNode;
 import turntable.control.console.Console;
 import turntable.engine.EngineNode;
+import turntable.engine.Joining;
 import turntable.engine.run.QueryEngine;
 import turntable.engine.standin.StandInA;
 import turntable.engine.standin.StandInB;
@@ -157,7 +158,9 @@ public final class Node implements AutoCloseable {
           Supplier<QueryEngine> scratch = () -> standIn(Resources.serial());
           // Where no peer serves meanwhile, joining at once is the shorter stall.
           if (hasPeer(catalog, member)) {
+            Joining joining = new Joining(transport, catalog, member);
             WarmUp.load(member, scratch);
+            joining.begin(new LoopQueues(network.loops()));
           }
           WarmUp.start(member, scratch);
         }

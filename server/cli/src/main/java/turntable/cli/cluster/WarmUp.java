@@ -33,8 +33,8 @@ import turntable.sql.type.SqlType;
 import turntable.table.StoredTables;
 
 /**
- * Runs common statements on a private engine and table in memory. A node takes its share of the
- * writes the moment that it joins, and loading their code then would stall them for a second.
+ * Runs common statements on a private engine and table in memory. A node takes some of the writes
+ * the moment that it joins, and loading their code then would stall them for a second.
  */
 final class WarmUp {
   private static final String TABLE = "t";

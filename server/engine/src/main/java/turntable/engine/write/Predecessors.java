@@ -39,8 +39,11 @@ final class Predecessors {
   private final Address self;
   private final Deadline settled = Deadline.after(SETTLING);
 
-  /** The nodes of this engine that have said that they stand in for no one. */
-  private final Set<Address> cleared = ConcurrentHashMap.newKeySet();
+  /**
+   * The nodes of this engine that have said that they stand in for no one, and in which version of
+   * the fleet. A later one may have given them tables meanwhile, unless they limp.
+   */
+  private final Map<Address, Long> cleared = new ConcurrentHashMap<>();
 
   /** The tables whose locks each limping node still has. No other table waits for its answer. */
   private final Map<Address, Set<Long>> leftBehind = new ConcurrentHashMap<>();
@@ -80,10 +83,12 @@ final class Predecessors {
     }
     for (int rank = 0; rank < PEERS_ASKED; rank++) {
       Member next =
-          fleet.writer(
-              services.engine(),
-              tableId,
-              node -> !node.address().equals(self) && !peers.contains(node));
+          fleet
+              .withWholeShares()
+              .writer(
+                  services.engine(),
+                  tableId,
+                  node -> !node.address().equals(self) && !peers.contains(node));
       if (next != null) {
         peers.add(next);
       }
@@ -97,7 +102,9 @@ final class Predecessors {
       leftBehind.remove(peer.address());
     }
     Set<Long> tables = leftBehind.get(peer.address());
-    return !cleared.contains(peer.address()) && (tables == null || tables.contains(tableId));
+    Long clearedIn = cleared.get(peer.address());
+    return (clearedIn == null || (clearedIn != fleet.version() && !fleet.limps(peer)))
+        && (tables == null || tables.contains(tableId));
   }
 
   private boolean isFor(Fleet fleet, long tableId) {
@@ -117,14 +124,18 @@ final class Predecessors {
     Fleet fleet = services.catalog().fleet();
     List<Long> tables =
         tableIds.stream().filter(id -> !isFor(fleet, id)).limit(MAX_LISTED + 1).toList();
-    return memberAt(asker) == null || tables.size() > MAX_LISTED ? null : tables;
+    return memberAt(asker) == null
+            || fleet.isSharingOut(services.engine())
+            || tables.size() > MAX_LISTED
+        ? null
+        : tables;
   }
 
-  private void note(Member node, @Nullable List<Long> standsInFor) {
+  private void note(Member node, long fleetVersion, @Nullable List<Long> standsInFor) {
     if (standsInFor == null) {
       leftBehind.remove(node.address());
     } else if (standsInFor.isEmpty()) {
-      cleared.add(node.address());
+      cleared.put(node.address(), fleetVersion);
     } else if (services.catalog().fleet().limps(node)) {
       leftBehind.put(node.address(), Set.copyOf(standsInFor));
     }
@@ -133,6 +144,7 @@ final class Predecessors {
   private Supplier<EngineProtocol.@Nullable HandOver> ask(
       Member node, EngineProtocol.Successor successor) {
     boolean wasSettled = settled.passed();
+    long fleetVersion = services.catalog().fleet().version();
     Deadline giveUp =
         silent.computeIfAbsent(node.address(), _ -> Deadline.after(TimeLimits.SILENCE));
     CompletableFuture<EngineProtocol.HandOver> reply =
@@ -142,7 +154,7 @@ final class Predecessors {
             .whenComplete((answer, _) -> {
               silent.remove(node.address());
               if (wasSettled && answer != null) {
-                note(node, answer.standsInFor());
+                note(node, fleetVersion, answer.standsInFor());
               }
             });
     return () -> {

@@ -106,6 +106,9 @@ public interface Catalog {
    */
   default void setUnreachable(Member node, boolean unreachable) {}
 
+  /** Leaves the rest of this engine node's tables to its peers, while they can take them. */
+  default void askForShare(int sixteenths) {}
+
   /**
    * The quickest of the last seconds' heartbeats, which shows how far apart the nodes are, or 0.
    */

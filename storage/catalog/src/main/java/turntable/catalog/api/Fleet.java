@@ -2,6 +2,7 @@ package turntable.catalog.api;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Address;
@@ -11,10 +12,30 @@ import turntable.net.Address;
  *
  * @param limping the names of those that are far slower than their peers, and get work only when no
  *     other can
+ * @param shares by name, how many sixteenths of its tables each engine node has that is still
+ *     taking them over
  */
-public record Fleet(long version, List<Member> members, List<String> limping) {
+public record Fleet(
+    long version, List<Member> members, List<String> limping, Map<String, Integer> shares) {
+  public static final int WHOLE_SHARE = 16;
+
   public Fleet(long version, List<Member> members) {
-    this(version, members, List.of());
+    this(version, members, List.of(), Map.of());
+  }
+
+  public int shareOf(Member member) {
+    return shares.getOrDefault(member.name(), WHOLE_SHARE);
+  }
+
+  /** As it will be once every node has taken its tables. */
+  public Fleet withWholeShares() {
+    return shares.isEmpty() ? this : new Fleet(version, members, limping, Map.of());
+  }
+
+  /** Whether tables may be moving between this engine's nodes. */
+  public boolean isSharingOut(Engine engine) {
+    return !shares.isEmpty()
+        && withRole(roleOf(engine)).stream().anyMatch(member -> shareOf(member) < WHOLE_SHARE);
   }
 
   public boolean limps(Member member) {
@@ -40,6 +61,16 @@ public record Fleet(long version, List<Member> members, List<String> limping) {
 
   /** The writer that the table would have if only the usable nodes were alive. */
   public @Nullable Member writer(Engine engine, long tableId, Predicate<Member> usable) {
+    Member ready =
+        shares.isEmpty()
+            ? null
+            : best(
+                engine,
+                tableId,
+                member -> isReady(member, tableId) && !limps(member) && usable.test(member));
+    if (ready != null) {
+      return ready;
+    }
     Member sound =
         limping.isEmpty()
             ? null
@@ -47,8 +78,16 @@ public record Fleet(long version, List<Member> members, List<String> limping) {
     return sound != null ? sound : best(engine, tableId, usable);
   }
 
+  private boolean isReady(Member member, long tableId) {
+    return Math.floorMod(HashCommon.murmurHash3(tableId), WHOLE_SHARE) < shareOf(member);
+  }
+
+  private static Member.Role roleOf(Engine engine) {
+    return engine == Engine.A ? Member.Role.ENGINE_A : Member.Role.ENGINE_B;
+  }
+
   private @Nullable Member best(Engine engine, long tableId, Predicate<Member> usable) {
-    Member.Role role = engine == Engine.A ? Member.Role.ENGINE_A : Member.Role.ENGINE_B;
+    Member.Role role = roleOf(engine);
     Member best = null;
     long bestScore = Long.MIN_VALUE;
     for (Member member : members) {

@@ -40,6 +40,7 @@ public final class Heartbeats {
   private final Set<Member> unreachable = new CopyOnWriteArraySet<>();
   private volatile @Nullable Joined joined;
   private volatile Fleet fleet = new Fleet(0, List.of());
+  private volatile int share = Fleet.WHOLE_SHARE;
   private volatile boolean relaying;
   private volatile Deadline inTouchUntil;
   private volatile int periodMillis = (int) RELAY_PERIOD.toMillis();
@@ -78,6 +79,10 @@ public final class Heartbeats {
 
   public void report(LoopQueues queues) {
     pulse.time(queues);
+  }
+
+  public void askForShare(int sixteenths) {
+    share = sixteenths;
   }
 
   public void setUnreachable(Member node, boolean cutOff) {
@@ -140,7 +145,8 @@ public final class Heartbeats {
                     pulse.travel(),
                     pulse.stalls(),
                     pulse.queueing(),
-                    List.copyOf(unreachable)),
+                    List.copyOf(unreachable),
+                    share),
             takeCarried(),
             known.version(),
             view.relay() != null || termOf(known.version()) == view.term() ? null : known);

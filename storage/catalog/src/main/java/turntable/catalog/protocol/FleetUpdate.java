@@ -13,11 +13,21 @@ import turntable.catalog.api.Member;
  * all of it.
  */
 public record FleetUpdate(
-    long version, boolean complete, List<Member> joined, List<String> left, List<String> limping) {
+    long version,
+    boolean complete,
+    List<Member> joined,
+    List<String> left,
+    List<String> limping,
+    Map<String, Integer> shares) {
   static FleetUpdate between(@Nullable Fleet known, Fleet current) {
     if (known == null) {
       return new FleetUpdate(
-          current.version(), true, current.members(), List.of(), current.limping());
+          current.version(),
+          true,
+          current.members(),
+          List.of(),
+          current.limping(),
+          current.shares());
     }
     Map<String, Member> gone = new TreeMap<>();
     known.members().forEach(member -> gone.put(member.name(), member));
@@ -28,7 +38,12 @@ public record FleetUpdate(
       }
     }
     return new FleetUpdate(
-        current.version(), false, joined, List.copyOf(gone.keySet()), current.limping());
+        current.version(),
+        false,
+        joined,
+        List.copyOf(gone.keySet()),
+        current.limping(),
+        current.shares());
   }
 
   public Fleet appliedTo(Fleet known) {
@@ -38,6 +53,6 @@ public record FleetUpdate(
     }
     left.forEach(members::remove);
     joined.forEach(member -> members.put(member.name(), member));
-    return new Fleet(version, List.copyOf(members.values()), limping);
+    return new Fleet(version, List.copyOf(members.values()), limping, shares);
   }
 }

@@ -49,7 +49,8 @@ public sealed interface Request {
 
   /**
    * A sign of life from one node, with how long its last ones travelled, how late they began, and
-   * how long work waited meanwhile for the busiest of its network threads.
+   * how long work waited meanwhile for the busiest of its network threads. It asks for {@code
+   * share} sixteenths of its tables.
    */
   record Beat(
       Member member,
@@ -57,7 +58,8 @@ public sealed interface Request {
       Lag travel,
       Lag stalls,
       Lag queueing,
-      List<Member> unreachable) {}
+      List<Member> unreachable,
+      int share) {}
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which

@@ -63,6 +63,9 @@ final class FleetTracker {
   /** How long a silent node still holds clean-up back, since it may only be paused: 30 s. */
   private static final int READER_TICKS = 600;
 
+  /** However many nodes are joining, their shares change the fleet only this often. */
+  private static final int SHARE_TICKS = 2;
+
   /** {@code report} is null for a node that only an earlier leader has heard from. */
   private record Heard(
       Member member,
@@ -76,8 +79,10 @@ final class FleetTracker {
   private final Address self;
   private final Map<String, Heard> alive = new TreeMap<>();
   private final Map<String, Heard> silent = new HashMap<>();
+  private final Map<String, Integer> shares = new HashMap<>();
   private final RecentFleets handedOut = new RecentFleets();
   private LimpingNodes limping = new LimpingNodes();
+  private boolean sharesChanged;
   private int term;
   private int pings;
   private long ticks;
@@ -102,6 +107,7 @@ final class FleetTracker {
             && alive.putIfAbsent(member.name(), new Heard(member, ticks, 0, relayed, null))
                 == null) {
           published = null;
+          noteShare(member, known.shareOf(member));
         }
         if (known.limps(member)) {
           limping.adopt(member);
@@ -120,7 +126,9 @@ final class FleetTracker {
           new Fleet(
               (long) term << Integer.SIZE | ++changes,
               alive.values().stream().map(Heard::member).toList(),
-              limping.names());
+              limping.names(),
+              new TreeMap<>(shares));
+      sharesChanged = false;
     }
     return new Reply.Alive(
         handedOut.since(heartbeat.fleetVersion(), published),
@@ -139,9 +147,16 @@ final class FleetTracker {
                 !via.isEmpty(),
                 new LimpingNodes.Report(beat, via)));
     silent.remove(member.name());
+    noteShare(member, beat.share());
     if (before == null || !before.member().equals(member)) {
       published = null;
     }
+  }
+
+  private void noteShare(Member member, int share) {
+    Integer before =
+        share < Fleet.WHOLE_SHARE ? shares.put(member.name(), share) : shares.remove(member.name());
+    sharesChanged |= share != Objects.requireNonNullElse(before, Fleet.WHOLE_SHARE);
   }
 
   /** Zero until a new leader has had time to hear from everyone. */
@@ -166,6 +181,9 @@ final class FleetTracker {
       } else if (isPingDue(heard, quiet - heartbeatTicks())) {
         ping(heard);
       }
+    }
+    if (sharesChanged && ticks % SHARE_TICKS == 0) {
+      published = null;
     }
     if (limping.judge(
         ticks,
@@ -226,6 +244,7 @@ final class FleetTracker {
     if (alive.remove(last.member().name(), last)) {
       LOG.info("{} {}, and leaves the fleet", last.member().name(), why);
       silent.put(last.member().name(), remembered);
+      shares.remove(last.member().name());
       published = null;
     }
   }
@@ -241,6 +260,7 @@ final class FleetTracker {
       changes = 0;
       alive.clear();
       silent.clear();
+      shares.clear();
       limping = new LimpingNodes();
       published = null;
     }

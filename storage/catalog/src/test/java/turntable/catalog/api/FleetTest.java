@@ -3,6 +3,7 @@ package turntable.catalog.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,6 +38,26 @@ class FleetTest {
             .mapToObj(table -> after.writer(Engine.A, table))
             .toList();
     assertThat(moved).containsOnly(after.members().getLast()).hasSizeBetween(320, 480);
+  }
+
+  @Test
+  void aJoiningNodeGetsItsTablesInWavesUnlessItIsTheLast() {
+    Fleet whole = of(2);
+    Member joining = whole.members().getFirst();
+    List<Long> last = List.of();
+    for (int share = 0; share <= Fleet.WHOLE_SHARE; share++) {
+      Fleet fleet = new Fleet(1, whole.members(), List.of(), Map.of(joining.name(), share));
+      List<Long> own =
+          LongStream.range(0, 3_200)
+              .filter(table -> joining.equals(fleet.writer(Engine.A, table)))
+              .boxed()
+              .toList();
+      assertThat(own).hasSizeBetween(70 * share, 130 * share);
+      assertThat(last).allMatch(own::contains);
+      assertThat(own).allMatch(table -> joining.equals(whole.writer(Engine.A, table)));
+      assertThat(fleet.writer(Engine.A, share, joining::equals)).isEqualTo(joining);
+      last = own;
+    }
   }
 
   @Test

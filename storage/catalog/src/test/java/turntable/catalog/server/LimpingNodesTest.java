@@ -3,6 +3,7 @@ package turntable.catalog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,8 @@ class LimpingNodesTest {
                           slow.contains(number) ? new Lag(200, 400) : new Lag(1, 5),
                           Lag.NONE,
                           busy.contains(number) ? new Lag(60, 90) : Lag.NONE,
-                          number == 4 ? missedByProxy : List.of()),
+                          number == 4 ? missedByProxy : List.of(),
+                          Fleet.WHOLE_SHARE),
                       number < 8 ? "" : "n7"))
               .toList());
     }
@@ -106,7 +108,7 @@ class LimpingNodesTest {
 
   @Test
   void aLimpingNodeWritesOnlyIfNoOtherCan() {
-    Fleet fleet = new Fleet(1, List.of(member(0), member(1)), List.of("n0"));
+    Fleet fleet = new Fleet(1, List.of(member(0), member(1)), List.of("n0"), Map.of());
     for (long table = 0; table < 20; table++) {
       assertThat(fleet.writer(Engine.A, table)).isEqualTo(member(1));
       assertThat(fleet.writer(Engine.A, table, node -> !node.equals(member(1))))

@@ -2,6 +2,7 @@ package turntable.system.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ final class Cluster {
   final List<Box> boxes = new ArrayList<>();
   final Map<Box, CatalogMember> members = new LinkedHashMap<>();
   final List<Proxy> proxies = new ArrayList<>();
+  final Map<Address, Catalog> catalogsOfEngines = new HashMap<>();
   private final World world;
   private final Threads threads;
   private final Journal journal;
@@ -218,6 +220,7 @@ final class Cluster {
 
   private void runEngine(Member self, Transport transport, Threads.Group process) {
     Catalog catalog = connect(self, transport, process);
+    catalogsOfEngines.put(self.address(), catalog);
     QueryEngine queries =
         self.role() == Role.ENGINE_A
             ? new StandInA(Resources.serial())

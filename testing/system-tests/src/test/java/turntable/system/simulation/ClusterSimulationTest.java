@@ -97,14 +97,15 @@ class ClusterSimulationTest {
   }
 
   @Test
-  void shortWaitsAddUpButALongScriptFinishes() throws Exception {
+  void shortWaitsAddUpScriptsFinishAndWavesKeepLocks() throws Exception {
     assertThat(simulate(Waits.class, 0, 1))
         .containsExactly(
             "100 writes, slow link: 40001 in time, n = 0",
             "100 reads, slow link: 40001 in time, n = 0",
             "140 reads of one snapshot, slow link: 40001 in time, n = 0",
             "2,000 writes, calm: done later, n = 2000",
-            "500 writes, busy: done later, n = 500");
+            "500 writes, busy: done later, n = 500",
+            "lock through waves: away 55P03, back 55P03, away 55P03, back 55P03, n = 1");
   }
 
   private List<String> simulate(Class<?> main, long first, long count)

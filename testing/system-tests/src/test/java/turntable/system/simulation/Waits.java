@@ -1,10 +1,14 @@
 package turntable.system.simulation;
 
 import java.util.Collections;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member.Role;
 import turntable.net.TimeLimits;
 
-/** Requests of many steps over slow links, played as {@link Scenarios} are. */
+/**
+ * Requests of many steps over slow links, and a node that joins, played as {@link Scenarios} are.
+ */
 public final class Waits {
   private static final String INCREMENT = "UPDATE t SET n = n + 1 WHERE k = 1";
   private static final String READ = "SELECT n FROM t WHERE k = 1 AND random() < 2";
@@ -20,6 +24,32 @@ public final class Waits {
         bed -> send(bed, "BEGIN ISOLATION LEVEL REPEATABLE READ", READ, 140, 90));
     Scenarios.play(arguments, "2,000 writes, calm", bed -> send(bed, "", INCREMENT, 2_000, 6));
     Scenarios.play(arguments, "500 writes, busy", bed -> send(bed, "", INCREMENT, 500, 20));
+    Scenarios.play(arguments, "lock through waves", Waits::lockThroughWaves);
+  }
+
+  /** A table leaves its writer and comes back, twice, while a transaction has a row of it. */
+  private static String lockThroughWaves(Testbed bed) {
+    Client holder = bed.client(1);
+    Client rival = bed.client(2);
+    // Each node hears that the other stands in for no table.
+    for (int i = 0; i < 8; i++) {
+      Scenarios.createCounter(holder, "other" + i);
+    }
+    Scenarios.createCounter(holder, "t");
+    Box first = bed.writerOf(holder, "t", Engine.A);
+    holder.run("BEGIN");
+    holder.run(INCREMENT);
+    StringBuilder seen = new StringBuilder();
+    for (int share : new int[] {0, Fleet.WHOLE_SHARE, 0, Fleet.WHOLE_SHARE}) {
+      bed.cluster().catalogsOfEngines.get(first.address).askForShare(share);
+      bed.pause(3_000);
+      seen.append(bed.writerOf(rival, "t", Engine.A) == first ? "back " : "away ")
+          .append(
+              bed.meanwhile(() -> rival.run("SELECT n FROM t FOR UPDATE NOWAIT").count()).join())
+          .append(", ");
+    }
+    holder.run("COMMIT");
+    return seen + "n = " + rival.run("SELECT n FROM t").number();
   }
 
   /** Each round trip of the session's proxy takes {@code millis} longer. */

@@ -1,0 +1,94 @@
+package turntable.engine;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.engineapi.EngineProtocol;
+import turntable.net.Deadline;
+import turntable.net.EagerThreads;
+import turntable.net.LoopQueues;
+import turntable.net.Method;
+import turntable.net.TimeLimits;
+import turntable.net.Transport;
+
+/** Has a node that is about to join take its tables in {@link Waves}, if its peers are busy. */
+public final class Joining {
+  private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
+
+  /** Even a cold node can run this many statements a second. */
+  private static final int IDLE_RATE = 20;
+
+  private static final int PEERS_ASKED = 3;
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  private final Transport transport;
+  private final Catalog catalog;
+  private final Member self;
+  private final List<Member> asked;
+  private final long since = System.nanoTime();
+  private final CompletableFuture<Long> before;
+
+  /** Starts to watch the peers. */
+  public Joining(Transport transport, Catalog catalog, Member self) {
+    this.transport = transport;
+    this.catalog = catalog;
+    this.self = self;
+    asked = peers().stream().limit(PEERS_ASKED).toList();
+    before = statements();
+  }
+
+  /** Call it some time after the constructor, and before the node joins the fleet. */
+  public void begin(LoopQueues loops) {
+    long run = statements().join() - before.join();
+    if (Math.abs(run) * 1e9 > (double) IDLE_RATE * (System.nanoTime() - since)) {
+      Waves waves = new Waves();
+      catalog.askForShare(waves.share());
+      Thread.ofPlatform().name("joining").daemon().start(() -> follow(waves, loops));
+    }
+  }
+
+  private List<Member> peers() {
+    return catalog.fleet().withRole(self.role()).stream()
+        .filter(other -> !other.name().equals(self.name()))
+        .toList();
+  }
+
+  /** A peer that answers only once looks busy, and may be. */
+  private CompletableFuture<Long> statements() {
+    Deadline deadline = Deadline.after(TimeLimits.SILENCE);
+    return asked.stream()
+        .map(peer ->
+            transport
+                .call(peer.address(), EngineProtocol.STATEMENTS, Method.NOTHING, deadline)
+                .exceptionally(_ -> 0L))
+        .reduce(
+            CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum));
+  }
+
+  private void follow(Waves waves, LoopQueues loops) {
+    while (!waves.areOver() && !peers().isEmpty()) {
+      long start = System.nanoTime();
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+      long sent = System.nanoTime();
+      CompletableFuture.allOf(
+              loops.passed(),
+              CompletableFuture.runAsync(EagerThreads::giveWay, EagerThreads::start))
+          .join();
+      long now = System.nanoTime();
+      int had = waves.share();
+      waves.note(now - start, now - sent);
+      catalog.askForShare(waves.share());
+      if (waves.share() < had) {
+        LOG.info("This node falls behind, and keeps {} sixteenths of its tables", waves.share());
+      }
+    }
+    catalog.askForShare(Fleet.WHOLE_SHARE);
+    LOG.info("This node has taken all its tables");
+  }
+}
