@@ -8,6 +8,8 @@
 (`MadeUpDraws`). That is done before the rewrite, so no calls have to be matched between the engines' plans. Counting the calls as they come was the other
 design. It would make blockers of statements whose engines rightly call in different orders.
 
-**Cost.** Such a shape's witness check takes twice as long.
+**Cost.** Such a shape's witness check takes [longer](bug-passed-on-no-evidence.md).
 
 **Test.** `GuardTest.aWitnessCheckSeesRowsThatNeedTwoDraws`.
+
+**Independent try.** A run of that test missed `nextval('s') + 1 = nextval('s')`, as two hashes were neighbours only by chance. A row's draws from one sequence now follow each other.

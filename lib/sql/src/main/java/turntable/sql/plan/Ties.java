@@ -86,7 +86,8 @@ public record Ties(Uniqueness uniqueness) {
     return !ORDER_FREE_AGGREGATES.contains(function.name());
   }
 
-  private static boolean rounds(AggregateFunction function) {
+  /** Whether it adds up floats. */
+  public static boolean rounds(AggregateFunction function) {
     TypeKind kind = function.result().kind();
     return (kind == TypeKind.FLOAT4 || kind == TypeKind.FLOAT8)
         && !function.result().array()

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
 import turntable.kernel.MemorySource;
@@ -100,6 +101,10 @@ public record Trial(List<Round> rounds, String zone, long time) {
             ? rounds.stream().map(answer)
             : rounds.stream().gather(Gatherers.mapConcurrent(atOnce, answer)))
         .toList();
+  }
+
+  public Trial and(Trial more) {
+    return new Trial(Stream.concat(rounds.stream(), more.rounds.stream()).toList(), zone, time);
   }
 
   /**

@@ -47,21 +47,27 @@ record Comparison(
   record Difference(List<String> expected, List<String> actual) {}
 
   static Comparison of(Plan query, List<Source> sources) {
-    return of(query, sources, new Ties(sources)::arePickedBy);
+    return of(query, sources, new Ties(sources)::arePickedBy, false);
   }
 
   /** For expected answers that come from {@link OrderedLists#stoppingAtTies}. */
   static Comparison ofUntiedLists(Plan query, List<Source> sources) {
     Ties ties = new Ties(sources);
-    return of(query, sources, node -> picksBesidesLists(node, ties));
+    return of(query, sources, node -> picksBesidesLists(node, ties), false);
   }
 
   /** For tables on which the query is known to meet no ties. */
   static Comparison ofUntied(Plan query, List<Source> sources) {
-    return of(query, sources, _ -> false);
+    return of(query, sources, _ -> false, false);
   }
 
-  private static Comparison of(Plan query, List<Source> sources, Predicate<Plan> picks) {
+  /** For a query that {@link Settled} has made. */
+  static Comparison ofSettled(Plan query, List<Source> sources) {
+    return of(query, sources, _ -> false, true);
+  }
+
+  private static Comparison of(
+      Plan query, List<Source> sources, Predicate<Plan> picks, boolean sumsInOrder) {
     Uniqueness uniqueness = new Uniqueness(sources);
     PlanParts parts = PlanParts.of(List.of(query));
     Plan top = query;
@@ -75,7 +81,7 @@ record Comparison(
         open.stream().allMatch(node -> node instanceof Plan.Limit)
             && open.size() <= 1
             && (open.isEmpty() || open.getFirst().equals(top))
-            && onlyPassedOn(sums, parts);
+            && (sumsInOrder || onlyPassedOn(sums, parts));
     if (!steady) {
       return new Comparison(false, false, false, List.of(), floats);
     }

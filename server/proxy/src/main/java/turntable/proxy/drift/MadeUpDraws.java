@@ -1,14 +1,16 @@
 package turntable.proxy.drift;
 
-import static java.util.Objects.requireNonNull;
+import static turntable.proxy.drift.Calls.call;
+import static turntable.proxy.drift.Calls.cast;
+import static turntable.proxy.drift.Calls.integer;
+import static turntable.proxy.drift.Calls.operator;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import turntable.kernel.eval.Compiler;
-import turntable.sql.function.Casts;
-import turntable.sql.function.Functions;
-import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -38,18 +40,19 @@ final class MadeUpDraws {
   /** Enough to tell rows apart, and far below a function's most arguments. */
   private static final int MAX_COLUMNS = 16;
 
-  /** So few that two draws are often neighbours, as a sequence's are. */
-  private static final long SEQUENCE_VALUES = 8;
+  /** Few enough to fit any integer column. */
+  private static final long SEQUENCE_VALUES = 1 << 10;
 
   private static final long FRACTIONS = 1 << 20;
 
+  private final Map<Expr, Integer> firstPlaces = new HashMap<>();
+  private final Map<Expr, Integer> draws = new HashMap<>();
   private int places;
 
   private MadeUpDraws() {}
 
-  static BoundStatement in(BoundStatement statement) {
-    return statement.with(
-        statement.program().map(new MadeUpDraws()::replace), statement.parameters());
+  static Plan in(Plan query) {
+    return new MadeUpDraws().replace(query);
   }
 
   private Plan replace(Plan node) {
@@ -70,12 +73,17 @@ final class MadeUpDraws {
     if (!Compiler.isVolatile(expr)) {
       return expr;
     }
-    List<Expr> parts = new ArrayList<>(Exprs.references(row));
-    parts.addFirst(new Expr.Constant(++places + ":", SqlType.TEXT));
-    Expr seed = call("concat", parts);
+    Expr seed = seed(++places, row);
     return switch (expr.type().kind()) {
       case FLOAT8 -> fraction(seed);
-      case INT8 -> cast(operator("+", below(SEQUENCE_VALUES, seed), integer(1)), SqlType.INT8);
+      // A row's draws from one sequence follow each other.
+      case INT8 ->
+          cast(
+              operator(
+                  "+",
+                  below(SEQUENCE_VALUES, seed(firstPlaces.computeIfAbsent(expr, _ -> places), row)),
+                  integer(draws.merge(expr, 1, Integer::sum))),
+              SqlType.INT8);
       case UUID -> cast(call("md5", List.of(seed)), expr.type());
       case TIMESTAMPTZ ->
           call(
@@ -89,6 +97,12 @@ final class MadeUpDraws {
     };
   }
 
+  private static Expr seed(int place, List<Column> row) {
+    List<Expr> parts = new ArrayList<>(Exprs.references(row));
+    parts.addFirst(new Expr.Constant(place + ":", SqlType.TEXT));
+    return call("concat", parts);
+  }
+
   private static Expr fraction(Expr seed) {
     return operator(
         "/",
@@ -98,24 +112,5 @@ final class MadeUpDraws {
 
   private static Expr below(long powerOfTwo, Expr seed) {
     return operator("&", call("hashtext", List.of(seed)), integer(powerOfTwo - 1));
-  }
-
-  private static Expr integer(long value) {
-    return new Expr.Constant(value, SqlType.INT4);
-  }
-
-  private static Expr call(String name, List<Expr> arguments) {
-    return new Expr.Call(
-        Functions.scalar(name, arguments.stream().map(Expr::type).toList()), arguments);
-  }
-
-  private static Expr operator(String symbol, Expr left, Expr right) {
-    return new Expr.Call(
-        Functions.operator(symbol, List.of(left.type(), right.type())), List.of(left, right));
-  }
-
-  private static Expr cast(Expr value, SqlType type) {
-    return new Expr.Call(
-        requireNonNull(Casts.find(value.type(), type, Casts.Context.EXPLICIT)), List.of(value));
   }
 }

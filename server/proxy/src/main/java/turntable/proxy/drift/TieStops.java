@@ -24,7 +24,7 @@ import turntable.sql.type.SqlType;
 final class TieStops {
   private static final Expr ONE = new Expr.Constant(1L, SqlType.INT8);
 
-  private static final WindowCall.Frame PEERS =
+  static final WindowCall.Frame PEERS =
       new WindowCall.Frame(
           WindowCall.Unit.RANGE,
           new WindowCall.Bound(WindowCall.Edge.UNBOUNDED_PRECEDING, null, null),
@@ -116,7 +116,7 @@ final class TieStops {
     };
   }
 
-  private static boolean isSorted(Plan rows) {
+  static boolean isSorted(Plan rows) {
     return switch (rows) {
       case Plan.Sort _ -> true;
       case Plan.Project _, Plan.Filter _, Plan.DistinctOn _ ->

@@ -1,7 +1,6 @@
 package turntable.proxy.drift;
 
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -9,13 +8,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +22,12 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
-import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape.Verdict;
 import turntable.engineapi.Futures;
 import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Builds;
 import turntable.engineapi.witness.Trial;
 import turntable.net.Deadline;
-import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
@@ -39,11 +36,8 @@ import turntable.proxy.dispatch.RetryBudget;
 import turntable.rewrite.Rewriter;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
-import turntable.sql.plan.Ties;
 
 /**
  * The first layer. Engine B runs a shape's rewritten text on witness tables, and this proxy's
@@ -142,7 +136,9 @@ final class WitnessCheck {
               : rewrite(watch);
       if (rewritten != null) {
         Verdict verdict =
-            shapes.hasPassedElsewhere(watch.key, under) || agree(watch, rewritten)
+            shapes.hasPassedElsewhere(watch.key, under)
+                    || new WitnessRuns(watch, findings, request -> onEachBuild(watch, request))
+                        .agree(rewritten)
                 ? Verdict.PASSED
                 : Verdict.DRIFTED;
         shapes.update(watch, shape -> shape.judged(verdict, under, ""));
@@ -215,93 +211,8 @@ final class WitnessCheck {
     }
   }
 
-  private boolean agree(Watch watch, Rewritten rewritten) {
-    BoundStatement bound = watch.example.statement().shipped();
-    if (!agree(watch, bound, rewritten)) {
-      return false;
-    }
-    if (DrawnValues.areOnlyPassedOn(bound)) {
-      return true;
-    }
-    // One value for all volatile calls hides the rows that only different values reach.
-    BoundStatement varied = MadeUpDraws.in(bound);
-    return agree(watch, varied, rewriteForCheck(varied, watch.example.zone()));
-  }
-
-  private static Rewritten rewriteForCheck(BoundStatement statement, ZoneId zone) {
-    try {
-      return Rewriter.rewrite(statement, zone);
-    } catch (SqlException refusal) {
-      throw new SqlException(
-          SqlState.BEYOND_ENGINE, "its check would need " + refusal.getMessage());
-    }
-  }
-
-  private boolean agree(Watch watch, BoundStatement bound, Rewritten rewritten) {
-    EagerThreads.giveWay();
-    Watch.Example example = watch.example;
-    Trial whole = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);
-    Program<Plan> program = bound.program().map(OrderedLists::stoppingAtTies);
-    List<Answer> all = whole.run(program, bound.sources(), example.zone()).answers();
-    Trial trial = whole.withoutStopped(all);
-    List<Answer> expected =
-        trial.rounds().size() == whole.rounds().size()
-            ? all
-            : trial.run(program, bound.sources(), example.zone()).answers();
-    List<Comparison> comparisons = comparisons(bound, trial, example.zone());
-    return nodesByBuild().stream()
-        .allMatch(nodes ->
-            agree(
-                watch,
-                trial,
-                comparisons,
-                expected,
-                onEngineB(nodes, watch, new Trial.Request(rewritten, trial))));
-  }
-
-  /** For each query and round, how far the answers must agree: wholly, if the round has no ties. */
-  private static List<Comparison> comparisons(BoundStatement bound, Trial trial, ZoneId zone) {
-    Ties ties = new Ties(bound.sources());
-    List<Comparison> all = new ArrayList<>();
-    for (Plan query : bound.program().queries()) {
-      Comparison tied = Comparison.ofUntiedLists(query, bound.sources());
-      Comparison untied = Comparison.ofUntied(query, bound.sources());
-      if (tied.equals(untied)) {
-        all.addAll(Collections.nCopies(trial.rounds().size(), tied));
-      } else {
-        trial
-            .run(new Program.Read<>(TieStops.in(query, ties)), bound.sources(), zone)
-            .answers()
-            .forEach(answer -> all.add(answer.hasRows() ? untied : tied));
-      }
-    }
-    return all;
-  }
-
-  private boolean agree(
-      Watch watch,
-      Trial trial,
-      List<Comparison> comparisons,
-      List<Answer> expected,
-      List<Answer> actual) {
-    Watch.Example example = watch.example;
-    BoundStatement bound = example.statement().shipped();
-    int rounds = trial.rounds().size();
-    for (int i = 0; i < expected.size(); i++) {
-      Optional<Comparison.Difference> difference =
-          comparisons.get(i).difference(expected.get(i), actual.get(i));
-      if (difference.isPresent()) {
-        findings.report(
-            watch,
-            example,
-            DriftReport.Layer.WITNESS,
-            null,
-            Witnesses.describe(trial, trial.rounds().get(i % rounds), bound.sources()),
-            difference.get());
-        return false;
-      }
-    }
-    return true;
+  private Stream<List<Answer>> onEachBuild(Watch watch, Trial.Request request) {
+    return nodesByBuild().stream().map(nodes -> onEngineB(nodes, watch, request));
   }
 
   /** A node that has just started takes a moment to appear in the fleet. */

@@ -119,6 +119,24 @@ final class Witnesses {
     return new Witnesses(statement, parameters, zone, seed).trial();
   }
 
+  /**
+   * Tables of one row, which leave no choice among rows and no other row to fail. The first has
+   * just the values that the statement looks for.
+   */
+  static Trial ofSingleRows(
+      BoundStatement statement,
+      @Nullable List<@Nullable Object> parameters,
+      ZoneId zone,
+      long seed) {
+    Witnesses witnesses = new Witnesses(statement, parameters, zone, seed);
+    return new Trial(
+        IntStream.rangeClosed(0, POINT_ROUNDS)
+            .mapToObj(i -> witnesses.round(i == 0 ? Fill.SAME : Fill.EDGES, 1))
+            .toList(),
+        zone.getId(),
+        TIME);
+  }
+
   /** Rising numbers make a range that holds rows, whichever parameters are its ends. */
   private List<@Nullable Object> madeUp(List<SqlType> types) {
     List<@Nullable Object> values = new ArrayList<>();

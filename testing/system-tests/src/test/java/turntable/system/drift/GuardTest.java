@@ -149,6 +149,24 @@ class GuardTest {
     assertThat(finders()).isEqualTo("witness");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT min(cents + 5) FROM @ HAVING avg(cents::float8) > 0",
+        "SELECT cents + 5 FROM @ LIMIT 1",
+        "SELECT (array_agg(cents + 5))[1] FROM @",
+        "SELECT max(x) - 100 FROM (SELECT cents + 5 x FROM @ OFFSET 1) s",
+        "SELECT min(cents + 5) * (SELECT g FROM generate_series(1, 3) g LIMIT 1) FROM @",
+        "SELECT min(cents + 5) FROM @, generate_series(1, 1000000) g WHERE g = n",
+        "WITH RECURSIVE r(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM r WHERE i < 1000) SELECT min(cents + 5) FROM @, r WHERE i = n",
+        "INSERT INTO @ SELECT id + 10, cents + 5 FROM @ LIMIT 1 RETURNING cents"
+      })
+  void aShapeDoesNotPassOnRoundsThatShowNothing(String statement) {
+    ENGINE_B.plant("\\.cents \\+", ".cents -", false);
+    assertThat(answer(statement)).isEqualTo("105");
+    assertThat(finders()).isEqualTo("witness");
+  }
+
   @Test
   void whatCanBeVerifiedStaysOnB() {
     verify();

@@ -40,8 +40,8 @@ class GeneratedDrawsTest {
         IntStream.range(0, Math.ceilDiv(STATEMENTS, PER_SESSION))
             .<Sessions.Task>mapToObj(session -> ways -> run(grammar, ways, session))
             .toList(),
-        2,
-        100,
+        Integer.getInteger("turntable.draws.threads", 2),
+        20,
         directory,
         () -> {});
     assertThat(String.join("\n", failures)).isEmpty();

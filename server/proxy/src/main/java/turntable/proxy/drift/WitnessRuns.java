@@ -1,0 +1,154 @@
+package turntable.proxy.drift;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import turntable.controlapi.DriftReport;
+import turntable.engineapi.witness.Answer;
+import turntable.engineapi.witness.Trial;
+import turntable.net.EagerThreads;
+import turntable.rewrite.Rewriter;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Rewritten;
+import turntable.sql.plan.Ties;
+
+/**
+ * One shape's runs on witness tables. If the usual ones prove little, it goes on with tables of one
+ * row, and with a twin of the statement that leaves the engines no choice.
+ */
+final class WitnessRuns {
+  private final Watch watch;
+  private final Watch.Example example;
+  private final BoundStatement bound;
+  private final ZoneId zone;
+  private final Findings findings;
+  private final Function<Trial.Request, Stream<List<Answer>>> onEachBuild;
+
+  /** Whether a fault could have hidden from the runs so far. */
+  private boolean inDoubt;
+
+  WitnessRuns(
+      Watch watch, Findings findings, Function<Trial.Request, Stream<List<Answer>>> onEachBuild) {
+    this.watch = watch;
+    this.findings = findings;
+    this.onEachBuild = onEachBuild;
+    example = watch.example;
+    bound = example.statement().shipped();
+    zone = example.zone();
+    // One value for all volatile calls hides the rows that only different values reach.
+    inDoubt = !DrawnValues.areOnlyPassedOn(bound);
+  }
+
+  /** Reports the first difference, if there is one. */
+  boolean agree(Rewritten rewritten) {
+    Trial usual = Witnesses.of(bound, example.parameters(), zone, watch.key);
+    if (!agreeAsWritten(rewritten, usual)) {
+      return false;
+    }
+    if (!inDoubt) {
+      return true;
+    }
+    Trial single = Witnesses.ofSingleRows(bound, example.parameters(), zone, watch.key);
+    return agreeAsWritten(rewritten, single) && agreeWhenSettled(usual.and(single));
+  }
+
+  private boolean agreeAsWritten(Rewritten rewritten, Trial trial) {
+    return agree(
+        bound.program().map(OrderedLists::stoppingAtTies), rewritten, trial, this::comparisons);
+  }
+
+  private boolean agreeWhenSettled(Trial trial) {
+    BoundStatement twin = Settled.in(bound);
+    Rewritten rewritten;
+    try {
+      rewritten = Rewriter.rewrite(twin, zone);
+    } catch (SqlException refusal) {
+      throw new SqlException(
+          SqlState.BEYOND_ENGINE, "it cannot be checked: " + refusal.getMessage());
+    }
+    return agree(
+        twin.program(),
+        rewritten,
+        trial,
+        kept ->
+            twin.program().queries().stream()
+                .map(query -> Comparison.ofSettled(query, bound.sources()))
+                .flatMap(each -> Collections.nCopies(kept.rounds().size(), each).stream())
+                .toList());
+  }
+
+  private boolean agree(
+      Program<Plan> program,
+      Rewritten rewritten,
+      Trial whole,
+      Function<Trial, List<Comparison>> compared) {
+    EagerThreads.giveWay();
+    List<Answer> all = whole.run(program, bound.sources(), zone).answers();
+    // The first query is a read's only one, and a write's changes.
+    inDoubt |= showLittle(program.queries().getFirst(), all.subList(0, whole.rounds().size()));
+    Trial trial = whole.withoutStopped(all);
+    List<Answer> expected =
+        trial.rounds().size() == whole.rounds().size()
+            ? all
+            : trial.run(program, bound.sources(), zone).answers();
+    List<Comparison> comparisons = compared.apply(trial);
+    return onEachBuild
+        .apply(new Trial.Request(rewritten, trial))
+        .allMatch(actual -> agree(trial, comparisons, expected, actual));
+  }
+
+  /** Whether every round failed, was stopped, or answered as if the tables were empty. */
+  private static boolean showLittle(Plan query, List<Answer> rounds) {
+    boolean scans =
+        PlanParts.of(List.of(query)).nodes().stream().anyMatch(Plan.Scan.class::isInstance);
+    return rounds.stream().filter(Answer::hasRows).distinct().count() < (scans ? 2 : 1);
+  }
+
+  /** For each query and round, how far the answers must agree: wholly, if the round has no ties. */
+  private List<Comparison> comparisons(Trial trial) {
+    Ties ties = new Ties(bound.sources());
+    List<Comparison> all = new ArrayList<>();
+    for (Plan query : bound.program().queries()) {
+      Comparison tied = Comparison.ofUntiedLists(query, bound.sources());
+      Comparison untied = Comparison.ofUntied(query, bound.sources());
+      if (tied.equals(untied)) {
+        all.addAll(Collections.nCopies(trial.rounds().size(), tied));
+      } else {
+        trial
+            .run(new Program.Read<>(TieStops.in(query, ties)), bound.sources(), zone)
+            .answers()
+            .forEach(answer -> all.add(answer.hasRows() ? untied : tied));
+      }
+    }
+    return all;
+  }
+
+  private boolean agree(
+      Trial trial, List<Comparison> comparisons, List<Answer> expected, List<Answer> actual) {
+    for (int i = 0; i < expected.size(); i++) {
+      Optional<Comparison.Difference> difference =
+          comparisons.get(i).difference(expected.get(i), actual.get(i));
+      if (difference.isPresent()) {
+        Trial.Round round = trial.rounds().get(i % trial.rounds().size());
+        findings.report(
+            watch,
+            example,
+            DriftReport.Layer.WITNESS,
+            null,
+            Witnesses.describe(trial, round, bound.sources()),
+            difference.get());
+        return false;
+      }
+      inDoubt |= !comparisons.get(i).sameRows() && !expected.get(i).equals(actual.get(i));
+    }
+    return true;
+  }
+}
