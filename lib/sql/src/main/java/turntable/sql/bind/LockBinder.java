@@ -162,12 +162,22 @@ final class LockBinder {
       return FromBinder.read(table, scope);
     }
     unmatched.remove(visibleName(table));
-    WriteTarget target = WriteTarget.named(table, scope.binding());
+    WriteTarget target = target(table);
     target.need(Access.Privilege.SELECT);
     target.need(Access.Privilege.UPDATE);
     List<Query.Locking> clauses = clausesOf(visibleName(table));
     locked.add(new Locked(target, target.newOldRow(), command(query, clauses), strength(clauses)));
     return target.scan(locked.getLast().row(), scope);
+  }
+
+  private WriteTarget target(FromItem.Named table) {
+    try {
+      return WriteTarget.named(table, scope.binding());
+    } catch (SqlException error) {
+      throw error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+          ? SqlException.unsupported("locking rows through a view that is not updatable")
+          : error;
+    }
   }
 
   private void rejectNamed(@Nullable String name, String what) {
