@@ -12,3 +12,12 @@
 expected it to see that. They now commit first, and an independent check found them as strict.
 
 **Independent try.** Held for `DELETE`, unique keys, `FOR UPDATE`, one piece, flips and unrelated DDL. One of 75 waits of 6 ms met the new row, and was not shown to have arrived before the commit.
+
+**Two more forms.** The promise check still counted a few such writes under its note N9. Both forms are in `ReplacedRowsTest`, which failed before their fix.
+
+| Form | Cause | Fix | Cost |
+| --- | --- | --- | --- |
+| A write behind an increment of a busy row, in a transaction sent in one piece. It needs no fault, and the wait may be of any length. | Its read point may lack the commit before its turn, so its rerun took a new one. | After 250 ms it stops waiting, settles its turns, takes a snapshot and waits again. | It loses its place in the queue once. |
+| The catalog serves the read point only after the holder's commit. | That is a late arrival, and its answer is right. But `turntable.lock_waits` had shown it waiting for the old row. | A wait is listed only once its statement has its snapshot. | A look at the waits asks each proxy. |
+
+The recorder's writes are lone ones, so it can meet only the second form, and will go on counting it.

@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -43,6 +45,9 @@ public final class FleetDispatcher implements Dispatcher {
 
   /** A node that does not answer a probe in this time is not waited for at all. */
   private static final Duration WARM_SILENCE = Duration.ofMillis(100);
+
+  /** A frozen proxy must not hold up a look at the locks that it is in the way of. */
+  private static final Duration PROXY_WAIT = Duration.ofMillis(200);
 
   private final Links links;
   private final SequenceAccess sequences;
@@ -240,10 +245,31 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public List<EngineProtocol.LockWait> lockWaits() {
-    return Stream.of(Engine.values())
-        .flatMap(engine -> askAll(engine, EngineProtocol.LOCK_WAITS))
-        .flatMap(node -> node.waits().stream())
-        .toList();
+    List<EngineProtocol.LockWait> waits =
+        Stream.of(Engine.values())
+            .flatMap(engine -> askAll(engine, EngineProtocol.LOCK_WAITS))
+            .flatMap(node -> node.waits().stream())
+            .toList();
+    // A statement begins with its snapshot. Until then it may yet see its holder's commit.
+    Set<Long> notBegun =
+        withoutSnapshot(waits.stream().mapToLong(EngineProtocol.LockWait::waiter).toArray());
+    return waits.stream().filter(wait -> !notBegun.contains(wait.waiter())).toList();
+  }
+
+  private Set<Long> withoutSnapshot(long[] owners) {
+    Deadline deadline = Deadline.after(PROXY_WAIT);
+    List<CompletableFuture<long[]>> replies =
+        links.catalog().fleet().withRole(Member.Role.PROXY).stream()
+            .filter(_ -> owners.length > 0)
+            .map(proxy ->
+                links
+                    .transport()
+                    .call(proxy.address(), OpenWork.WITHOUT_SNAPSHOT, owners, deadline)
+                    .exceptionally(_ -> new long[0]))
+            .toList();
+    return replies.stream()
+        .flatMap(reply -> Arrays.stream(reply.join()).boxed())
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
+import turntable.net.Method;
 import turntable.net.Transport;
 
 /**
@@ -15,13 +17,24 @@ import turntable.net.Transport;
  * and clean-up stays behind them.
  */
 final class OpenWork {
+  /** Asks a proxy which of these owners have sent a write whose snapshot is not fixed yet. */
+  static final Method<long[], long[]> WITHOUT_SNAPSHOT =
+      Method.of("proxy.withoutSnapshot", long[].class, long[].class);
+
   /** {@code budget} is that of the statements of an owner that may hold locks. */
   private record Open(long position, @Nullable RetryBudget budget) {}
 
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final Map<Long, Supplies> supplies = new ConcurrentHashMap<>();
 
+  private final Set<Long> withoutSnapshot = ConcurrentHashMap.newKeySet();
+
   OpenWork(Transport transport) {
+    transport.serve(
+        WITHOUT_SNAPSHOT,
+        owners ->
+            CompletableFuture.completedFuture(
+                Arrays.stream(owners).filter(withoutSnapshot::contains).toArray()));
     transport.serve(
         EngineProtocol.STILL_OPEN,
         owners ->
@@ -52,6 +65,15 @@ final class OpenWork {
 
   void close(long owner) {
     open.remove(owner);
+    withoutSnapshot.remove(owner);
+  }
+
+  void noteSnapshot(long owner, boolean fixed) {
+    if (fixed) {
+      withoutSnapshot.remove(owner);
+    } else {
+      withoutSnapshot.add(owner);
+    }
   }
 
   long oldestPosition() {

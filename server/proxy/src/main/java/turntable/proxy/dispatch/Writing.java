@@ -34,6 +34,9 @@ final class Writing {
   /** Their rows ride in the log entry. With more in one table, they are added at once. */
   private static final int MAX_INCREMENTS = 100;
 
+  /** Long enough for a queue of turns, and too short for a client's lock. */
+  private static final Duration WAIT_WITHOUT_SNAPSHOT = Duration.ofMillis(250);
+
   private final Links links;
   private final Statement statement;
   private final Invocation invocation;
@@ -188,8 +191,14 @@ final class Writing {
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
+    if (early != null) {
+      links.open().noteSnapshot(owner.id(), false);
+    }
     if (lone && early != null) {
-      early.noteOwnPoint(links.catalog().readPoint(statement.tableIds(), budget.deadline()));
+      CompletableFuture<ReadPoint> point =
+          links.catalog().readPoint(statement.tableIds(), budget.deadline());
+      early.noteOwnPoint(point);
+      var _ = point.thenRun(() -> links.open().noteSnapshot(owner.id(), true));
     }
     Exchange exchange =
         statement.start(
@@ -297,12 +306,19 @@ final class Writing {
       if (point.definitionsAt() != scope.point().definitionsAt()) {
         throw new RerunException.NeedsReadPoint();
       }
+      // The point may lack the commits before its turns, so it cannot serve as a snapshot.
+      if (requireNonNull(scope.work()).hasTurns()
+          && !Futures.awaitFor(exchange.reply(), WAIT_WITHOUT_SNAPSHOT.toNanos())) {
+        throw new RerunException.NeedsReadPoint();
+      }
       return point;
     } catch (RuntimeException failure) {
       // Its locks can be freed only once it has stopped taking them.
       exchange.cancel();
       Futures.awaitFor(exchange.reply(), TimeLimits.RELEASE.toNanos());
       throw failure;
+    } finally {
+      links.open().noteSnapshot(owner.id(), true);
     }
   }
 

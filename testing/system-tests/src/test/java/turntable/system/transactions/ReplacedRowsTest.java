@@ -1,0 +1,78 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import turntable.engineapi.Request;
+
+/** A write by key that is seen to wait for a row never changes the one that replaces it. */
+class ReplacedRowsTest extends TappedCluster {
+  private static final String REPLACE =
+      "BEGIN; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 0)";
+
+  private void sendEarly(String write) {
+    AtomicInteger early =
+        tap("proxy-1")
+            .count(message ->
+                message instanceof Request request
+                    && request.work() instanceof Request.Write sent
+                    && sent.early() != null);
+    while (early.get() < 10) {
+      one.must(write);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v + 1", "5"})
+  void norDoesOneBehindAnIncrementOfABusyRow(String value) throws SQLException {
+    one.must("CREATE TABLE busy (id int PRIMARY KEY, v int)", "INSERT INTO busy VALUES (1, 0)");
+    String write =
+        "BEGIN; UPDATE busy SET v = v + 1 WHERE id = 1; UPDATE t SET v = %s WHERE id = 1; COMMIT"
+            .formatted(value);
+    sendEarly(write);
+    try (Client third = new Client(cluster.connect("proxy-2"), schema)) {
+      two.must(REPLACE);
+      third.must("BEGIN", "UPDATE busy SET v = v + 1 WHERE id = 1");
+      CompletableFuture<String> written = one.start(write);
+      two.awaitLockWaitOf(written);
+      third.must("COMMIT");
+      while (!isListed() && !written.isDone()) {
+        Thread.onSpinWait();
+      }
+      two.must("COMMIT");
+      assertThat(written.join()).doesNotStartWith("error");
+      assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("0");
+    }
+  }
+
+  private boolean isListed() {
+    return !two.must("SELECT count(*) FROM turntable.lock_waits WHERE table_name = 't'")
+        .equals("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void norDoesOneWhoseReadPointIsLate(String form) {
+    String write = form.formatted("UPDATE t SET v = 1 WHERE id = 1");
+    sendEarly(write);
+    two.must(REPLACE);
+    Tap.Trap late =
+        tap("proxy-1").holdRequest(turntable.catalog.protocol.Request.Heads.class::isInstance);
+    CompletableFuture<String> written = one.start(write);
+    late.awaitSprung();
+    boolean listed = false;
+    for (int look = 0; look < 20 && !listed; look++) {
+      listed = isListed();
+    }
+    two.must("COMMIT");
+    late.open();
+    assertThat(written.join()).doesNotStartWith("error");
+    assertThat(listed && two.must("SELECT v FROM t WHERE id = 1").equals("1"))
+        .as("it was listed as waiting for the old row, and changed the new one")
+        .isFalse();
+  }
+}
