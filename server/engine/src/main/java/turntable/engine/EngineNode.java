@@ -205,7 +205,8 @@ public final class EngineNode implements AutoCloseable {
       case Request.Read(Call call, Request.Purpose purpose)
           when purpose == Request.Purpose.SAMPLE ->
           costs
-              .sample(() -> Preview.of(new Execution(services, job, call)))
+              .sample(() ->
+                  job.memory().computing(() -> Preview.of(new Execution(services, job, call))))
               .thenApply(sample -> new Reply.Rows(Sample.CODEC.toBytes(sample), 1, false));
       case Request.Read(Call call, Request.Purpose _) when call.isEarly() ->
           CompletableFuture.completedFuture(readEarly(new Execution(services, job, call)));

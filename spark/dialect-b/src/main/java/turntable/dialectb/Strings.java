@@ -6,6 +6,7 @@ import java.util.List;
 import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.ScalarFunction.Intrinsic;
+import turntable.sql.memory.Effort;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.type.SqlType;
@@ -77,12 +78,19 @@ final class Strings {
     if (search.isEmpty()) {
       return text;
     }
-    long length = text.length();
-    for (int at = text.indexOf(search); at >= 0; at = text.indexOf(search, at + search.length())) {
-      length += replacement.length() - search.length();
+    StringBuilder out = new StringBuilder();
+    Effort effort = new Effort();
+    int copied = 0;
+    for (int at = Texts.indexOf(text, search, 0);
+        at >= 0;
+        at = Texts.indexOf(text, search, copied)) {
+      effort.add(at - copied + search.length() + replacement.length());
+      Texts.checkLength((long) out.length() + at - copied + replacement.length());
+      out.append(text, copied, at).append(replacement);
+      copied = at + search.length();
     }
-    Texts.checkLength(length);
-    return text.replace(search, replacement);
+    Texts.checkLength((long) out.length() + text.length() - copied);
+    return copied == 0 ? text : out.append(text, copied, text.length()).toString();
   }
 
   /** On a mismatch, only the last {@code %} needs to take one more character. */
@@ -91,7 +99,9 @@ final class Strings {
     int next = 0;
     int afterWildcard = -1;
     int resume = 0;
+    Effort effort = new Effort();
     while (at < text.length()) {
+      effort.add(1);
       int wanted = next < pattern.length() ? pattern.charAt(next) : -1;
       if (wanted == '%') {
         afterWildcard = ++next;

@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
@@ -16,6 +17,8 @@ final class Quoting {
       Pattern.compile(
           "%(?:%|(?:([0-9]{1,9})\\$)?(-*)(?:([0-9]{1,9})|(\\*)(?:([0-9]{1,9})\\$)?)?(.?))",
           Pattern.DOTALL);
+
+  private static final int STEPS_PER_SPECIFIER = 100;
 
   private Quoting() {}
 
@@ -38,7 +41,9 @@ final class Quoting {
     Matcher specifier = SPECIFIER.matcher(a.text(0));
     StringBuilder out = new StringBuilder();
     int last = 0;
+    Effort effort = new Effort();
     while (specifier.find()) {
+      effort.add(STEPS_PER_SPECIFIER);
       specifier.appendReplacement(out, "");
       if (specifier.group().equals("%%")) {
         out.append('%');

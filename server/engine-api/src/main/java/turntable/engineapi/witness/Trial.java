@@ -1,9 +1,11 @@
 package turntable.engineapi.witness;
 
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -15,9 +17,12 @@ import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
 import turntable.kernel.vector.BatchStream;
+import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
@@ -48,6 +53,14 @@ public record Trial(List<Round> rounds, String zone, long time) {
    * Witness tables are tiny, so only a query that makes its own rows comes near this many batches.
    */
   private static final int MAX_STEPS = 200;
+
+  /**
+   * Only a costly call pauses. Its round is stopped after this many pauses, once it is late too.
+   */
+  private static final int PAUSES_PER_ROUND = 4;
+
+  /** For all the rounds of one query. A client may be waiting for several. */
+  private static final Duration PATIENCE = Duration.ofMillis(500);
 
   /** The parameters, and each slot's rows, as Values encodes them. */
   public record Round(byte[] parameters, List<byte[]> slots) {
@@ -87,16 +100,25 @@ public record Trial(List<Round> rounds, String zone, long time) {
       List<Source> sources,
       ZoneId engineZone,
       int atOnce) {
+    Deadline late = Deadline.after(PATIENCE);
     Function<Round, Answer> answer =
-        round ->
-            WorkMemory.confinedTo(MAX_BYTES)
-                .computing(() ->
-                    run(
-                        query,
-                        columns,
-                        sources,
-                        round,
-                        new Sandbox(engineZone).withFixedDraw(round.draw())));
+        round -> {
+          WorkMemory memory = WorkMemory.confinedTo(MAX_BYTES);
+          AtomicInteger own = new AtomicInteger(PAUSES_PER_ROUND);
+          memory.pauseBy(() -> {
+            if (own.decrementAndGet() < 0 && late.passed()) {
+              throw tooLong();
+            }
+            EagerThreads.giveWay();
+          });
+          return memory.computing(() ->
+              run(
+                  query,
+                  columns,
+                  sources,
+                  round,
+                  new Sandbox(engineZone).withFixedDraw(round.draw())));
+        };
     return (atOnce == 1
             ? rounds.stream().map(answer)
             : rounds.stream().gather(Gatherers.mapConcurrent(atOnce, answer)))
@@ -146,7 +168,13 @@ public record Trial(List<Round> rounds, String zone, long time) {
       return e.state() == SqlState.QUERY_CANCELED || e.state() == SqlState.OUT_OF_MEMORY
           ? Answer.STOPPED
           : Answer.failed(e.state());
+    } catch (Effort.Stopped _) {
+      return Answer.STOPPED;
     }
+  }
+
+  private static SqlException tooLong() {
+    return new SqlException(SqlState.QUERY_CANCELED, "too long for a witness");
   }
 
   /** An environment with a fixed clock, which stops a long run. */
@@ -176,7 +204,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
     @Override
     public void checkCancelled() {
       if (++steps > MAX_STEPS) {
-        throw new SqlException(SqlState.QUERY_CANCELED, "too long for a witness");
+        throw tooLong();
       }
     }
   }
