@@ -8,4 +8,4 @@
 
 **Test.** `ConsoleTest`, in Chromium, and `EngineAOffTest.aWriteHoldsBackOnlyItsOwnTable`. On the old code the two browser stories failed at the erased form and at the blamed controller, so their later steps were not seen to fail.
 
-**Independent try.** None yet.
+**Independent try.** The pages and their script were read against the six findings, and the browser stories run again. No false statement was found, but [a sign-in outlived its rank](bug-console-keeps-former-administrator.md).

@@ -6,6 +6,16 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await see("The user or the password is wrong.");
   await signIn("clerk", "clerk-password");
   await see("clerk is not one");
+  const psql = (sql) => require("node:child_process").execFileSync("psql", ["-qc", sql]);
+  const formerAdministrator = async (user) => {
+    psql(`CREATE USER ${user} SUPERUSER PASSWORD 'pw'`);
+    const { request } = await page.context().browser().newContext();
+    assert.equal((await request.post(`${site}/sign-in`, { form: { user, password: "pw" } })).status(), 200);
+    psql(`ALTER ROLE ${user} NOSUPERUSER`);
+    return async (path) => (await request.get(site + path)).status();
+  };
+  assert.equal(await (await formerAdministrator("bob"))("/tables?name=pay"), 401);
+  const asEve = await formerAdministrator("eve");
   await signIn();
   await see(`1 of ${tables} on engine B`);
   await see(`each of ${(tables - 1).toLocaleString("en-US")} tables`, "#needs");
@@ -81,6 +91,11 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await page.getByRole("link", { name: "History" }).click();
   await see("public.Orders in database second");
   await see("unseen", "#table");
+
+  for (let tries = 0; (await asEve("/nodes")) !== 401; tries++) {
+    assert.ok(tries < 150, "a former administrator still sees the nodes");
+    await page.waitForTimeout(200);
+  }
 
   await press("Sign out");
   await see("Sign in with");

@@ -148,14 +148,8 @@ public final class Console implements AutoCloseable {
 
   private Response signIn(String user, String password, HttpHeaders headers) {
     try (Connection connection = login.connect(user, password, null)) {
-      if (!new Views(connection)
-          .rows("SHOW is_superuser")
-          .getFirst()
-          .get("is_superuser")
-          .equals("on")) {
-        return signInForm(
-            403,
-            Html.alarm("Only administrators may use the console, and " + user + " is not one."));
+      if (!isAdministrator(new Views(connection))) {
+        return signInForm(403, notAdministrator(user));
       }
     } catch (SQLException e) {
       return signInForm(isRefusedLogin(e) ? 401 : 503, Html.alarm(explain(e)));
@@ -164,6 +158,14 @@ public final class Console implements AutoCloseable {
         "Set-Cookie",
         cookie + "=" + signIns.add(user, password).id() + "; Path=/; HttpOnly; SameSite=Strict");
     return Response.HOME;
+  }
+
+  private static boolean isAdministrator(Views views) throws SQLException {
+    return views.rows("SHOW is_superuser").getFirst().get("is_superuser").equals("on");
+  }
+
+  private static Html notAdministrator(String user) {
+    return Html.alarm("Only administrators may use the console, and " + user + " is not one.");
   }
 
   private static Response signInForm(int status, Html problem) {
@@ -183,20 +185,26 @@ public final class Console implements AutoCloseable {
     boolean front = !request.post() && request.path().equals("/");
     NodeHealth nodes = health.get();
     // The page asks for the nodes on their own too, so that silent proxies cannot hide them.
-    if ((front && !nodes.catalogAnswers()) || request.path().equals("/nodes")) {
+    boolean onlyNodes = request.path().equals("/nodes");
+    if (onlyNodes ? signIns.wasProvedLately(user) || !nodes.allowsLogins() : front && !nodes.catalogAnswers()) {
       return frontPage(nodes, Html.NONE, Html.NONE);
     }
     try (Connection connection = login.connect(user.user(), user.password(), null)) {
       Views views = new Views(connection);
-      return front
-          ? frontPage(nodes, Html.NONE, new Overview(views, user).sections())
+      if (!isAdministrator(views)) {
+        signIns.remove(user);
+        return signInForm(401, notAdministrator(user.user()));
+      }
+      signIns.noteProved(user);
+      return front || onlyNodes
+          ? frontPage(nodes, Html.NONE, front ? new Overview(views, user).sections() : Html.NONE)
           : otherPage(request, views, user).orElse(Response.problem(404, "There is no such page."));
     } catch (SQLException e) {
       if (isRefusedLogin(e)) {
         signIns.remove(user);
         return signInForm(401, Html.alarm(explain(e)));
       }
-      return front
+      return front || onlyNodes
           ? frontPage(nodes, Html.alarm(explain(e)), Html.NONE)
           : Response.problem(
               String.valueOf(e.getSQLState()).startsWith("08") ? 503 : 409, explain(e));

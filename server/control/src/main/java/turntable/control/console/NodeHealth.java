@@ -26,6 +26,11 @@ public record NodeHealth(List<Node> nodes, boolean catalogAnswers) {
     return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  boolean allowsLogins() {
+    return catalogAnswers
+        && nodes.stream().anyMatch(node -> node.role() == Member.Role.PROXY && node.state() == State.UP);
+  }
+
   Html alarms() {
     if (!catalogAnswers) {
       return Html.alarm(

@@ -11,11 +11,14 @@ import java.util.UUID;
 
 /**
  * Who is signed in. The password stays in this process's memory, since every page logs in to a
- * proxy again: a new password or a dropped role ends the sign-in at once.
+ * proxy again: a new password, a demotion or a dropped role ends the sign-in.
  */
 final class SignIns {
   private static final int MAX_SIGN_INS = 1_000;
   private static final Duration LIFETIME = Duration.ofHours(12);
+
+  /** Longer than it takes to learn that the proxies are down. */
+  private static final Duration TRUST = Duration.ofSeconds(15);
 
   /** {@code id} is the cookie. {@code token} is in each form, where no other site can read it. */
   record SignIn(String id, String token, String user, String password) {
@@ -36,10 +39,22 @@ final class SignIns {
   private final Cache<String, SignIn> byId =
       Caffeine.newBuilder().maximumSize(MAX_SIGN_INS).expireAfterWrite(LIFETIME).build();
 
+  private final Cache<String, Boolean> proved =
+      Caffeine.newBuilder().maximumSize(MAX_SIGN_INS).expireAfterWrite(TRUST).build();
+
+  void noteProved(SignIn signIn) {
+    proved.put(signIn.id(), true);
+  }
+
+  boolean wasProvedLately(SignIn signIn) {
+    return proved.getIfPresent(signIn.id()) != null;
+  }
+
   SignIn add(String user, String password) {
     SignIn signIn =
         new SignIn(UUID.randomUUID().toString(), UUID.randomUUID().toString(), user, password);
     byId.put(signIn.id(), signIn);
+    noteProved(signIn);
     return signIn;
   }
 
