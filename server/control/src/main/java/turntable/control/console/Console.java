@@ -186,7 +186,9 @@ public final class Console implements AutoCloseable {
     NodeHealth nodes = health.get();
     // The page asks for the nodes on their own too, so that silent proxies cannot hide them.
     boolean onlyNodes = request.path().equals("/nodes");
-    if (onlyNodes ? signIns.wasProvedLately(user) || !nodes.allowsLogins() : front && !nodes.catalogAnswers()) {
+    if (onlyNodes
+        ? signIns.wasProvedLately(user) || !nodes.allowsLogins()
+        : front && !nodes.catalogAnswers()) {
       return frontPage(nodes, Html.NONE, Html.NONE);
     }
     try (Connection connection = login.connect(user.user(), user.password(), null)) {

@@ -28,7 +28,8 @@ public record NodeHealth(List<Node> nodes, boolean catalogAnswers) {
 
   boolean allowsLogins() {
     return catalogAnswers
-        && nodes.stream().anyMatch(node -> node.role() == Member.Role.PROXY && node.state() == State.UP);
+        && nodes.stream()
+            .anyMatch(node -> node.role() == Member.Role.PROXY && node.state() == State.UP);
   }
 
   Html alarms() {

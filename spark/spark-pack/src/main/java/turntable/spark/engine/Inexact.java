@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.dialectb.DialectB;
 import turntable.kernel.eval.Compiler;
+import turntable.kernel.operator.Pace;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.pack.SparkType;
@@ -37,6 +38,9 @@ final class Inexact {
           node -> {
             if (groupsFloats(node)) {
               throw blocker("Spark turns a negative zero into zero when it groups floats");
+            }
+            if (AlikeValues.areToldApartInside(node)) {
+              throw blocker("Spark would run a subquery once for values such as 1.0 and 1.00");
             }
             if (node instanceof Plan.With with
                 && ties.mayVaryAnywhere(with.definition())
@@ -72,8 +76,10 @@ final class Inexact {
         }
         volatileCalls(with.input(), needed);
       }
-      case Plan.SameColumns same ->
-          volatileCalls(same.input(), readBy(Plans.expressions(same), needed));
+      case Plan.SameColumns same -> {
+        requireNone(dropsRows(same) && Plans.anyExpression(same.input(), Pace::hasEffect));
+        volatileCalls(same.input(), readBy(Plans.expressions(same), needed));
+      }
       case Plan.SetOperation set when isUnionAll(set) -> {
         for (Plan side : Plans.children(set)) {
           volatileCalls(
@@ -86,6 +92,12 @@ final class Inexact {
       }
       default -> requireNone(Plans.anyExpression(plan, Compiler::isVolatile));
     }
+  }
+
+  /** Spark draws for all the rows under a filter, and for none that an offset steps over. */
+  private static boolean dropsRows(Plan node) {
+    return node instanceof Plan.Filter
+        || (node instanceof Plan.Limit limit && limit.offset() != null);
   }
 
   /**

@@ -30,6 +30,8 @@ final class Sessions {
           "InferFiltersFromGenerate",
           // InferHarmlessFilters takes its place.
           "InferFiltersFromConstraints",
+          // Takes equal values for the same, as 0 and -0 are not.
+          "ConstantPropagation",
           // Overflows on an infinite date.
           "UnwrapCastInBinaryComparison");
 

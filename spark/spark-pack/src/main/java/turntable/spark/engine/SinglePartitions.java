@@ -6,6 +6,7 @@ import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Repartition;
 import org.apache.spark.sql.catalyst.plans.logical.SHUFFLE_MERGE$;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import scala.Option;
@@ -13,7 +14,8 @@ import scala.Option;
 /**
  * Tells the planner which scans are one partition, which a DataSource V2 cannot, and not to
  * broadcast in a join of those. Spark then runs a query of small tables as one task, with no
- * shuffle.
+ * shuffle. A union in a query with volatile calls is one partition too, so that its branches draw
+ * in their order.
  */
 final class SinglePartitions extends Rule<LogicalPlan> {
   private static final JoinHint MERGE =
@@ -22,13 +24,20 @@ final class SinglePartitions extends Rule<LogicalPlan> {
 
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
+    return mark(plan, !plan.deterministic());
+  }
+
+  private static LogicalPlan mark(LogicalPlan plan, boolean draws) {
     return switch (plan) {
       case Repartition done -> done;
       case Join join when !join.hint().equals(MERGE) && !hasPartitionedScan(join) ->
-          apply(new Join(join.left(), join.right(), join.joinType(), join.condition(), MERGE));
+          mark(
+              new Join(join.left(), join.right(), join.joinType(), join.condition(), MERGE), draws);
+      case Union _ when draws ->
+          new Repartition(1, false, plan.mapChildren(child -> mark(child, true)));
       case DataSourceV2ScanRelation _ when !hasPartitionedScan(plan) ->
           new Repartition(1, false, plan);
-      default -> plan.mapChildren(this::apply);
+      default -> plan.mapChildren(child -> mark(child, draws));
     };
   }
 

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.protocol.Request;
 import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
@@ -151,6 +155,47 @@ class SparkEngineTest {
         "CREATE TABLE s (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, v int)",
         "ALTER TABLE s SET ENGINE b");
     assertThat(one.must("INSERT INTO s (v) VALUES (7), (8) RETURNING id, v")).isEqualTo("1|7, 2|8");
+  }
+
+  @Test
+  void rowsDrawInTheOrderInWhichTheyAreWritten() {
+    one.must("CREATE TABLE s (id serial PRIMARY KEY, v int, u uuid)", "ALTER TABLE s SET ENGINE b");
+    String rows =
+        IntStream.rangeClosed(1, 12)
+            .mapToObj(i -> "(" + i + ", gen_random_uuid())")
+            .collect(Collectors.joining(", "));
+    one.must("INSERT INTO s (v, u) VALUES " + rows);
+    assertThat(one.must("SELECT count(*) FROM s WHERE id = v")).isEqualTo("12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, nextval('q') FROM alike ORDER BY id LIMIT 1 OFFSET 1",
+        "SELECT * FROM (SELECT id, nextval('q') FROM alike) x WHERE id = 2",
+        "SELECT id FROM alike WHERE f = '0' AND f::text = '-0'",
+        "SELECT id FROM alike WHERE n = 1.0 AND n::text = '1.00'",
+        "SELECT id, (SELECT a.f FROM t WHERE t.id = 2) FROM alike a ORDER BY id",
+        "SELECT id, (SELECT a.n FROM t WHERE t.id = 2) FROM alike a ORDER BY id",
+        "SELECT id, (SELECT count(*) FROM t WHERE t.id < length(a.j::text) - 2) FROM alike a ORDER BY id",
+        "SELECT id, x FROM alike a, LATERAL (SELECT a.i::text x FROM t WHERE t.id >= a.id ORDER BY t.id LIMIT 1) l ORDER BY id"
+      })
+  void drawsAndEqualValuesAreThoseOfEngineA(String query) {
+    one.must(
+        "CREATE SEQUENCE q; CREATE TABLE alike (id int PRIMARY KEY, f float8, n numeric, i interval, j jsonb)",
+        "INSERT INTO alike VALUES (1, 0, 1.0, '1 day', '1.0'), (2, '-0', 1.00, '24 hours', '1.000')",
+        "ALTER TABLE alike SET ENGINE b");
+    one.must("SET turntable.engine = a");
+    String expected = one.must(query) + one.must("SELECT nextval('q')");
+    one.must("ALTER SEQUENCE q RESTART", "SET turntable.engine = b");
+    String drift = one.must("SELECT count(*) FROM turntable.drift");
+    // Forced, it waits for its check. A blocker then runs on A.
+    if (one.run(query).equals("error 0A000")) {
+      one.must("SET turntable.engine = auto");
+    }
+    one.must("ALTER SEQUENCE q RESTART");
+    assertThat(one.must(query) + one.must("SELECT nextval('q')")).isEqualTo(expected);
+    assertThat(one.must("SELECT count(*) FROM turntable.drift")).isEqualTo(drift);
   }
 
   @Test
