@@ -10,4 +10,6 @@ places, and tests those rows again. It takes many rows together only while none 
 
 **Cost.** One round trip to find the rows, and two for each table and each few thousand rows. The proxy computes the select list.
 
+A search against PostgreSQL showed that the first version locked a row's tables in the order of `FROM`. They now go as `OF` names them, and views last.
+
 **Test.** `cases/row-by-row.txt`, and the last case of `cases/rechecks.txt`.

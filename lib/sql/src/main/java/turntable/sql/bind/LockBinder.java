@@ -30,7 +30,8 @@ final class LockBinder {
       WriteTarget target,
       WriteTarget.OldRow row,
       Program.Command command,
-      Program.Strength strength) {
+      Program.Strength strength,
+      int turn) {
     List<Field> changes() {
       return target.changes(
           WriteTarget.action(Program.Action.LOCK), row, Exprs.references(row.columns()));
@@ -66,6 +67,10 @@ final class LockBinder {
               + unmatched.iterator().next()
               + "\" in FOR UPDATE clause not found in FROM clause");
     }
+    // PostgreSQL locks a row's tables as the clauses name them, and those of views last.
+    locked.sort(
+        Comparator.comparing((Locked table) -> table.target().isView())
+            .thenComparingInt(Locked::turn));
     this.select = new SelectBinder(query, body, from, scope);
   }
 
@@ -149,6 +154,19 @@ final class LockBinder {
         .toList();
   }
 
+  /** Where the clauses first mention a table. One without OF mentions them all at once. */
+  private int turnOf(String name) {
+    int turn = 0;
+    for (Query.Locking clause : query.locking()) {
+      int place = clause.tables().stream().map(table -> table.name()).toList().indexOf(name);
+      if (place >= 0 || clause.tables().isEmpty()) {
+        return turn + Math.max(0, place);
+      }
+      turn += clause.tables().size();
+    }
+    return turn;
+  }
+
   private boolean isLocked(String name) {
     return !clausesOf(name).isEmpty();
   }
@@ -166,7 +184,13 @@ final class LockBinder {
     target.need(Access.Privilege.SELECT);
     target.need(Access.Privilege.UPDATE);
     List<Query.Locking> clauses = clausesOf(visibleName(table));
-    locked.add(new Locked(target, target.newOldRow(), command(query, clauses), strength(clauses)));
+    locked.add(
+        new Locked(
+            target,
+            target.newOldRow(),
+            command(query, clauses),
+            strength(clauses),
+            turnOf(visibleName(table))));
     return target.scan(locked.getLast().row(), scope);
   }
 

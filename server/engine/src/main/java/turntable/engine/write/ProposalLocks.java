@@ -148,9 +148,7 @@ final class ProposalLocks {
       if (!lockOne(proposal)) {
         skipped.add(proposal.oldKey());
       } else if (isStale(proposal) && stale.get(proposal.id()) == null) {
-        missing
-            .computeIfAbsent(withoutChange(modeFor(proposal)), _ -> new HashSet<>())
-            .add(proposal.id());
+        missing.computeIfAbsent(keptFor(proposal), _ -> new HashSet<>()).add(proposal.id());
       }
     }
     missing.forEach((mode, ids) -> {
@@ -190,7 +188,7 @@ final class ProposalLocks {
             && (waitedForChange || !sharesKeys(row, proposal, mode)))) {
       run.noteConcurrentChange();
       if (row != null && (!skips || page != null)) {
-        slot.keep(withoutChange(mode));
+        slot.keep(keptFor(proposal));
       }
       stale.put(proposal.id(), row);
     }
@@ -206,7 +204,11 @@ final class ProposalLocks {
   }
 
   /** The lock that stays on a row which was tested again and then left as it is. */
-  private static LockMode withoutChange(LockMode mode) {
+  private LockMode keptFor(Proposal proposal) {
+    LockMode mode =
+        command == Program.Command.MERGE && proposal.action() == Program.Action.DELETE
+            ? LockMode.CHANGE
+            : modeFor(proposal);
     return mode == LockMode.CHANGE
         ? LockMode.FOR_NO_KEY_UPDATE
         : mode == LockMode.CHANGE_KEY ? LockMode.FOR_UPDATE : mode;
