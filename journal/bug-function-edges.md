@@ -1,18 +1,22 @@
 # Functions differed at the ends of their arguments
 
-Found by calling each of PostgreSQL's overloads with random values. The test is `cases/edge-values.txt`.
+Found by calling each of PostgreSQL's overloads with random values, and by running Materialize's and H2's test scripts. The test is `cases/edge-values.txt`.
 
 | Showed | Cause |
 | --- | --- |
 | `to_char(9990::float8, '9.9EEEE')` was `10.0e+03` | The exponent was taken before rounding, which is right only for `numeric` and `bigint` |
 | `to_char(1.2, '99V9S')` had its sign last, and `to_number('0', '.99')` overflowed | The digits after `V` were not counted, and zero was fitted to no digits |
 | `jsonb - 2147483647` gave `22P02` | A subscript could have only nine digits |
-| `justify_interval`, `regr_count` and an `integer` key's `RANGE` frame overflowed | Each computed a value on the way that the answer does not need |
+| `justify_interval`, the difference of two intervals, `regr_count` and an `integer` key's `RANGE` frame overflowed | Each computed a value on the way that the answer does not need |
+| `(indkey::int[])[0]` was NULL, and `array_position` of it one too high | A cast, `\|\|` and `array_remove` lost the start at 0 |
+| `'order-items'::regclass` and `nextval('2024_ids')` gave `42602` | The string was read as SQL, where such names need quotes |
 | `array_remove` and `&&` compared `json` as text | They did not ask for an equality |
 | A mistake in a JSON path passed until a row reached it | The path is text. A written one is now parsed when it is bound. |
 
 **Open.** `json-path-is-text`: a path from a `text` column is accepted. Refusing it would leave no way to compute a path without the type `jsonpath`,
 which would be a new feature.
+
+`vector-bounds`: the start at 0 is kept only in memory, so a copy in a table starts at 1. Storing it would need arrays with any lower bound, which are refused.
 
 `binary-record-ids`: a record's value holds the plain types of its fields, because tables of one shape share a plan and its values must name none of them.
 The proxy would have to rewrite each record as it is sent, from a shape that only the binder knows, and that a `UNION` or a `CASE` loses. No fix was tried.

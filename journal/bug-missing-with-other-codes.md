@@ -8,7 +8,7 @@
 **Fix.** The lists were compared with PostgreSQL's and completed, and those columns are filled. Still open: the catalogs of built-in operators and
 casts are empty, and cannot be refused because `pg_dump` reads them; some options without effect are not kept.
 
-Later finds of the same kind: a missing type called as a function, `timestamptz(date, time)`, `UESCAPE`, and `COLLATION FOR` in `FROM`.
+Later finds of the same kind: a missing type called as a function, `timestamptz(date, time)`, `UESCAPE`, `'trigger'::regtype`, `@@` of two strings, and `COLLATION FOR` in `FROM`.
 
 **Test.** `MissingFeaturesTest`, `cases/catalogs.txt`.
 

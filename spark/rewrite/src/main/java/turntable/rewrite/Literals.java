@@ -15,6 +15,7 @@ import turntable.sql.pack.SparkType.Decimal;
 import turntable.sql.pack.SparkType.Packed;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.pack.TypeLabel;
+import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -40,6 +41,9 @@ record Literals(Context context) {
     }
     if (type.kind() == TypeKind.RECORD && !(type.array() && value.equals(List.of()))) {
       throw SqlException.unsupported("a constant of type record on engine B");
+    }
+    if (value instanceof List<?> array && SqlArrays.lowerBound(array) != 1) {
+      throw SqlException.unsupported("an array that starts at 0 on engine B");
     }
     String text = Types.codec(type.unmodified()).toText(value, FixedZone.UTC);
     // The least interval's own text cannot be read, as its size overflows before the sign applies.
@@ -100,9 +104,6 @@ record Literals(Context context) {
   }
 
   private Sql packed(SqlType type, Sql text) {
-    if (type.isVector()) {
-      throw SqlException.unsupported("a vector of the catalogs on engine B");
-    }
     context.use(Rule.PACKED_VALUE);
     return Sql.atom(
         "pg_value('" + TypeLabel.of(type.unmodified()) + "', " + text.text() + ")",

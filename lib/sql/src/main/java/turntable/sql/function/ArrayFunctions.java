@@ -39,7 +39,9 @@ final class ArrayFunctions {
         a -> concat(flat(a, 0), Collections.singletonList(a.nullable(1))));
     r.nullAware(
         "|| or array_prepend(anycompatible, anycompatiblearray): anycompatiblearray",
-        a -> concat(Collections.singletonList(a.nullable(0)), flat(a, 1)));
+        a ->
+            SqlArrays.startingAs(
+                flat(a, 1), concat(Collections.singletonList(a.nullable(0)), flat(a, 1))));
     r.add(
         "@>(anyarray, anyarray): bool",
         a -> SqlArrays.flatten(a.array(1)).stream().allMatch(containedIn(a, 0)));
@@ -60,7 +62,9 @@ final class ArrayFunctions {
         a ->
             a.isNull(0)
                 ? null
-                : searchable(a).stream().filter(item -> !isSought(a, item)).toList());
+                : SqlArrays.startingAs(
+                    a.array(0),
+                    searchable(a).stream().filter(item -> !isSought(a, item)).toList()));
     r.nullAware(
         "array_replace(anycompatiblearray, anycompatible, anycompatible): anycompatiblearray",
         a ->
@@ -158,12 +162,14 @@ final class ArrayFunctions {
 
   private static List<?> concat(List<?> left, List<?> right) {
     if (left.isEmpty() || right.isEmpty()) {
-      return SqlArrays.of(left.isEmpty() ? right : left);
+      return left.isEmpty() ? right : left;
     }
     int depth = SqlArrays.dimensions(left).size() - SqlArrays.dimensions(right).size();
     List<@Nullable Object> joined = new ArrayList<>(depth < 0 ? List.of(left) : left);
     joined.addAll(depth > 0 ? List.of(right) : right);
-    return SqlArrays.isSubArray(joined.getFirst()) ? SqlArrays.stack(joined) : SqlArrays.of(joined);
+    return SqlArrays.isSubArray(joined.getFirst())
+        ? SqlArrays.stack(joined)
+        : SqlArrays.startingAs(left, joined);
   }
 
   /** An array of at most one dimension, with NULL taken as empty. */
@@ -206,10 +212,12 @@ final class ArrayFunctions {
   }
 
   private static List<Long> positions(Arguments a) {
-    if (a.count() > 2 && a.isNull(2)) {
+    List<?> array = searchable(a);
+    boolean hopeless =
+        array.isEmpty() || (a.isNull(1) && array.stream().allMatch(Objects::nonNull));
+    if (a.count() > 2 && a.isNull(2) && !hopeless) {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
     }
-    List<?> array = searchable(a);
     return IntStream.range(0, array.size())
         .filter(i -> isSought(a, array.get(i)))
         .mapToObj(i -> i + lower(a))
@@ -246,6 +254,11 @@ final class ArrayFunctions {
   }
 
   private static Object fill(Arguments a) {
+    if (a.type(0).array()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "could not find array type for data type " + Types.displayName(a.type(0)));
+    }
     List<?> lengths = plainList(a, 1, "dimensions");
     SqlArrays.checkDimensions(lengths.size());
     if (a.count() > 2) {

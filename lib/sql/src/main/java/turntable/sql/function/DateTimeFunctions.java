@@ -151,9 +151,7 @@ final class DateTimeFunctions {
 
   private static void registerIntervals(Registry r) {
     r.add("+(interval, interval): interval", a -> Intervals.add(a.interval(0), a.interval(1)));
-    r.add(
-        "-(interval, interval): interval",
-        a -> Intervals.add(a.interval(0), Intervals.negate(a.interval(1))));
+    r.add("-(interval, interval): interval", a -> Intervals.subtract(a.interval(0), a.interval(1)));
     r.add("-(interval): interval", a -> Intervals.negate(a.interval(0)));
     r.add("*(interval, float8): interval", a -> Intervals.multiply(a.interval(0), a.float8(1)));
     r.add("*(float8, interval): interval", a -> Intervals.multiply(a.interval(1), a.float8(0)));

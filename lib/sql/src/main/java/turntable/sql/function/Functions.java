@@ -336,7 +336,9 @@ public final class Functions {
     }
     List<Signature> best =
         kind(name) == kind ? Overloads.choose(overloads.keySet(), arguments, operator) : List.of();
-    if (best.isEmpty() && Library.lacksOverload(name, arguments)) {
+    // PostgreSQL takes an untyped document before @@ for a text to search.
+    boolean textSearch = name.equals("@@") && arguments.getFirst().equals(SqlType.UNKNOWN);
+    if (textSearch || (best.isEmpty() && Library.lacksOverload(name, arguments))) {
       throw SqlException.unsupported(
           arguments.stream()
               .map(CommonTypes::name)

@@ -39,6 +39,17 @@ final class Intervals {
     }
   }
 
+  static Interval subtract(Interval x, Interval y) {
+    try {
+      return of(
+          (long) x.months() - y.months(),
+          (long) x.days() - y.days(),
+          Math.subtractExact(x.micros(), y.micros()));
+    } catch (ArithmeticException e) {
+      throw outOfRange();
+    }
+  }
+
   static Interval negate(Interval x) {
     if (x.micros() == Long.MIN_VALUE) {
       throw outOfRange();

@@ -1,6 +1,11 @@
 package turntable.sql.parse;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
@@ -11,6 +16,12 @@ public final class Identifiers {
 
   public static final int MAX_BYTES = 63;
 
+  private static final Pattern PART =
+      Pattern.compile("\\G\\s*+(\"(?:[^\"]++|\"\")*+\"|[^\\s.\"][^\\s.]*+)\\s*+(\\.|\\z)");
+
+  /** What {@code regclass} takes for an id, and so must never find a name. */
+  private static final Pattern ID = Pattern.compile("-|[0-9]+");
+
   private Identifiers() {}
 
   /** Cuts a name to the length that PostgreSQL keeps. */
@@ -18,6 +29,24 @@ public final class Identifiers {
     return name.length() * 3L <= MAX_BYTES
         ? name
         : Texts.fit(name, SqlType.of(TypeKind.NAME), true);
+  }
+
+  /** The parts of a dotted name that is given as a string. */
+  static List<String> split(String text) {
+    List<String> parts = new ArrayList<>();
+    Matcher part = PART.matcher(text);
+    while (!ID.matcher(text).matches() && part.find()) {
+      String name = part.group(1);
+      parts.add(
+          truncate(
+              name.startsWith("\"")
+                  ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
+                  : Texts.lower(name)));
+      if (part.group(2).isEmpty()) {
+        return parts;
+      }
+    }
+    throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
   }
 
   /** Quotes only where needed, as PostgreSQL's quote_ident does. */

@@ -76,7 +76,7 @@ public final class Parser {
   }
 
   /**
-   * Parses a relation's name as {@code regclass} reads it, where a reserved word needs no quotes.
+   * Parses a relation's name as {@code regclass} reads it, where only spaces and dots need quotes.
    */
   public static QualifiedName parseRelationName(String text) {
     return parseRelationName(text, null);
@@ -84,21 +84,7 @@ public final class Parser {
 
   /** {@code database} is as for {@link #parse(String, String)}. */
   public static QualifiedName parseRelationName(String text, @Nullable String database) {
-    List<String> parts = new ArrayList<>();
-    try {
-      Tokens in = new Tokens(text, database);
-      do {
-        parts.add(in.label());
-      } while (in.accept("."));
-      if (in.at(Token.Kind.END)) {
-        return in.qualified(parts, 0);
-      }
-    } catch (SqlException e) {
-      if (e.state() != SqlState.SYNTAX_ERROR) {
-        throw e;
-      }
-    }
-    throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
+    return new Tokens("", database).qualified(Identifiers.split(text), 0);
   }
 
   private static <T> T whole(Tokens in, Function<Tokens, T> rule) {

@@ -47,14 +47,20 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
 
   @Override
   public String toText(Object value, Environment environment) {
+    List<?> array = (List<?>) value;
+    boolean plain = type.isVector() || array.isEmpty() || SqlArrays.lowerBound(array) == 1;
+    return (plain ? "" : "[0:" + (array.size() - 1) + "]=") + elements(array, environment);
+  }
+
+  private String elements(List<?> array, Environment environment) {
     StringJoiner out = type.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
     long count = 0;
-    for (Object item : (List<?>) value) {
+    for (Object item : array) {
       out.add(
           item == null
               ? "NULL"
               : SqlArrays.isSubArray(item)
-                  ? toText(item, environment)
+                  ? elements((List<?>) item, environment)
                   : quote(element.toText(item, environment)));
       Texts.checkLength(out.length());
       SqlArrays.expectElements(++count);

@@ -14,22 +14,25 @@ import turntable.sql.memory.Effort;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 
-/** Array values. Further dimensions are nested lists, and only a catalog's vectors start at 0. */
+/**
+ * Array values. Further dimensions are nested lists, and only a catalog's vectors, and what is made
+ * of them, start at 0.
+ */
 public final class SqlArrays {
   static final int MAX_DIMENSIONS = 6;
 
   /** A short string, and its place in a list or two. */
   private static final int ELEMENT_BYTES = 64;
 
-  private static final class ZeroBased extends AbstractList<Long> {
-    private final List<Long> elements;
+  private static final class ZeroBased extends AbstractList<@Nullable Object> {
+    private final List<?> elements;
 
-    ZeroBased(List<Long> elements) {
+    ZeroBased(List<?> elements) {
       this.elements = elements;
     }
 
     @Override
-    public Long get(int index) {
+    public @Nullable Object get(int index) {
       return elements.get(index);
     }
 
@@ -42,12 +45,19 @@ public final class SqlArrays {
   private SqlArrays() {}
 
   /** The value of an int2vector or an oidvector. */
-  public static List<Long> vector(List<Long> elements) {
+  public static List<?> vector(List<Long> elements) {
     return new ZeroBased(elements);
   }
 
   public static int lowerBound(List<?> array) {
     return array instanceof ZeroBased ? 0 : 1;
+  }
+
+  /** These elements, starting where the other array does. */
+  public static List<?> startingAs(List<?> other, List<?> elements) {
+    return other instanceof ZeroBased && !elements.isEmpty() && !isSubArray(elements.getFirst())
+        ? new ZeroBased(elements)
+        : of(elements);
   }
 
   /** Call it before making this many elements out of a text. It may wait for memory, or throw. */
@@ -100,7 +110,7 @@ public final class SqlArrays {
       bytes += size;
       WorkMemory.expect(bytes);
     }
-    return of(converted);
+    return startingAs(array, converted);
   }
 
   /** Makes the arrays, which must have one shape, the rows of a new outer dimension. */

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,11 @@ public final class Types {
           "tstzmultirange",
           "datemultirange",
           "cstring");
+
+  private static final Pattern PSEUDO_TYPES =
+      Pattern.compile(
+          "(event_)?trigger|internal|pg_ddl_command|(language|fdw|index_am|table_am|tsm)_handler"
+              + "|any(element|enum|compatible)?|any(compatible)?((non)?array|(multi)?range)");
 
   private Types() {}
 
@@ -204,6 +210,7 @@ public final class Types {
     SqlType type = BY_NAME.get(name);
     if (type == null) {
       throw KNOWN_BUT_MISSING.contains(name.startsWith("_") ? name.substring(1) : name)
+              || PSEUDO_TYPES.matcher(name).matches()
           ? SqlException.unsupported("type " + name)
           : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
     }

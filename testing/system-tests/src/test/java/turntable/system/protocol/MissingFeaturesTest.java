@@ -21,6 +21,8 @@ class MissingFeaturesTest {
         "CREATE TEMP SEQUENCE late OWNED BY NONE START 3",
         "SELECT COLLATION FOR ('a'::text)",
         "INSERT INTO t VALUES (1) ON CONFLICT (id int4_ops) DO NOTHING",
+        "SELECT 'fat rats' @@ 'rat'",
+        "SELECT 'trigger'::regtype",
         "SET seed = 0.5",
         "SELECT tsquery('a')",
         "SELECT timestamptz(current_date, localtime)",
