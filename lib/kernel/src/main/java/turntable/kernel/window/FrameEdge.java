@@ -45,8 +45,11 @@ record FrameEdge(
           case PRECEDING, FOLLOWING -> byOffset(chunk);
         };
     Shelf positions = chunk.newShelf(Form.LONGS, Chunk.MOVING_PAGES);
+    // As in PostgreSQL an edge never moves back, though a month from a later time may be earlier.
+    int reached = 0;
     for (int row = 0; row < chunk.size(); row++) {
-      positions.addInt(position.applyAsInt(row));
+      reached = Math.max(reached, position.applyAsInt(row));
+      positions.addInt(reached);
     }
     return positions;
   }
