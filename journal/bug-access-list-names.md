@@ -8,4 +8,4 @@
 
 **Test.** `cases/rights.txt`.
 
-**Independent try.** None was made.
+**Independent try.** Names with spaces, commas, slashes, quotes and accents are written as PostgreSQL writes them.

@@ -8,4 +8,4 @@
 
 **Test.** `cases/rights.txt`.
 
-**Independent try.** None was made.
+**Independent try.** Types, sequences and `current_schema` followed a grant and a revocation of `USAGE` through a group, also in a prepared statement.

@@ -8,4 +8,4 @@
 
 **Test.** `cases/rights.txt`.
 
-**Independent try.** None was made.
+**Independent try.** A failing check, `SET NOT NULL` and `DROP ... CASCADE` agreed with PostgreSQL, and showed no value.

@@ -8,4 +8,4 @@
 
 **Test.** `cases/rights.txt`.
 
-**Independent try.** None was made.
+**Independent try.** An identity, a serial column, an index, `SET SCHEMA` and `OWNER TO` of types and sequences agreed with PostgreSQL.

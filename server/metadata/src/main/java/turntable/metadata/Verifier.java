@@ -81,7 +81,9 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
    * exist.
    */
   public static Verifier decoy(String user, byte[] secret) {
-    byte[] noise = ScramFunctions.hmac(MECHANISM, secret, user.getBytes(UTF_8));
+    // A stranger chooses the name and sees the salt, so the key must have no other use.
+    byte[] ownKey = ScramFunctions.hmac(MECHANISM, secret, "decoy salts".getBytes(UTF_8));
+    byte[] noise = ScramFunctions.hmac(MECHANISM, ownKey, user.getBytes(UTF_8));
     byte[] key = ScramFunctions.hash(MECHANISM, noise);
     return new Verifier(ITERATIONS, Arrays.copyOf(noise, SALT_BYTES), new byte[key.length], key);
   }

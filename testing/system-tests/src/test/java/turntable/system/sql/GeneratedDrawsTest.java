@@ -7,16 +7,19 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Random statements with volatile calls, domains, ties and spills get PostgreSQL's answer on both
- * engines, and draw as many values. Scale the run with {@code -Dturntable.draws.statements}.
+ * engines, and draw as many values. Scale the run with {@code -Dturntable.draws.statements}, {@code
+ * .threads} and {@code .seed}.
  */
 class GeneratedDrawsTest {
   private static final int STATEMENTS = Integer.getInteger("turntable.draws.statements", 200);
+  private static final int FIRST_SEED = Integer.getInteger("turntable.draws.seed", 0);
   private static final int PER_SESSION = 500;
   private static final int MAX_FAILURES = 20;
 
@@ -33,6 +36,8 @@ class GeneratedDrawsTest {
 
   private final Set<String> failures = ConcurrentHashMap.newKeySet();
 
+  private final AtomicInteger done = new AtomicInteger();
+
   @Test
   void bothEnginesAnswerAndDrawAsPostgresDoes(@TempDir Path directory) throws Exception {
     Grammar grammar = new Grammar("draws-grammar.txt");
@@ -43,7 +48,7 @@ class GeneratedDrawsTest {
         Integer.getInteger("turntable.draws.threads", 2),
         20,
         directory,
-        () -> {});
+        () -> System.out.println("draws: " + done + " run, " + failures.size() + " failed"));
     assertThat(String.join("\n", failures)).isEmpty();
   }
 
@@ -53,13 +58,14 @@ class GeneratedDrawsTest {
       assertThat(result.expected().failed()).as(sql).isFalse();
       assertThat(result.verdict()).as("%s", result.report()).isEqualTo(ThreeWays.Verdict.SAME);
     }
-    Random random = new Random(session);
+    Random random = new Random(FIRST_SEED + session);
     int count = Math.min(PER_SESSION, STATEMENTS - session * PER_SESSION);
     for (int i = 0; i < count && failures.size() < MAX_FAILURES; i++) {
       String sql = grammar.generate("statement", 1 + random.nextInt(3), "x", random).text();
       ways.apply("SELECT setval('s', 1)");
       ThreeWays.Result answer = ways.attempt(sql);
       ThreeWays.Result draws = ways.apply("SELECT nextval('s')");
+      done.incrementAndGet();
       if (answer.expected().failed() || answer.verdict() != ThreeWays.Verdict.SAME) {
         failures.add(answer.report() + " " + answer.expected().state());
       } else if (draws.verdict() != ThreeWays.Verdict.SAME) {
