@@ -28,7 +28,7 @@ public sealed interface NamedType {
   record Row(long entryId, String name) implements NamedType {
     @Override
     public long oid() {
-      return ObjectIds.part(entryId, 0);
+      return ObjectIds.rowType(entryId);
     }
   }
 

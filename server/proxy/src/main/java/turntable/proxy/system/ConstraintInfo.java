@@ -13,7 +13,6 @@ import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.SqlType;
@@ -42,16 +41,16 @@ record ConstraintInfo(
     Stream<ConstraintInfo> keys =
         directory.dependents(table, 'i').flatMap(index -> Stream.ofNullable(key(table, index)));
     return Stream.concat(
-        Stream.concat(keys, ForeignKeyCatalogs.of(table, directory)), ofChecks(table));
+        Stream.concat(keys, ForeignKeyCatalogs.of(table, directory)), ofChecks(table, directory));
   }
 
   /** Those of a table or of a domain. */
-  static Stream<ConstraintInfo> ofChecks(RelationInfo table) {
+  static Stream<ConstraintInfo> ofChecks(RelationInfo table, Directory directory) {
     List<Definition.Check> checks = table.checks();
     return IntStream.range(0, checks.size())
         .mapToObj(i ->
             new ConstraintInfo(
-                ObjectIds.part(table.id(), i),
+                PartIds.ofCheck(table, i, directory),
                 table,
                 checks.get(i).name(),
                 'c',

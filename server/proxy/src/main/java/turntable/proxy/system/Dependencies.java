@@ -68,7 +68,7 @@ final class Dependencies {
   }
 
   private static long ruleOf(RelationInfo view) {
-    return ObjectIds.part(view.id(), 0);
+    return ObjectIds.rowType(view.id());
   }
 
   private static Stream<Row> rows(Seek seek) {
@@ -223,7 +223,7 @@ final class Dependencies {
   }
 
   private static Stream<Row> ofDefault(ColumnInfo column, Directory directory) {
-    long id = ObjectIds.part(column.relation().id(), column.column().id());
+    long id = PartIds.ofDefault(column, directory);
     return Stream.concat(
         Stream.of(
             onColumn(

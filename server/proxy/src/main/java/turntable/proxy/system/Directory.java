@@ -22,7 +22,6 @@ import turntable.sql.parse.RelationLiterals;
 import turntable.sql.parse.TokenEdits;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.show.Definitions;
@@ -132,7 +131,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   /** As {@link #holderOf}, but it may be an enum or a domain. */
   @Nullable RelationInfo definerOf(long oid) {
-    return entries.byId(ObjectIds.relationOf(oid)) instanceof Item item
+    return entries.byId(PartIds.holderOf(oid, this)) instanceof Item item
             && item.kind() == Entry.Kind.TYPE
             && entries.isHere(item)
         ? describe(item, 't')
@@ -145,7 +144,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
     return relation(
         item != null && item.kind() == Entry.Kind.CONSTRAINT
             ? item.foreignKey().child().tableId()
-            : ObjectIds.relationOf(oid));
+            : PartIds.holderOf(oid, this));
   }
 
   /** An index's table; any other relation itself. */

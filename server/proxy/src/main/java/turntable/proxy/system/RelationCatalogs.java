@@ -38,7 +38,7 @@ final class RelationCatalogs {
     add.accept(
         "pg_attrdef",
         new Contents<>(PER_RELATION, seek -> columns(seek).filter(ColumnInfo::hasDefault))
-            .with("oid", c -> ObjectIds.part(c.relation().id(), c.column().id()))
+            .with("oid", PartIds::ofDefault)
             .key("adrelid", Seek.Key.ID, c -> c.relation().id())
             .with("adnum", c -> c.column().id())
             .with("adbin", ColumnInfo::defaultText));
@@ -233,7 +233,9 @@ final class RelationCatalogs {
             seek ->
                 Stream.concat(
                     constraintsOf(seek),
-                    seek.directory().types().flatMap(type -> ConstraintInfo.ofChecks(type))))
+                    seek.directory()
+                        .types()
+                        .flatMap(type -> ConstraintInfo.ofChecks(type, seek.directory()))))
         .key("oid", Seek.Key.ID, ConstraintInfo::id)
         .key("conrelid", Seek.Key.ID, c -> c.table().domain() == null ? c.table().id() : 0)
         .with("contypid", c -> c.table().domain() == null ? 0 : c.table().id())

@@ -167,7 +167,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     return Optional.ofNullable(directory.definerOf(oid)).stream()
         .flatMap(relation ->
             relation.kind() == 't'
-                ? ConstraintInfo.ofChecks(relation)
+                ? ConstraintInfo.ofChecks(relation, directory)
                 : ConstraintInfo.of(directory.tableOf(relation), directory))
         .filter(constraint -> constraint.id() == oid)
         .map(constraint -> constraint.definition(pretty, directory))
