@@ -4,9 +4,8 @@
 
 **Cause.** The implicit commit, which reads a held cursor, ran under no limit. The comparison for a verified table made a cancellation of its own.
 
-**Fix.** The statement's clock covers its commit, and a comparison that a client waits for has the client's cancellation and memory limit. So `statement_timeout` now covers
-an implicit commit too, which in PostgreSQL it does not.
+**Fix.** The statement's clock covers its commit, and a comparison that a client waits for has the client's cancellation and memory limit.
 
 **Test.** `RoleLimitsTest.aTimeLimitCoversPlanningTheCommitAndAComparison`.
 
-**Independent try.** It found no way round, and confirmed that difference from PostgreSQL.
+**Independent try.** It found no way round, but [a difference from PostgreSQL](bug-timeout-covers-commit.md).

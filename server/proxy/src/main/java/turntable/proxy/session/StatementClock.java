@@ -21,6 +21,10 @@ final class StatementClock {
 
   private boolean limited;
   private long leftNanos;
+
+  /** How much longer the role's time limit is than the one that runs. Negative if there is none. */
+  private long beyondTimeoutNanos;
+
   private long resumedAt;
   private boolean running;
   private @Nullable Future<?> alarm;
@@ -45,7 +49,19 @@ final class StatementClock {
     pause();
     leftNanos = TimeUnit.MILLISECONDS.toNanos(settings.statementMillis());
     limited = leftNanos > 0;
+    beyondTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.timeLimitMillis()) - leftNanos;
     resume(settings);
+  }
+
+  /** For a commit, which the role's time limit covers and statement_timeout does not. */
+  void endTimeout() {
+    if (alarm != null && beyondTimeoutNanos != 0) {
+      disarm();
+      limited = beyondTimeoutNanos > 0;
+      leftNanos += beyondTimeoutNanos;
+      beyondTimeoutNanos = 0;
+      arm();
+    }
   }
 
   /** Throws for a cancel that came too late for the last statement of those sent together. */
@@ -62,12 +78,16 @@ final class StatementClock {
   }
 
   void pause() {
+    disarm();
+    running = false;
+  }
+
+  private void disarm() {
     if (alarm != null) {
       alarm.cancel(false);
       alarm = null;
       leftNanos -= System.nanoTime() - resumedAt;
     }
-    running = false;
   }
 
   void resume(Values settings) {
@@ -75,9 +95,13 @@ final class StatementClock {
       return;
     }
     running = true;
-    Cancellation own = new Cancellation(settings.terms().forSession(processId));
-    cancellation = own;
+    cancellation = new Cancellation(settings.terms().forSession(processId));
+    arm();
+  }
+
+  private void arm() {
     if (limited) {
+      Cancellation own = cancellation;
       resumedAt = System.nanoTime();
       alarm =
           timer.schedule(

@@ -25,6 +25,7 @@ public final class Values {
   private final @Nullable Engine forcedEngine;
   private final boolean resultCache;
   private final long statementMillis;
+  private final long timeLimitMillis;
   private final long idleMillis;
   private final Terms terms;
   private final boolean traced;
@@ -44,8 +45,9 @@ public final class Values {
     String engine = get(Settings.ENGINE);
     forcedEngine = engine.equals("auto") ? null : Engine.valueOf(engine.toUpperCase(Locale.ROOT));
     resultCache = isOn(Settings.RESULT_CACHE);
+    timeLimitMillis = millis(Settings.TIME_LIMIT);
     statementMillis =
-        LongStream.of(millis(Settings.STATEMENT_TIMEOUT), millis(Settings.TIME_LIMIT))
+        LongStream.of(millis(Settings.STATEMENT_TIMEOUT), timeLimitMillis)
             .filter(limit -> limit > 0)
             .min()
             .orElse(0);
@@ -106,6 +108,11 @@ public final class Values {
   /** Zero for no limit. */
   public long statementMillis() {
     return statementMillis;
+  }
+
+  /** The role's limit alone, or zero. */
+  public long timeLimitMillis() {
+    return timeLimitMillis;
   }
 
   /** Zero for no limit. */
