@@ -340,7 +340,7 @@ public final class FleetDispatcher implements Dispatcher {
                   .writer(head.route().engine() == Engine.A ? Engine.B : Engine.A, tableId);
       try {
         if (node != null) {
-          return Transport.await(
+          return Links.awaitUnlessCancelled(
                   links
                       .transport()
                       .call(

@@ -10,13 +10,16 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.Futures;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 
 /** What every part of a dispatcher uses to reach the rest of the cluster. */
 record Links(
@@ -45,13 +48,30 @@ record Links(
   ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
     budget.requireTime();
     try {
-      ReadPoint point = Transport.await(catalog.readPoint(tableIds, budget.deadline()));
+      ReadPoint point = awaitUnlessCancelled(catalog.readPoint(tableIds, budget.deadline()));
       positions.note(point);
       written.forgetMoved(tableIds, point);
       return point;
     } catch (RpcException failure) {
       throw unreachable(failure);
     }
+  }
+
+  /**
+   * For a question that changes nothing. A cancel counts only once the answer is long overdue, so
+   * that a cancelled statement can still tidy up.
+   */
+  static <T> T awaitUnlessCancelled(CompletableFuture<T> answer) {
+    EagerThreads.awaitBriefly(answer);
+    long slice = TimeLimits.SILENCE.toNanos();
+    for (; !Futures.awaitFor(answer, slice); slice = Exchange.SLICE_NANOS) {
+      try {
+        Effort.pause();
+      } catch (Effort.Stopped stopped) {
+        throw stopped.reason();
+      }
+    }
+    return Transport.await(answer);
   }
 
   private static SqlException unreachable(RpcException failure) {

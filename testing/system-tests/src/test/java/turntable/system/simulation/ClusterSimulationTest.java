@@ -105,6 +105,7 @@ class ClusterSimulationTest {
             "140 reads of one snapshot, slow link: 40001 in time, n = 0",
             "2,000 writes, calm: done later, n = 2000",
             "500 writes, busy: done later, n = 500",
+            "timeout with no catalog: 57014 after 1 s",
             "lock through waves: away 55P03, back 55P03, away 55P03, back 55P03, n = 1");
   }
 

@@ -24,7 +24,18 @@ public final class Waits {
         bed -> send(bed, "BEGIN ISOLATION LEVEL REPEATABLE READ", READ, 140, 90));
     Scenarios.play(arguments, "2,000 writes, calm", bed -> send(bed, "", INCREMENT, 2_000, 6));
     Scenarios.play(arguments, "500 writes, busy", bed -> send(bed, "", INCREMENT, 500, 20));
+    Scenarios.play(arguments, "timeout with no catalog", Waits::timeOutWithNoCatalog);
     Scenarios.play(arguments, "lock through waves", Waits::lockThroughWaves);
+  }
+
+  private static String timeOutWithNoCatalog(Testbed bed) {
+    Client client = bed.client(1);
+    Scenarios.createCounter(client, "t");
+    client.run("SET statement_timeout = 1500");
+    bed.cluster().members.keySet().forEach(Box::kill);
+    long start = bed.world().now();
+    String outcome = bed.meanwhile(() -> client.run(READ).number()).join();
+    return outcome + " after " + (bed.world().now() - start) / 1_000_000_000 + " s";
   }
 
   /** A table leaves its writer and comes back, twice, while a transaction has a row of it. */
