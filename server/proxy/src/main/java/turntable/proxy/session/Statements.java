@@ -189,6 +189,10 @@ final class Statements {
 
   /** Whatever can fail comes first, and ends the transaction if it does. */
   private void commit() {
+    // PostgreSQL builds an index within a statement, and so under its time-out.
+    if (transaction.newlyIndexed().isEmpty()) {
+      session.clock().endTimeout();
+    }
     try {
       queries.foreignKeys().beforeCommit();
       for (Portal held : session.portals().toHold()) {
