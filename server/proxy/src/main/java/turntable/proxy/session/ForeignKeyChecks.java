@@ -72,6 +72,9 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
       Result result = writes.apply(enforcer);
       enforcer.finishStatement();
       if (alone) {
+        if (!transaction.checks().waiting().isEmpty()) {
+          session.clock().endTimeout();
+        }
         enforcer.runDeferred(true);
         transaction.commitWork();
       }
