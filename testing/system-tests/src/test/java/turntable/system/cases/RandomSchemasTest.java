@@ -1,14 +1,13 @@
 package turntable.system.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static turntable.system.cases.RandomSchema.NAME;
-import static turntable.system.cases.RandomSchema.RELATIONS;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -19,37 +18,20 @@ import org.junit.jupiter.params.provider.MethodSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.Server;
-import turntable.system.transactions.Client;
 
 /**
- * Builds a schema at random and changes it. After each change, PostgreSQL must have the same
- * objects and rows, and at the end so must a dump that is restored into it. {@code -Dschemas=N}
- * runs N seeds, from {@code -Dschemas.first}.
+ * Builds a schema at random and changes it, in and out of transactions, while its tables move.
+ * After each change, PostgreSQL must have the same objects and rows. At the end so must both
+ * engines, their reads by index, and a dump that is restored into it. {@code -Dschemas=N} runs N
+ * seeds, from {@code -Dschemas.first}.
  */
 class RandomSchemasTest {
-  private static final int ADDITIONS = 30;
-  private static final int STEPS = 60;
-
-  /** A partition has no entries for the copies of its table's foreign keys. */
-  private static final List<String> OBJECTS =
-      List.of(
-          "SELECT " + NAME + ", relkind" + RELATIONS + " AND relkind NOT IN ('i', 'I')",
-          "SELECT indrelid::regclass::text, indisunique, pg_get_indexdef(indexrelid, 2, false), count(*) FROM pg_index WHERE indrelid IN (SELECT c.oid"
-              + RELATIONS
-              + ") GROUP BY 1, 2, 3",
-          RandomSchema.TYPES,
-          "SELECT table_name, column_name, is_identity, is_generated, CASE WHEN column_default LIKE 'nextval%' THEN column_default ELSE (column_default IS NULL)::text END"
-              + " FROM information_schema.columns WHERE table_schema IN ('public', 's1', 's2', 's3')",
-          "SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE conrelid IN (SELECT c.oid"
-              + RELATIONS
-              + " AND NOT relispartition) AND conparentid = 0",
-          "SELECT objid::regclass::text, refobjid::regclass::text, attname, deptype FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid"
-              + " WHERE classid = 'pg_class'::regclass AND objid IN (SELECT c.oid"
-              + RELATIONS
-              + " AND relkind = 'S')");
+  private static final int ADDITIONS = 40;
+  private static final int STEPS = 80;
 
   private static Postgres postgres;
   private static EmbeddedCluster cluster;
+  private static volatile boolean usedAnIndex;
 
   @BeforeAll
   static void start(@TempDir Path directory) {
@@ -60,91 +42,174 @@ class RandomSchemasTest {
   @AfterAll
   static void stop() {
     Stream.of(postgres, cluster).forEach(Server::close);
+    assertThat(usedAnIndex).as("some read used an index").isTrue();
   }
 
   static LongStream seeds() {
     long first = Long.getLong("schemas.first", 1);
-    return LongStream.range(first, first + Long.getLong("schemas", 8));
+    return LongStream.range(first, first + Long.getLong("schemas", 24));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void keepsWhatPostgresKeeps(long seed, @TempDir Path directory) throws SQLException {
-    try (Database oracle = new Database(postgres, "random");
-        Database tested = new Database(cluster, "random");
-        Database restored = new Database(postgres, "restored")) {
-      RandomSchema schema = new RandomSchema(seed, oracle.client);
-      StringBuilder script = new StringBuilder();
-      for (int step = 0; step <= STEPS; step++) {
-        String sql =
-            step == 0 ? "CREATE SCHEMA s1; CREATE SCHEMA s2" : schema.next(step > ADDITIONS);
-        String answer = tested.client.run(sql);
-        String expected = answer.equals("error 0A000") ? answer : oracle.client.run(sql);
-        script.append("\n%s; -- %s".formatted(sql, answer));
-        // Where a statement has several faults, either may be reported.
-        if (!(answer.startsWith("error") && expected.startsWith("error"))
-            || answer.startsWith("error XX")) {
-          assertThat(answer).as("seed %d:%s", seed, script).isEqualTo(expected);
-        }
-        if (step >= ADDITIONS && !answer.startsWith("error")) {
-          requireSame(tested, oracle, "rpvm", "seed " + seed + ":" + script);
-        }
-      }
+    try (Database oracle = new Database(postgres, "random" + seed);
+        Database tested = new Database(cluster, "random" + seed);
+        Database restored = new Database(postgres, "restored" + seed)) {
+      Script script = new Script(seed, tested, oracle);
+      script.play();
       String dump = directory.resolve("dump.sql").toString();
-      cluster.client(Postgres.BIN + "/pg_dump", "-O", "-f", dump, "random").checked();
-      assertThat(postgres.client("psql", "-Xq", "-o/dev/null", "-f", dump, "restored").checked())
-          .as("seed %d:%s", seed, script)
+      cluster.client(Postgres.BIN + "/pg_dump", "-O", "-f", dump, tested.name).checked();
+      assertThat(postgres.client("psql", "-Xq", "-o/dev/null", "-f", dump, restored.name).checked())
+          .as(script::toString)
           .isEmpty();
       // A restore fills materialized views anew, so only tables have the same rows.
-      requireSame(restored, oracle, "rp", "the dump of seed " + seed + ":" + script);
+      script.log.append("\n-- restored");
+      script.requireSame(restored, Database::contents, "rp");
     }
   }
 
-  private static void requireSame(Database tested, Database oracle, String kinds, String script) {
-    List<String> seen = tested.contents(kinds);
-    List<String> expected = oracle.contents(kinds);
-    assertThat(seen.stream().filter(line -> !expected.contains(line)))
-        .as(script)
-        .containsExactlyElementsOf(expected.stream().filter(line -> !seen.contains(line)).toList());
-  }
+  private static final class Script {
+    private final Database tested;
+    private final Database oracle;
+    private final Choices pick;
+    final StringBuilder log = new StringBuilder();
+    private boolean inTransaction;
 
-  private static final class Database implements AutoCloseable {
-    private final Server server;
-    private final String name;
-    final Client client;
-
-    Database(Server server, String name) throws SQLException {
-      this.server = server;
-      this.name = name;
-      administer("CREATE DATABASE " + name);
-      client = new Client(server.endpoint().connect(Map.of("PGDBNAME", name)));
+    Script(long seed, Database tested, Database oracle) {
+      this.tested = tested;
+      this.oracle = oracle;
+      pick = new Choices(seed, oracle.client);
+      log.append("seed " + seed + ":");
     }
 
-    private void administer(String sql) throws SQLException {
-      try (Client admin = new Client(server.connect())) {
-        admin.must(sql);
+    void play() {
+      RandomSchema schema = new RandomSchema(pick);
+      run("CREATE SCHEMA s1; CREATE SCHEMA s2");
+      for (int step = 1; step <= STEPS; step++) {
+        if (pick.below(inTransaction ? 4 : 10) == 0) {
+          beginOrEnd();
+        } else if (!inTransaction && pick.below(5) == 0) {
+          moveOrFlush();
+        }
+        String sql = schema.next(step > ADDITIONS);
+        if (attempt(sql) && step >= ADDITIONS) {
+          // A view may fail on both sides.
+          inTransaction("SAVEPOINT s");
+          requireSame(
+              tested,
+              sql.matches("(CREATE|ALTER|DROP) .*") ? Database::contents : Database::rowsOf,
+              "rpvm");
+          inTransaction("ROLLBACK TO s");
+        }
+        if (step == ADDITIONS) {
+          lookUp();
+        }
+      }
+      if (inTransaction) {
+        beginOrEnd();
+      }
+      for (String engine : List.of("a", "b")) {
+        here("SET turntable.engine = " + engine);
+        requireSame(tested, Database::rowsOf, "rpvm");
+        lookUp();
+        here("VACUUM");
       }
     }
 
-    List<String> contents(String kinds) {
-      List<String> lines = new ArrayList<>();
-      OBJECTS.forEach(query -> lines.addAll(rows(query)));
-      for (String relation :
-          rows("SELECT " + NAME + RELATIONS + " AND strpos('" + kinds + "', relkind::text) > 0")) {
-        lines.add(relation + ": " + rows("TABLE " + relation));
+    private void beginOrEnd() {
+      run(inTransaction ? pick.one("COMMIT", "COMMIT", "COMMIT", "ROLLBACK") : "BEGIN");
+      inTransaction = !inTransaction;
+      if (!inTransaction) {
+        alignSequences();
       }
-      return lines;
     }
 
-    private List<String> rows(String query) {
-      String rows = client.run(query);
-      return rows.isEmpty() ? List.of() : Stream.of(rows.split(", ", -1)).sorted().toList();
+    private void moveOrFlush() {
+      List<String> tables = oracle.relations("rp");
+      if (!tables.isEmpty()) {
+        here(
+            pick.one(
+                    "VACUUM %s",
+                    "ALTER TABLE %s SET ENGINE a",
+                    "ALTER TABLE %s SET ENGINE b",
+                    "ALTER TABLE %s SET ENGINE b")
+                .formatted(tables.get(pick.below(tables.size()))));
+      }
+    }
+
+    private void inTransaction(String sql) {
+      if (inTransaction) {
+        run(sql);
+      }
+    }
+
+    private boolean attempt(String sql) {
+      inTransaction("SAVEPOINT s");
+      boolean done = run(sql);
+      if (!done) {
+        inTransaction("ROLLBACK TO s");
+        if (!sql.startsWith("CREATE") && !sql.startsWith("DROP")) {
+          alignSequences();
+        }
+      }
+      return done;
+    }
+
+    /** Nothing fixes how many values a statement has drawn by the time that it fails. */
+    private void alignSequences() {
+      for (String sequence : oracle.relations("S")) {
+        String state = oracle.client.must("SELECT last_value, is_called FROM " + sequence);
+        if (!tested.client.must("SELECT last_value, is_called FROM " + sequence).equals(state)) {
+          here("SELECT setval('%s', %s')".formatted(sequence, state.replace("|", ", '")));
+        }
+      }
+    }
+
+    private void here(String sql) {
+      log.append("\n" + sql + "; -- here");
+      assertThat(tested.client.run(sql)).as(this::toString).doesNotStartWith("error");
+    }
+
+    private boolean run(String sql) {
+      String answer = tested.client.run(sql);
+      String expected = answer.equals("error 0A000") ? answer : oracle.client.run(sql);
+      log.append("\n%s; -- %s".formatted(sql, answer));
+      // Where a statement has several faults, either may be reported.
+      if (!(answer.startsWith("error") && expected.startsWith("error"))
+          || answer.startsWith("error XX")) {
+        assertThat(answer).as(this::toString).isEqualTo(expected);
+      }
+      return !answer.startsWith("error");
+    }
+
+    private void lookUp() {
+      if (inTransaction) {
+        beginOrEnd();
+      }
+      for (String read : oracle.lookUps()) {
+        List<String> expected = oracle.rows(read);
+        assertThat(tested.rows(read)).as(() -> this + "\n" + read).isEqualTo(expected);
+        if (!usedAnIndex && tested.client.run("EXPLAIN " + read).contains("Index on")) {
+          usedAnIndex = true;
+        }
+      }
+    }
+
+    void requireSame(
+        Database other, BiFunction<Database, List<String>, List<String>> lines, String kinds) {
+      List<String> relations = oracle.relations(kinds);
+      Set<String> seen = new HashSet<>(lines.apply(other, relations));
+      Set<String> expected = new HashSet<>(lines.apply(oracle, relations));
+      assertThat(seen.stream().filter(line -> !expected.contains(line)).sorted().limit(10))
+          .as(this::toString)
+          .containsExactlyElementsOf(
+              expected.stream().filter(line -> !seen.contains(line)).sorted().limit(10).toList());
     }
 
     @Override
-    public void close() throws SQLException {
-      client.close();
-      administer("DROP DATABASE " + name + " WITH (FORCE)");
+    public String toString() {
+      return log.toString();
     }
   }
 }
