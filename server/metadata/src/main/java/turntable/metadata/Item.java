@@ -123,6 +123,10 @@ public final class Item {
     return decoded() instanceof Rel rel ? rel.partitioning() : null;
   }
 
+  public boolean isUnlogged() {
+    return decoded() instanceof Rel rel && rel.options().contains(Rel.UNLOGGED);
+  }
+
   public boolean isMaterialized() {
     return decoded() instanceof Rel rel && rel.source() != null;
   }

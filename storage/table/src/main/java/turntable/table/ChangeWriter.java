@@ -19,6 +19,9 @@ public interface ChangeWriter extends AutoCloseable {
   /** After UNIQUE_VIOLATION, the greater id of the two rows. */
   long duplicateId();
 
+  /** After UNIQUE_VIOLATION, the key that they share. */
+  Object[] duplicateKey();
+
   @Override
   void close();
 }

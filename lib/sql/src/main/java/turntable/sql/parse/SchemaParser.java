@@ -49,8 +49,8 @@ final class SchemaParser {
     boolean scoped = !in.acceptAny("global", "local").isEmpty();
     boolean temporary =
         !(scoped ? in.expectAny("temp", "temporary") : in.acceptAny("temp", "temporary")).isEmpty();
-    // An unlogged table only gives up durability, so it is made as an ordinary one.
-    if (!temporary && in.accept("unlogged")) {
+    boolean unlogged = !temporary && in.accept("unlogged");
+    if (unlogged) {
       if (!in.at("table") && !in.at("sequence")) {
         throw Tokens.syntaxError("only tables and sequences can be unlogged", in.position());
       }
@@ -65,7 +65,7 @@ final class SchemaParser {
       throw otherObject(in, "CREATE");
     }
     return switch (kind(in, "CREATE")) {
-      case TABLE -> TableParser.createTable(in, temporary);
+      case TABLE -> TableParser.createTable(in, temporary, unlogged);
       case VIEW -> view(in, orReplace, temporary);
       case INDEX -> index(in, unique);
       case SEQUENCE -> {
@@ -79,6 +79,7 @@ final class SchemaParser {
             new CreateSequence(
                 name,
                 temporary,
+                unlogged,
                 ifNotExists,
                 options,
                 in.accept("owned", "by") ? owningColumn(in) : null);
@@ -97,7 +98,8 @@ final class SchemaParser {
       case SCHEMA -> schema(in);
       case MATERIALIZED_VIEW -> {
         if (temporary
-            || !(TableParser.createTable(in, false) instanceof SchemaChange.CreateTableAs table)) {
+            || !(TableParser.createTable(in, false, false)
+                instanceof SchemaChange.CreateTableAs table)) {
           throw in.unexpected();
         }
         yield new SchemaChange.CreateMaterializedView(table);
@@ -217,7 +219,7 @@ final class SchemaParser {
 
   /** In ALTER COLUMN each option but RESTART comes after a SET. */
   static ChangeSequence sequenceChange(Tokens in) {
-    String name = null;
+    QualifiedName name = null;
     TypeName type = null;
     Restart restart = null;
     Set<String> stated = new HashSet<>();
@@ -256,7 +258,7 @@ final class SchemaParser {
                         : null);
         case "sequence" -> {
           in.expect("name");
-          name = in.qualifiedName().name();
+          name = in.qualifiedName();
         }
         default -> {
           in.acceptAny("with", "by");

@@ -28,7 +28,7 @@ final class SelectInto {
     in.accept("table");
     var header =
         new SchemaChange.TableHeader(
-            in.qualifiedName(), temporary, false, List.of(), SchemaChange.OnCommit.UNSTATED);
+            in.qualifiedName(), temporary, false, false, List.of(), SchemaChange.OnCommit.UNSTATED);
     String text =
         in.atStatementEnd()
             ? head

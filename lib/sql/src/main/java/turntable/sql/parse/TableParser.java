@@ -51,7 +51,7 @@ final class TableParser {
 
   private TableParser() {}
 
-  static SchemaChange createTable(Tokens in, boolean temporary) {
+  static SchemaChange createTable(Tokens in, boolean temporary, boolean unlogged) {
     boolean ifNotExists = SchemaParser.ifNotExists(in);
     QualifiedName name = in.qualifiedName();
     in.refuse("a typed table", "of");
@@ -61,11 +61,11 @@ final class TableParser {
       SchemaChange.PartitionBound bound = PartitionParser.bound(in);
       SchemaChange.PartitionBy by = PartitionParser.partitionBy(in);
       return new SchemaChange.CreatePartition(
-          header(in, name, temporary, ifNotExists), parent, bound, by);
+          header(in, name, temporary, unlogged, ifNotExists), parent, bound, by);
     }
     if (!in.at("(") || (in.peek(1).isName() && (in.peek(2).is(",") || in.peek(2).is(")")))) {
       List<String> names = in.columnNames();
-      TableHeader header = header(in, name, temporary, ifNotExists);
+      TableHeader header = header(in, name, temporary, unlogged, ifNotExists);
       in.expect("as");
       in.refuse("CREATE TABLE AS EXECUTE", "execute");
       Sourced<Query> query = in.sourced(QueryParser::query);
@@ -89,11 +89,11 @@ final class TableParser {
     in.expect(")");
     SchemaChange.PartitionBy by = PartitionParser.partitionBy(in);
     return new CreateTable(
-        header(in, name, temporary, ifNotExists), columns, constraints, likes, by);
+        header(in, name, temporary, unlogged, ifNotExists), columns, constraints, likes, by);
   }
 
   private static TableHeader header(
-      Tokens in, QualifiedName name, boolean temporary, boolean ifNotExists) {
+      Tokens in, QualifiedName name, boolean temporary, boolean unlogged, boolean ifNotExists) {
     in.refuse("table inheritance", "inherits");
 
     if (!in.accept("using", "heap")) {
@@ -111,7 +111,7 @@ final class TableParser {
       }
     }
     tablespace(in);
-    return new TableHeader(name, temporary, ifNotExists, storage, onCommit);
+    return new TableHeader(name, temporary, unlogged, ifNotExists, storage, onCommit);
   }
 
   private static List<Option> storageOptions(Tokens in) {

@@ -46,6 +46,9 @@ public sealed interface StoredObject {
     public static final String ROW_SECURITY = "row security";
     public static final String FORCED_ROW_SECURITY = "forced row security";
 
+    /** It is only shown: such a relation is as durable as any. */
+    public static final String UNLOGGED = "unlogged";
+
     public static final String UNPOPULATED = "unpopulated";
     private static final String REGROUPED = "regrouped ";
     public static final String MERGE_INCREMENTS = "merge_increments";

@@ -35,13 +35,14 @@ public sealed interface SchemaChange extends Statement {
   record TableHeader(
       QualifiedName name,
       boolean temporary,
+      boolean unlogged,
       boolean ifNotExists,
       List<Statement.Option> storage,
       OnCommit onCommit) {}
 
   /** A null means that the option was not stated, or was NO MINVALUE or NO MAXVALUE. */
   record SequenceOptions(
-      @Nullable String name,
+      @Nullable QualifiedName name,
       @Nullable TypeName type,
       @Nullable Long start,
       @Nullable Long increment,
@@ -170,6 +171,7 @@ public sealed interface SchemaChange extends Statement {
   record CreateSequence(
       QualifiedName name,
       boolean temporary,
+      boolean unlogged,
       boolean ifNotExists,
       SequenceOptions options,
       @Nullable ColumnOf owner)

@@ -3,14 +3,15 @@ package turntable.engine.write;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.lock.PackedValues;
 import turntable.engine.write.lock.RowKey;
+import turntable.engineapi.Offender;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
@@ -126,7 +127,8 @@ public final class Constraints {
       checkConditions(run, rows.subList(rows.size() / 2, rows.size()), before + rows.size() / 2);
     }
     if (name.startsWith(Definition.Check.OF_PARTITION)) {
-      throw failingRow(run, SqlState.CHECK_VIOLATION, name.substring(1), rows.getFirst(), before);
+      throw Offender.remove(
+          failingRow(run, SqlState.CHECK_VIOLATION, name.substring(1), rows.getFirst(), before));
     }
     throw failingRow(
             run,
@@ -158,7 +160,13 @@ public final class Constraints {
             .mapToObj(i -> text(run, i, row[i]))
             .collect(Collectors.joining(", "));
     return run.blame(
-        violation(run, state, message, "Failing row contains (" + values + ")."), before);
+        violation(
+            run,
+            state,
+            message,
+            "Failing row contains (" + values + ").",
+            Arrays.asList(row).subList(0, run.layout().columns())),
+        before);
   }
 
   public static SqlException duplicate(WriteRun run, RowKey key) {
@@ -176,14 +184,21 @@ public final class Constraints {
             run,
             SqlState.UNIQUE_VIOLATION,
             "duplicate key value violates unique constraint \"" + name + "\"",
-            "Key (" + names + ")=(" + values + ") already exists.")
+            "Key (" + names + ")=(" + values + ") already exists.",
+            IntStream.range(0, parts.size()).<@Nullable Object>mapToObj(key.values()::get).toList())
         .with('n', name);
   }
 
   private static SqlException violation(
-      WriteRun run, SqlState state, String message, String detail) {
-    return new SqlException(
-        state, message, Map.of('D', detail, 's', run.table().schema(), 't', run.table().name()));
+      WriteRun run, SqlState state, String message, String detail, List<@Nullable Object> values) {
+    return inTable(run, new SqlException(state, message).with('D', detail), values);
+  }
+
+  /** {@code values} are as {@link Offender} has them. */
+  public static SqlException inTable(
+      WriteRun run, SqlException violation, List<@Nullable Object> values) {
+    SqlException named = violation.with('s', run.table().schema()).with('t', run.table().name());
+    return run.layout().definition().isPartitioned() ? Offender.add(named, values) : named;
   }
 
   private static String text(WriteRun run, int column, @Nullable Object value) {

@@ -61,7 +61,7 @@ final class Constraints {
         if (table.partitioning() != null) {
           PartitionUpkeep.requireInherited(check, table);
         }
-        if (anyRow(table, "NOT (" + check.expression() + "\n)")) {
+        if (isBroken(check, table, written.notValid())) {
           throw written.notValid()
               ? SqlException.unsupported("a NOT VALID check that some rows break")
               : new SqlException(
@@ -165,6 +165,18 @@ final class Constraints {
         adopt.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
         shape,
         false);
+  }
+
+  /** With {@code notValid}, a row on which it fails counts as one that breaks it. */
+  private boolean isBroken(Definition.Check check, Item table, boolean notValid) {
+    try {
+      return anyRow(table, "NOT (" + check.expression() + "\n)");
+    } catch (SqlException failure) {
+      if (notValid && failure.state().code().startsWith("22")) {
+        return true;
+      }
+      throw failure;
+    }
   }
 
   /** Its rows were tested when it was added. */
@@ -279,6 +291,25 @@ final class Constraints {
                 .stream()
                 .anyMatch(read -> read.id() == column.id()))
         .toList();
+  }
+
+  /** Leaves out those that read it only as part of a whole row, which do without it. */
+  List<Definition.Check> checksNaming(Item table, TableColumn column) {
+    TableDraft rest = TableDraft.of(editor, table);
+    rest.removeColumn(column);
+    return checksOn(table, column).stream()
+        .filter(check ->
+            !WholeRows.areIn(check.expression(), table.table()) || !binds(check, rest.relation()))
+        .toList();
+  }
+
+  private boolean binds(Definition.Check check, Relation table) {
+    try {
+      Binder.checkConstraint(Parser.parseExpression(check.expression()), table, workspace.names());
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   /**

@@ -11,7 +11,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.Collations;
-import turntable.sql.bind.DomainCast;
+import turntable.sql.bind.RowExpression;
 import turntable.sql.bind.SequenceCalls;
 import turntable.sql.bind.TypeMentions;
 import turntable.sql.function.ScalarFunction;
@@ -164,19 +164,19 @@ final class Domains {
 
   private Definition.Check check(NamedType.Domain domain, SchemaChange.CheckConstraint written) {
     Relation row = new Relation(0, domain.schema(), domain.name(), domain.asTable());
-    Binder.checkConstraint(written.condition().tree(), row, editor.workspace().names());
-    String text = editor.storedText().ofExpression(written.condition().text(), row, SqlType.BOOL);
-    if (!TypeMentions.in(Parser.parseExpression(text)).stream()
-        .allMatch(name -> isOfBase(name, domain))) {
-      throw otherType();
-    }
     if (Exprs.any(
-        DomainCast.condition(text, domain),
+        RowExpression.of(written.condition().tree(), true, row, editor.workspace().names()).value(),
         node ->
             node instanceof Expr.Call call
                 && call.function().volatility().compareTo(ScalarFunction.Volatility.STABLE) > 0)) {
       throw SqlException.unsupported("a domain's check that is volatile or reads the session");
     }
+    String text = editor.storedText().ofExpression(written.condition().text(), row, SqlType.BOOL);
+    if (!TypeMentions.in(Parser.parseExpression(text)).stream()
+        .allMatch(name -> isOfBase(name, domain))) {
+      throw otherType();
+    }
+
     String name =
         written.name() != null
             ? written.name()

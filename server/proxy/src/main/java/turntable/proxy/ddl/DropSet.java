@@ -249,6 +249,12 @@ final class DropSet {
 
   private void visitIndex(Part.Whole whole) {
     StoredObject.Index index = Indexes.index(whole.item());
+    Item table = editor.get(index.tableId());
+    if (table.partition() != null) {
+      PartitionTree tree = PartitionTree.of(table, entries);
+      belong(
+          tree.children(table).stream().flatMap(child -> tree.twin(whole.item(), child).stream()));
+    }
     need(
         entries
             .foreignKeysTo(index.tableId())
@@ -272,7 +278,7 @@ final class DropSet {
         entries
             .foreignKeysFrom(table.id())
             .filter(key -> key.foreignKey().child().columnIds().contains(id)));
-    constraints.checksOn(table, column).stream()
+    constraints.checksNaming(table, column).stream()
         .filter(check -> !check.name().equals(Definition.Check.OF_INDEXES))
         .forEach(check -> belongs(new Part.Check(table, check.name())));
     constraints

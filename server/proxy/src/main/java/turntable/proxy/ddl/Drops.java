@@ -36,6 +36,11 @@ public final class Drops {
       }
       if (item.object() instanceof StoredObject.Index index) {
         requireFree(item, index, editor);
+        if (drop.concurrently() && editor.get(index.tableId()).partitioning() != null) {
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "cannot drop partitioned index \"" + item.name() + "\" concurrently");
+        }
       }
     }
     DropSet set = new DropSet(named.stream().<Part>map(Part.Whole::new).toList(), editor);

@@ -59,7 +59,8 @@ final class ForeignKeys {
                   .formatted(table.name(), parent.name()))
           .with('D', "This feature is not yet supported on partitioned tables.");
     }
-    if (editor.isTemporary(table) != editor.isTemporary(parent)) {
+    if (editor.isTemporary(table) != editor.isTemporary(parent)
+        || (parent.isUnlogged() && !table.isUnlogged())) {
       String kind = editor.isTemporary(table) ? "temporary" : "permanent";
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
@@ -198,7 +199,16 @@ final class ForeignKeys {
       requireComparable(link.child().columns().get(i), link.parent().columns().get(i), item.name());
     }
     if (rows) {
-      requireParents(link);
+      requireParents(link, link.child().sqlName());
+    }
+  }
+
+  /**
+   * The rows of a new partition are checked now, even under a key that is deferred or turned off.
+   */
+  void requireParents(Item table, Item partition) {
+    for (Item key : editor.entries().foreignKeysFrom(table.id()).toList()) {
+      requireParents(Link.of(key, editor.entries()), editor.entries().sqlName(partition));
     }
   }
 
@@ -206,13 +216,17 @@ final class ForeignKeys {
     SqlType from = child.type().unmodified();
     SqlType to = parent.type().unmodified();
     boolean scalars = !from.array() && !to.array();
-    if (from.equals(to)
-        || (scalars
-            && FAMILIES.stream()
-                .anyMatch(family -> family.contains(from.kind()) && family.contains(to.kind())))) {
+    boolean noOperator = isDomainOverEnum(child.type()) || isDomainOverEnum(parent.type());
+    if (!noOperator
+        && (from.equals(to)
+            || (scalars
+                && FAMILIES.stream()
+                    .anyMatch(
+                        family -> family.contains(from.kind()) && family.contains(to.kind()))))) {
       return;
     }
-    if (!scalars
+    if (noOperator
+        || !scalars
         || (Casts.find(from, to, Casts.Context.IMPLICIT) == null
             && (Types.category(from) != 'D' || Types.category(to) != 'D'))) {
       throw new SqlException(
@@ -237,17 +251,18 @@ final class ForeignKeys {
     }
   }
 
-  private void requireParents(Link link) {
+  /** PostgreSQL cannot compare one, and so would not restore the key. */
+  private static boolean isDomainOverEnum(SqlType type) {
+    return type.isDomain() && !type.array() && type.kind() == TypeKind.ENUM;
+  }
+
+  private void requireParents(Link link, String children) {
     Workspace workspace = editor.workspace();
     workspace.lock(link.child().table());
     workspace.lock(link.parent().table());
     List<String> columns = link.child().quoted("c.");
     String select =
-        "SELECT concat_ws(', ', "
-            + String.join(", ", columns)
-            + ") FROM "
-            + link.child().sqlName()
-            + " c WHERE ";
+        "SELECT concat_ws(', ', " + String.join(", ", columns) + ") FROM " + children + " c WHERE ";
     String present = String.join(" IS NOT NULL AND ", columns) + " IS NOT NULL";
     List<Item> tables = List.of(link.child().table(), link.parent().table());
     if (link.key().rules().full()

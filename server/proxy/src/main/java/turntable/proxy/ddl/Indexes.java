@@ -88,16 +88,16 @@ public final class Indexes {
   /** Null if it exists already. Without {@code check}, the caller answers for the table's rows. */
   @Nullable Item create(CreateIndex create, boolean check) {
     Item named = editor.relation(create.table());
+    if (named.partitioning() != null && create.concurrently()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot create index on partitioned table \"" + named.name() + "\" concurrently");
+    }
     if (named.partition() != null) {
       addToPartition(named, create);
       return null;
     }
     Item table = Editor.ofKind(named, Entry.Kind.TABLE);
-    if (table.partitioning() != null && create.concurrently()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "cannot create index on partitioned table \"" + table.name() + "\" concurrently");
-    }
     editor.rights().requireOwner(table);
     requireIdle(table, create);
     editor.rights().require(editor.get(table.parent()), Access.Privilege.CREATE);
@@ -144,12 +144,16 @@ public final class Indexes {
         checked(create.shape(), PartitionTree.of(partition, editor.entries()).table());
     if (create.name() == null
         || editor.claim(partition.parent(), create.name(), create.ifNotExists())) {
-      new PartitionUpkeep(editor)
-          .add(
+      PartitionUpkeep upkeep = new PartitionUpkeep(editor);
+      Item made =
+          upkeep.add(
               partition,
               create.name(),
               create.unique() ? IndexKind.UNIQUE : IndexKind.PLAIN,
               shape);
+      if (!create.table().only()) {
+        upkeep.passDown(made, partition);
+      }
     }
   }
 

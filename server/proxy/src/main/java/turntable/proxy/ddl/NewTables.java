@@ -105,10 +105,15 @@ final class NewTables {
   }
 
   private Item finish(TableDraft draft, TableHeader header, boolean partitioned) {
-    Item table = draft.create(StorageOptions.of(header.storage(), partitioned, editor));
+    Item table = draft.create(StorageOptions.of(header, partitioned, editor));
     if (header.onCommit() != OnCommit.UNSTATED && !editor.isTemporary(table)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+    }
+    if (header.unlogged()) {
+      for (Item sequence : StoredSequences.ownedBy(table, editor)) {
+        editor.replace(sequence, sequence.rel().withOptions(StorageOptions.marks(true)));
+      }
     }
     switch (header.onCommit()) {
       case UNSTATED, PRESERVE_ROWS -> {}

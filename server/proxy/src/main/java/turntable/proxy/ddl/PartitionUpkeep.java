@@ -56,7 +56,7 @@ final class PartitionUpkeep {
   }
 
   /** Any index but a plain one must be the table's, since only that is enforced. */
-  void add(Item partition, @Nullable String stated, StoredObject.IndexKind kind, IndexShape shape) {
+  Item add(Item partition, @Nullable String stated, StoredObject.IndexKind kind, IndexShape shape) {
     StorageOptions.check(shape);
     boolean primary = kind == StoredObject.IndexKind.PRIMARY_KEY;
     if (primary
@@ -99,6 +99,17 @@ final class PartitionUpkeep {
               new SqlException(
                   SqlState.SUCCESSFUL_COMPLETION,
                   "an index on one partition is recorded, but speeds nothing up"));
+    }
+    return made;
+  }
+
+  /** Gives a divided partition's new index to those below it. */
+  void passDown(Item index, Item partition) {
+    for (Item child : PartitionTree.of(partition, editor.entries()).children(partition)) {
+      if (PartitionTree.of(child, editor.entries()).twin(index, child).isEmpty()) {
+        mirror(index, child, null);
+      }
+      passDown(index, child);
     }
   }
 

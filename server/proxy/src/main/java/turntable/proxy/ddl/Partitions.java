@@ -84,7 +84,7 @@ final class Partitions {
                 parent.rel().definition(),
                 Access.ownedBy(editor.rights().roleId()),
                 Map.of(),
-                StorageOptions.of(header.storage(), create.partitionBy() != null, editor))
+                StorageOptions.of(header, create.partitionBy() != null, editor))
             .withPartitioning(
                 create.partitionBy() == null
                     ? null
@@ -186,6 +186,7 @@ final class Partitions {
             List.of(rows),
             editor.get(tree.table().id()),
             "TABLE " + editor.entries().sqlName(rows));
+    new ForeignKeys(editor).requireParents(tree.table(), editor.relation(attach.partition()));
     editor.drop(editor.get(rows.id()));
     noteRegrouped(tree.table());
   }

@@ -8,12 +8,14 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.IndexShape;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Statement;
 
 /**
@@ -110,6 +112,17 @@ public final class StorageOptions {
     return Math.abs(value) < Double.MIN_NORMAL && Double.parseDouble(number.group(1)) != 0
         ? Double.NaN
         : value;
+  }
+
+  /** Those of a new table, with its marks. */
+  static List<String> of(SchemaChange.TableHeader header, boolean partitioned, Editor editor) {
+    return Stream.concat(
+            of(header.storage(), partitioned, editor).stream(), marks(header.unlogged()).stream())
+        .toList();
+  }
+
+  static List<String> marks(boolean unlogged) {
+    return unlogged ? List.of(StoredObject.Rel.UNLOGGED) : List.of();
   }
 
   /** As they are stored: {@code name=value}. */

@@ -124,7 +124,7 @@ public final class StoredSequences {
               create.name().name(),
               define(create.options(), type),
               editor.rights().roleId(),
-              List.of());
+              StorageOptions.marks(create.unlogged()));
       if (create.owner() != null) {
         setOwningTable(made, create.owner());
       }

@@ -24,6 +24,7 @@ import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.IndexShape;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
@@ -219,15 +220,24 @@ final class TableDraft {
 
   TableColumn withSequence(TableColumn column, SequenceOptions options, Identity identity) {
     editor.rights().require(schema, Access.Privilege.CREATE);
+    QualifiedName stated = options.name();
+    if (stated != null
+        && stated.schema() != null
+        && editor.schemaFor(stated, false).id() != schema.id()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "sequence must be in same schema as table it is linked to");
+    }
     String sequenceName =
-        options.name() != null ? options.name() : freeRelationName(List.of(column.name()), "seq");
+        stated != null ? stated.name() : freeRelationName(List.of(column.name()), "seq");
     Item sequence =
         editor.createRelation(
             schema.id(),
             sequenceName,
             StoredSequences.define(options, column.type()).ownedBy(id, column.id()),
             owner,
-            List.of());
+            StorageOptions.marks(
+                Stream.ofNullable(editor.entries().byId(id)).anyMatch(Item::isUnlogged)));
     return column.withNotNull(true).withDefault(editor.entries().nextValueOf(sequence), identity);
   }
 

@@ -137,7 +137,9 @@ final class Conversation {
   /** Undoes the failed work, and gives the error that tells the truth about what remains. */
   private SqlException fail(Throwable failure) {
     SqlException error =
-        effect.explain(Errors.withoutHiddenValues(Errors.forClient(failure), session));
+        effect.explain(
+            PartitionErrors.reworded(
+                Errors.withoutHiddenValues(Errors.forClient(failure), session), session));
     dropCancel();
     session.transaction().fail();
     return session.transaction().takeBackSessionLocks(error);

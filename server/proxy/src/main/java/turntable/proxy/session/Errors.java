@@ -1,6 +1,7 @@
 package turntable.proxy.session;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Entry;
@@ -57,17 +58,20 @@ final class Errors {
     }
     Entries entries = session.transaction().entries();
     Rights rights = session.roles().rights(entries);
-    Item table =
-        session
-            .scope()
-            .find(
-                entries,
-                error.fields().getOrDefault('s', ""),
-                error.fields().getOrDefault('t', ""));
+    Item table = tableOf(error, session);
     return rights.administrator()
             || (table != null && table.kind() == Entry.Kind.TABLE && rights.readsAllOf(table))
         ? error
         : error.without('D');
+  }
+
+  static @Nullable Item tableOf(SqlException violation, Session session) {
+    return session
+        .scope()
+        .find(
+            session.transaction().entries(),
+            violation.fields().getOrDefault('s', ""),
+            violation.fields().getOrDefault('t', ""));
   }
 
   static SqlException readOvertaken() {

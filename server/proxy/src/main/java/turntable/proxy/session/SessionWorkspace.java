@@ -296,9 +296,12 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void copy(List<Item> from, Item table, String query) {
+    // The caller checks the rows, so they leave nothing for the commit.
+    DeferredChecks waiting = transaction.checks();
     onNewestRows(
         Stream.concat(from.stream(), Stream.of(table)).toList(),
         () -> fill(table, TypeMentions.closeStatement(query)));
+    transaction.setChecks(waiting);
   }
 
   @Override

@@ -9,7 +9,10 @@ import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
 import turntable.engineapi.SequenceClient;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.proxy.dispatch.SequenceUse;
+import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -27,7 +30,11 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
 
   @Override
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
-    session.transaction().requireWritable("nextval()");
+    Entries entries = session.transaction().entries();
+    Item item = entries.byId(sequence.id());
+    if (item == null || !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX)) {
+      session.transaction().requireWritable("nextval()");
+    }
     SequenceRef.Drawn drawn =
         withClient(client ->
             client.draw(sequence, alteration(sequence), count, session.drawn().cache()::swap));

@@ -46,7 +46,8 @@ record SequenceFunctions(Directory directory, SessionSequences session) {
   long set(long oid, long value, boolean used) {
     RelationInfo relation = sequence(oid, Privilege.UPDATE);
     Definition.Sequence sequence = RelationCatalogs.sequence(relation);
-    if ("on".equals(directory.session().setting("transaction_read_only"))) {
+    if (!relation.schema().temporary()
+        && "on".equals(directory.session().setting("transaction_read_only"))) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute setval() in a read-only transaction");
     }

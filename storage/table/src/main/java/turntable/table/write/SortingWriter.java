@@ -62,6 +62,7 @@ public final class SortingWriter implements ChangeWriter {
   private ChunkBuilder buffer;
   private long bufferBytes;
   private long duplicateId;
+  private Object[] duplicateKey = {};
   private volatile boolean distinct;
   private RunWriter run;
   private Object @Nullable [] lastKey;
@@ -170,7 +171,8 @@ public final class SortingWriter implements ChangeWriter {
     if (!first.isDelete(firstRow) && !second.isDelete(secondRow)) {
       duplicateId =
           Math.max(projection.row(first, firstRow).id(), projection.row(second, secondRow).id());
-      throw duplicate(order.key(second, secondRow));
+      duplicateKey = order.key(second, secondRow);
+      throw duplicate(duplicateKey);
     }
     return first.isDelete(firstRow);
   }
@@ -178,6 +180,11 @@ public final class SortingWriter implements ChangeWriter {
   @Override
   public long duplicateId() {
     return duplicateId;
+  }
+
+  @Override
+  public Object[] duplicateKey() {
+    return duplicateKey;
   }
 
   @Override

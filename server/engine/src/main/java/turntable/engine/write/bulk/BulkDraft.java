@@ -171,7 +171,11 @@ public final class BulkDraft implements AutoCloseable {
   }
 
   private SqlException blameDuplicate(SqlException error, ChangeWriter sorter) {
-    return error.state() == SqlState.UNIQUE_VIOLATION ? blame(error, sorter.duplicateId()) : error;
+    return error.state() == SqlState.UNIQUE_VIOLATION
+        ? blame(
+            Constraints.inTable(run, error, Arrays.asList(sorter.duplicateKey())),
+            sorter.duplicateId())
+        : error;
   }
 
   private boolean outgrowsCache() {

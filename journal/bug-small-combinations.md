@@ -1,0 +1,13 @@
+# Smaller faults where two kinds of definition meet
+
+| Seen | Cause and fix |
+| --- | --- |
+| An index on a divided partition missed those below it. `RandomSchemasTest` found it. | Only the table's were passed down. It now comes and goes with them. |
+| `CONCURRENTLY` dropped a partitioned index, or made one on a divided partition | Refused, as in PostgreSQL. |
+| A read-only transaction could not set a temporary sequence | The test left out only engines' draws. |
+| `SEQUENCE NAME` lost its schema | The parser dropped it. Another schema than the table's is refused. |
+| `UNLOGGED` was missing from the catalogs and from dumps, and a lasting table could refer to such a one | It is kept as a mark. Older tables have none. |
+| `pg_trigger` was empty | It lists a foreign key's four triggers. |
+| A domain's check with `nextval` gave `42P01`, and a `NOT VALID` check that fails on a row gave that row's error | Neither ever worked. Both give `0A000`. |
+
+**Test.** `cases/combined-definitions.txt`, but for the last line.
