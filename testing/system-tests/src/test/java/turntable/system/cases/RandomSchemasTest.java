@@ -115,6 +115,11 @@ class RandomSchemasTest {
         lookUp();
         here("VACUUM");
       }
+      // A restore refreshes materialized views, whose rows may no longer be distinct.
+      oracle
+          .rows(
+              "SELECT indexrelid::regclass FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE relkind = 'm' AND indisunique")
+          .forEach(index -> run("DROP INDEX " + index));
     }
 
     private void beginOrEnd() {
