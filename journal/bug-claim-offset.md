@@ -5,6 +5,7 @@
 - The rows were locked in the write's order, not in the subquery's.
 - Under `SKIP LOCKED`, a row was skipped if the write would have had to wait, though the subquery's weaker lock was free.
 - A row whose key had changed during the wait was written. PostgreSQL looks for the new key in its snapshot, and finds nothing.
+- Past 1,000 rows, the subquery's `FOR UPDATE` became the weaker lock of the update.
 - A `DELETE` that followed a row to a new key, and left it, kept too weak a lock. A `MERGE` that gave up a delete kept too strong a one.
 
 **Cause.** The subquery was only a filter of the write, whose rows were locked once, in both modes together.

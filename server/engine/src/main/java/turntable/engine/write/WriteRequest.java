@@ -361,7 +361,10 @@ final class WriteRequest {
     } else {
       part = run.stage(StagedPart.Kind.BULK, base, change, new Expectations(), effect.rowDelta());
       listed = new LinkedHashMap<>(listed);
-      listed.keySet().removeAll(effect.byKey().keySet());
+      // Written rows show the lock of an update, but not the stronger one of its subquery.
+      if (run.program().claim() == null || run.strength() != LockMode.FOR_UPDATE) {
+        listed.keySet().removeAll(effect.byKey().keySet());
+      }
       if (effect.byKey().size() > MAX_SHORT_ROWS && run.request().commitId() == null) {
         // The transaction may stay open, and only listed keys are charged for their locks.
         held.trade(held.step(), new StagedRegion(held.writer(), change, base), listed, null);
