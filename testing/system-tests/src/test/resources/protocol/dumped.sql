@@ -63,3 +63,4 @@ CREATE TABLE books.a_half PARTITION OF books.lines FOR VALUES FROM ('2025-01-01'
 CREATE TABLE books.other_lines PARTITION OF books.lines DEFAULT;
 CREATE INDEX ON books.lines (amount);
 INSERT INTO books.lines (booked) VALUES ('2025-02-01'), ('2026-01-01');
+CREATE TABLE books."écritures" (n int);

@@ -1,7 +1,5 @@
 package turntable.sql.function;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -10,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.CharCodec;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Environment;
 import turntable.sql.type.Floats;
@@ -54,7 +53,7 @@ final class Conversions {
       return (value, environment) -> Texts.fit(asText(value, from, to, environment), to, truncate);
     }
     if (from.kind() == TypeKind.CHAR && to.kind() == TypeKind.INT4) {
-      return (value, _) -> value.equals("") ? 0L : (long) ((String) value).getBytes(UTF_8)[0];
+      return (value, _) -> (long) CharCodec.code((String) value);
     }
     // The text is read before the modifier applies, so a bare number is an interval's seconds.
     if (Casts.isTextual(from.kind())
@@ -188,10 +187,7 @@ final class Conversions {
     if (code != (byte) code) {
       throw Integers.outOfRange(TypeKind.CHAR);
     }
-    if (code < 0) {
-      throw SqlException.unsupported("a \"char\" outside ASCII");
-    }
-    return code == 0 ? "" : Character.toString((int) code);
+    return CharCodec.of((byte) code);
   }
 
   private static long toObjectId(long value, TypeKind from) {

@@ -156,7 +156,7 @@ public final class Texts {
       return clipToBytes(text, 63);
     }
     if (type.kind() == TypeKind.CHAR) {
-      return text.substring(0, offset(text, 1));
+      return CharCodec.of(CharCodec.code(text));
     }
     if (!type.hasModifier()) {
       return text;
@@ -174,7 +174,7 @@ public final class Texts {
     return text.substring(0, end);
   }
 
-  private static String clipToBytes(String text, int limit) {
+  public static String clipToBytes(String text, int limit) {
     byte[] bytes = text.getBytes(UTF_8);
     if (bytes.length <= limit) {
       return text;

@@ -324,7 +324,8 @@ public final class Types {
       case INT2, INT4, INT8 -> new IntegerCodec(type.kind());
       case FLOAT4, FLOAT8 -> new FloatCodec(type.kind());
       case NUMERIC -> new NumericCodec(type);
-      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, UNKNOWN, VOID -> new TextCodec(type);
+      case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN, VOID -> new TextCodec(type);
+      case CHAR -> new CharCodec();
       case BYTEA -> new ByteaCodec();
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
       case INTERVAL -> new IntervalCodec(type);

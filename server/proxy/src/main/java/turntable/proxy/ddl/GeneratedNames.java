@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.function.Predicate;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.type.Texts;
 
 /** Makes up names such as {@code payments_id_seq}, as PostgreSQL does. */
 final class GeneratedNames {
-  private static final int MAX_BYTES = 63;
-
   private GeneratedNames() {}
 
   static String choose(String table, List<String> columns, String label, Predicate<String> taken) {
@@ -22,21 +22,22 @@ final class GeneratedNames {
 
   /** Shortens the longer part until the whole fits. */
   private static String fit(String table, String columns, String label) {
-    String first = table;
-    String second = columns;
     String separator = columns.isEmpty() ? "" : "_";
-    while (bytes(first + separator + second + "_" + label) > MAX_BYTES) {
-      if (bytes(first) > bytes(second)) {
-        first = shortened(first);
+    int room = Identifiers.MAX_BYTES - bytes(separator + "_" + label);
+    int first = bytes(table);
+    int second = bytes(columns);
+    while (first + second > room) {
+      if (first > second) {
+        first--;
       } else {
-        second = shortened(second);
+        second--;
       }
     }
-    return first + separator + second + "_" + label;
-  }
-
-  private static String shortened(String text) {
-    return text.substring(0, text.offsetByCodePoints(text.length(), -1));
+    return Texts.clipToBytes(table, first)
+        + separator
+        + Texts.clipToBytes(columns, second)
+        + "_"
+        + label;
   }
 
   private static int bytes(String text) {
