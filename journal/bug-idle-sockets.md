@@ -10,6 +10,7 @@ one whose answer is being made. A request is handed on only once all of it is th
 
 **Cost.** A request that is sent before the last one was answered is dropped, and the connection ends after that answer, as HTTP allows.
 
-**Test.** `IdleSocketsTest`, `HttpPortTest`, `PortsTest`. The console's form was seen failing by hand. The limit for a stalled reader has no test.
+**Test.** `IdleSocketsTest`, `HttpPortTest`, `PortsTest`. The console's form was seen failing by hand. The limit for a stalled reader has no test; by hand it was cut after 20 s.
 
-**Independent try.** None was made.
+**Independent try.** TLS held. Two forms broke, and both are fixed, with tests that failed first. A client that ended its input after the request got no answer
+(`HttpPortTest`). And 3,000 abandoned sign-ins held the console for 37 s; more than eight at once now get 503 (`SignInFloodTest`).

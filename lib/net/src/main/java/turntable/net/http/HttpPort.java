@@ -11,6 +11,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -69,6 +70,7 @@ public final class HttpPort implements AutoCloseable {
             .group(loop)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -147,6 +149,18 @@ public final class HttpPort implements AutoCloseable {
             .send(400, "text/plain", "The request is too large, or wrongly encoded.\n");
       } else {
         handler.accept(new Exchange(channel, request, target, this));
+      }
+    }
+
+    /** A client that has ended its input may wait for its answer, or be gone. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof ChannelInputShutdownEvent) {
+        last = true;
+        answered();
+        if (!busy) {
+          var _ = context.close();
+        }
       }
     }
 

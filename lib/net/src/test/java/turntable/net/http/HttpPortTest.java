@@ -82,6 +82,17 @@ class HttpPortTest {
   }
 
   @Test
+  void aClientThatHasNoMoreToSayStillGetsItsAnswer() throws Exception {
+    Socket socket = sending("GET /held HTTP/1.1\r\n\r\n");
+    socket.shutdownOutput();
+    Exchange running = held.take();
+    // By the end of another request, the port has seen the end of this one's input.
+    assertThat(answerOn(sending(LAST_REQUEST))).endsWith("page");
+    running.send(200, "text/plain", "late");
+    assertThat(answerOn(socket)).endsWith("late");
+  }
+
+  @Test
   void anAnswerThatIsGivenUpEndsShortOfItsLength() throws Exception {
     Socket socket = sending("GET /held HTTP/1.1\r\n\r\n");
     try (Exchange exchange = held.take()) {

@@ -53,11 +53,14 @@ public final class Console implements AutoCloseable {
 
   private final HttpPort server;
 
-  /** A request for a file has a thread, but needs no turn. */
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("console-", 1).factory());
 
   private final Semaphore turns = new Semaphore(TURNS, true);
+
+  /** Anybody can try to sign in, so those requests neither queue nor take turns. */
+  private final Semaphore attempts = new Semaphore(TURNS);
+
   private final SignIns signIns = new SignIns();
   private final Login login;
   private final Supplier<NodeHealth> health;
@@ -101,12 +104,7 @@ public final class Console implements AutoCloseable {
     try {
       WebRequest request = WebRequest.read(exchange);
       user = signIns.find(request.cookies().getOrDefault(cookie, ""));
-      turns.acquireUninterruptibly();
-      try {
-        response = respond(request, user, exchange.responseHeaders());
-      } finally {
-        turns.release();
-      }
+      response = respond(request, user, exchange.responseHeaders());
     } catch (IllegalArgumentException _) {
       response = Response.problem(400, "The request is wrongly encoded.");
     }
@@ -131,7 +129,14 @@ public final class Console implements AutoCloseable {
       return Response.problem(403, "The request came from another site.");
     }
     if (request.post() && request.path().equals("/sign-in")) {
-      return signIn(request.field("user"), request.field("password"), headers);
+      if (!attempts.tryAcquire()) {
+        return signInForm(503, Html.alarm("Too many people are signing in. Try again."));
+      }
+      try {
+        return signIn(request.field("user"), request.field("password"), headers);
+      } finally {
+        attempts.release();
+      }
     }
     if (user.isEmpty()) {
       return signInForm(401, Html.NONE);
@@ -143,7 +148,12 @@ public final class Console implements AutoCloseable {
       signIns.remove(user.get());
       return Response.HOME;
     }
-    return answer(request, user.get());
+    turns.acquireUninterruptibly();
+    try {
+      return answer(request, user.get());
+    } finally {
+      turns.release();
+    }
   }
 
   private Response signIn(String user, String password, HttpHeaders headers) {
