@@ -26,7 +26,6 @@ final class CatalogFunctions {
   /** Each describes an object, and gives NULL for an id that names none of its kind. */
   private static final List<String> OF_ABSENT_OBJECTS =
       List.of(
-          "pg_get_triggerdef(oid; bool): text",
           "pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns(oid): text",
           "pg_get_function_sqlbody(oid): text",
           "shobj_description(oid, name): text");

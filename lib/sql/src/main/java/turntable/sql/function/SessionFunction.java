@@ -34,6 +34,7 @@ public enum SessionFunction {
   TABLE_IS_VISIBLE("pg_table_is_visible(oid): bool"),
   EXPRESSION("pg_get_expr(text, oid; bool): text"),
   CONSTRAINT_DEFINITION("pg_get_constraintdef(oid; bool): text"),
+  TRIGGER_DEFINITION("pg_get_triggerdef(oid; bool): text"),
   INDEX_DEFINITION("pg_get_indexdef(oid): text", "pg_get_indexdef(oid, int4, bool): text"),
   VIEW_DEFINITION(
       "pg_get_viewdef(oid; bool): text",

@@ -43,6 +43,7 @@ final class RelationCatalogs {
             .with("adnum", c -> c.column().id())
             .with("adbin", ColumnInfo::defaultText));
     add.accept("pg_index", indexes());
+    add.accept("pg_trigger", KeyTriggers.contents());
     add.accept("pg_constraint", ForeignKeyCatalogs.withColumns(constraints()));
     add.accept(
         "pg_description",
@@ -141,7 +142,7 @@ final class RelationCatalogs {
         .with("relispopulated", RelationInfo::isPopulated)
         .with("relhasindex", RelationCatalogs::hasIndex)
         .with("relhastriggers", RelationCatalogs::hasTriggers)
-        .with("relpersistence", r -> r.schema().temporary() ? 't' : 'p')
+        .with("relpersistence", RelationCatalogs::persistence)
         .with("relkind", PartitionCatalogs::kind)
         .with("relispartition", (r, directory) -> PartitionCatalogs.parent(r, directory) != 0)
         .with("relpartbound", PartitionCatalogs::bound)
@@ -307,6 +308,14 @@ final class RelationCatalogs {
   /**
    * Clients look for foreign keys only on tables with triggers, by which PostgreSQL enforces them.
    */
+  private static char persistence(RelationInfo relation, Directory directory) {
+    Item item =
+        relation.index() instanceof StoredObject.Index index
+            ? directory.entries().byId(index.tableId())
+            : relation.item();
+    return relation.schema().temporary() ? 't' : item != null && item.isUnlogged() ? 'u' : 'p';
+  }
+
   private static boolean hasTriggers(RelationInfo relation, Directory directory) {
     return directory.entries().hasForeignKeys(relation.id());
   }

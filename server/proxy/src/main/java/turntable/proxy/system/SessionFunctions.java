@@ -72,6 +72,8 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
               ? directory.show(a.text(0), SqlType.TEXT, table, true)
               : a.text(0);
       case CONSTRAINT_DEFINITION -> constraintDefinition(a.int8(0), a.count() > 1 && a.bool(1));
+      case TRIGGER_DEFINITION ->
+          KeyTriggers.definition(a.int8(0), a.count() > 1 && a.bool(1), directory);
       case INDEX_DEFINITION -> indexDefinition(a);
       case VIEW_DEFINITION ->
           names.relation(a.get(0)) instanceof RelationInfo view
