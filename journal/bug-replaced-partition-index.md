@@ -5,8 +5,8 @@
 **Cause.** A partition's index was tied to the table's by equal text, so two shared one.
 
 **Fix.** Equal indexes pair off in order of age, which needs nothing stored. `DETACH` gives a table every unique index of its parent.
-A partition that an older release left without its index stays so in dumps, until the table's index is made again.
+A proxy that starts gives back the indexes that an older release left a partition without.
 
-**Test.** `cases/partition-parts.txt`.
+**Test.** `cases/partition-parts.txt`; `StoredPartitionsTest`, on a backup by bb3bc28b.
 
 **An independent try** held, with three equal indexes, sub-partitions and dumps.

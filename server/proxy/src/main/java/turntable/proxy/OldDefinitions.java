@@ -11,6 +11,7 @@ import turntable.metadata.Item;
 import turntable.net.Deadline;
 import turntable.proxy.ddl.BareNames;
 import turntable.proxy.ddl.Indexes;
+import turntable.proxy.ddl.MissingIndexes;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.session.Services;
@@ -20,9 +21,9 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 
 /**
- * Gives definitions of older formats what they lack: the list of indexes, and the schemas of names
- * in strings. A proxy does this before it takes clients, so that no transaction sees a definition
- * change. Proxies may race to do it.
+ * Gives definitions of older formats what they lack: the list of indexes, the schemas of names in
+ * strings, and partitions' names for indexes. A proxy does this before it takes clients, so that no
+ * transaction sees a definition change. Proxies may race to do it.
  */
 final class OldDefinitions {
   private static final int TABLES_PER_COMMIT = 200;
@@ -41,6 +42,9 @@ final class OldDefinitions {
               .flatMap(item -> Stream.ofNullable(change(item, entries, services)))
               .limit(TABLES_PER_COMMIT)
               .toList();
+      if (changes.isEmpty()) {
+        changes = missingIndexes(entries, services, deadline);
+      }
       if (changes.isEmpty()) {
         return;
       }
@@ -62,6 +66,23 @@ final class OldDefinitions {
         }
       }
     }
+  }
+
+  /** One table's at a time, as each takes names. */
+  private static List<EntryChange> missingIndexes(
+      Entries entries, Services services, Deadline deadline) {
+    for (Item table :
+        entries.ofKind(Entry.Kind.TABLE).filter(item -> item.partitioning() != null).toList()) {
+      List<EntryChange> missing =
+          MissingIndexes.of(table, entries, () -> services.entryIds().next(deadline));
+      if (!missing.isEmpty()) {
+        return Stream.concat(
+                Stream.of(new EntryChange.Require(table.id(), table.entry().definedAt())),
+                missing.stream())
+            .toList();
+      }
+    }
+    return List.of();
   }
 
   private static @Nullable EntryChange change(Item item, Entries entries, Services services) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.function.Predicate;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.Texts;
 
 /** Makes up names such as {@code payments_id_seq}, as PostgreSQL does. */
@@ -18,6 +20,12 @@ final class GeneratedNames {
         return name;
       }
     }
+  }
+
+  static String ofIndex(String table, IndexKind kind, IndexShape shape, Predicate<String> taken) {
+    return kind == IndexKind.PRIMARY_KEY
+        ? choose(table, List.of(), "pkey", taken)
+        : choose(table, shape.labels(), kind == IndexKind.UNIQUE_CONSTRAINT ? "key" : "idx", taken);
   }
 
   /** Shortens the longer part until the whole fits. */

@@ -69,11 +69,8 @@ final class PartitionUpkeep {
     String name =
         stated != null
             ? stated
-            : GeneratedNames.choose(
-                partition.name(),
-                primary ? List.of() : shape.labels(),
-                primary ? "pkey" : kind == StoredObject.IndexKind.UNIQUE_CONSTRAINT ? "key" : "idx",
-                taken -> editor.isTaken(partition.parent(), taken));
+            : GeneratedNames.ofIndex(
+                partition.name(), kind, shape, taken -> editor.isTaken(partition.parent(), taken));
     editor.claim(partition.parent(), name, false);
     Item made =
         editor.create(
