@@ -10,6 +10,11 @@ import turntable.sql.SqlState;
 
 /** How a request ended. */
 public sealed interface Reply {
+  /** The reply itself, if this is one that {@link Waited}. */
+  default Reply withoutTimes() {
+    return this instanceof Waited waited ? waited.reply() : this;
+  }
+
   /** Whole DataRow messages. With {@code more}, the rest waits to be fetched. */
   record Rows(byte[] dataRows, int count, boolean more) implements Reply {
     public static final Rows NONE = new Rows(new byte[0], 0, false);
@@ -108,7 +113,7 @@ public sealed interface Reply {
   /** {@code alterations} is the count that the request first saw. */
   record LastValue(long sequenceId, long value, long alterations) {}
 
-  /** Any other reply, from a request that waited long for locks or computed for long. */
+  /** Any other reply, from a request that queued or computed for over a moment. */
   record Waited(EngineProtocol.Queued queued, long computedNanos, Reply reply) implements Reply {}
 
   enum Why {

@@ -107,7 +107,7 @@ public final class EarlyRead implements Runner, AutoCloseable {
         exchange
             .reply()
             .thenAccept(reply -> {
-              if (reply instanceof Reply.Early) {
+              if (reply.withoutTimes() instanceof Reply.Early) {
                 links
                     .transport()
                     .send(exchange.node().address(), EngineProtocol.DISCARDED, Method.NOTHING);

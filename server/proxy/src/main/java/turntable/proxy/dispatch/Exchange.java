@@ -358,7 +358,7 @@ final class Exchange {
     if (!awaitAwake(call, wait.toNanos()) || call.isCompletedExceptionally()) {
       return null;
     }
-    Reply answer = call.join() instanceof Reply.Waited waited ? waited.reply() : call.join();
+    Reply answer = call.join().withoutTimes();
     return switch (noteDraws(answer)) {
       case Reply.Written written -> written;
       case Reply.InDoubt(Reply.Written written) -> written;

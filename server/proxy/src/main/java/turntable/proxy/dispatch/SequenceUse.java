@@ -196,8 +196,7 @@ public final class SequenceUse {
         exchange
             .reply()
             .whenComplete((reply, _) -> {
-              if ((reply instanceof Reply.Waited waited ? waited.reply() : reply)
-                  instanceof Reply.Drew drew) {
+              if (reply.withoutTimes() instanceof Reply.Drew drew) {
                 note(drew);
               }
               pending.remove(sent);

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import turntable.engineapi.Reply;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -93,7 +94,11 @@ final class Tap implements Transport {
                 ? handler.apply(request)
                 : handler
                     .apply(request)
-                    .thenCompose(reply -> pass(replyTraps, reply).thenApply(_ -> reply));
+                    .thenCompose(reply ->
+                        pass(
+                                replyTraps,
+                                reply instanceof Reply timed ? timed.withoutTimes() : reply)
+                            .thenApply(_ -> reply));
     network.serve(method, request -> thawed.thenCompose(_ -> answer.apply(request)));
   }
 
