@@ -39,6 +39,7 @@ import turntable.sql.memory.Effort;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.Query;
@@ -105,7 +106,9 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public long newId() {
-    return RetryBudget.waitFor(deadline -> session.services().entryIds().next(deadline));
+    long id = RetryBudget.waitFor(deadline -> session.services().entryIds().next(deadline));
+    ObjectIds.requireUsable(id);
+    return id;
   }
 
   @Override
