@@ -196,7 +196,7 @@ public final class SequenceUse {
         exchange
             .reply()
             .whenComplete((reply, _) -> {
-              if (reply.withoutTimes() instanceof Reply.Drew drew) {
+              if (reply != null && reply.withoutTimes() instanceof Reply.Drew drew) {
                 note(drew);
               }
               pending.remove(sent);
