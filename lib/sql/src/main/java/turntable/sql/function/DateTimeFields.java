@@ -84,7 +84,7 @@ final class DateTimeFields {
                   + 86_400.0 * x.days()
               : exact.doubleValue();
       case JULIAN ->
-          Math.floor(exact.doubleValue())
+          exact.toBigInteger().doubleValue()
               + floatSum(
                       Conversions.toInteger(
                           exact.remainder(BigDecimal.ONE).multiply(whole(DAY)), TypeKind.INT8),
