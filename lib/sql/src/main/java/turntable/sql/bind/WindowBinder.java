@@ -116,7 +116,7 @@ final class WindowBinder {
 
   private static Resolved resolve(String name, Kind kind, List<Expr> arguments, Binding binding) {
     List<SqlType> given = Coercions.types(arguments);
-    SqlType value = given.isEmpty() ? SqlType.UNKNOWN : given.getFirst().unmodified();
+    SqlType value = given.isEmpty() ? SqlType.UNKNOWN : given.getFirst().ownUnmodified();
     if (given.size() == 3) {
       value = commonOrUnknown(value, given.getLast());
     }
@@ -158,8 +158,11 @@ final class WindowBinder {
   }
 
   private static SqlType commonOrUnknown(SqlType first, SqlType second) {
+    if (first.equals(SqlType.UNKNOWN) != second.equals(SqlType.UNKNOWN)) {
+      return (first.equals(SqlType.UNKNOWN) ? second : first).ownUnmodified();
+    }
     try {
-      return Casts.commonType(List.of(first, second), "a window function").unmodified();
+      return Casts.commonType(List.of(first, second), "a window function").ownUnmodified();
     } catch (SqlException _) {
       return SqlType.UNKNOWN;
     }

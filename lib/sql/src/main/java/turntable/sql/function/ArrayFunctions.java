@@ -255,9 +255,7 @@ final class ArrayFunctions {
 
   private static Object fill(Arguments a) {
     if (a.type(0).array()) {
-      throw new SqlException(
-          SqlState.UNDEFINED_OBJECT,
-          "could not find array type for data type " + Types.displayName(a.type(0)));
+      throw SqlException.unsupported("filling an array with arrays");
     }
     List<?> lengths = plainList(a, 1, "dimensions");
     SqlArrays.checkDimensions(lengths.size());

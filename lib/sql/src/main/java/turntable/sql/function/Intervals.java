@@ -3,9 +3,12 @@ package turntable.sql.function;
 import static turntable.sql.type.DateTimes.DAY;
 import static turntable.sql.type.DateTimes.SECOND;
 
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.Period;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.UnaryOperator;
 import turntable.sql.SqlException;
@@ -18,6 +21,10 @@ final class Intervals {
   static final Interval ZERO = new Interval(0, 0, 0);
   static final int DAYS_IN_MONTH = 30;
   private static final double SECONDS_IN_DAY = 86_400;
+
+  /** PostgreSQL's {@code age} takes infinity for the last microsecond that it can count. */
+  private static final Instant INFINITY_IN_AGE =
+      Instant.parse("2000-01-01T00:00:00Z").plus(Long.MAX_VALUE, ChronoUnit.MICROS);
 
   private Intervals() {}
 
@@ -127,23 +134,31 @@ final class Intervals {
 
   /** Subtracts field by field. Borrowed days come from the earlier date's month. */
   static Interval age(long end, long start, ZoneId zone) {
-    if (!DateTimes.isFinite(end) || !DateTimes.isFinite(start)) {
+    if (Math.min(end, start) == DateTimes.NEGATIVE_INFINITY) {
       throw DateTimes.outOfRange("timestamp");
     }
     if (end < start) {
       return negate(age(start, end, zone));
     }
-    long to = DateTimes.toLocal(end, zone);
-    long from = DateTimes.toLocal(start, zone);
-    LocalDate last = DateTimes.calendarDate(to);
-    LocalDate first = DateTimes.calendarDate(from);
-    long micros = DateTimes.timeOfDay(to) - DateTimes.timeOfDay(from);
+    LocalDateTime to = onCalendar(end, zone);
+    LocalDateTime from = onCalendar(start, zone);
+    LocalDate last = to.toLocalDate();
+    LocalDate first = from.toLocalDate();
+    long micros = ChronoUnit.MICROS.between(from.toLocalTime(), to.toLocalTime());
     long days = last.getDayOfMonth() - first.getDayOfMonth() - (micros < 0 ? 1L : 0L);
     long months = Period.between(first.withDayOfMonth(1), last.withDayOfMonth(1)).toTotalMonths();
     return of(
         days < 0 ? months - 1 : months,
         days < 0 ? days + first.lengthOfMonth() : days,
         DateTimes.timeOfDay(micros));
+  }
+
+  private static LocalDateTime onCalendar(long moment, ZoneId zone) {
+    return LocalDateTime.ofInstant(
+        moment == DateTimes.INFINITY
+            ? INFINITY_IN_AGE
+            : Instant.EPOCH.plus(moment, ChronoUnit.MICROS),
+        zone);
   }
 
   static Interval justifyHours(Interval x) {

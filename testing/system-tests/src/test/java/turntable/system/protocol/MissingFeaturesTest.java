@@ -23,6 +23,7 @@ class MissingFeaturesTest {
         "INSERT INTO t VALUES (1) ON CONFLICT (id int4_ops) DO NOTHING",
         "SELECT 'fat rats' @@ 'rat'",
         "SELECT 'trigger'::regtype",
+        "SELECT array_fill(ARRAY[1], ARRAY[2])",
         "SET seed = 0.5",
         "SELECT tsquery('a')",
         "SELECT timestamptz(current_date, localtime)",
