@@ -47,7 +47,7 @@ public final class TableCleanUp {
 
   private final BlobStore blobs;
   private final TableHistory history;
-  private final AbsentMembers absent = new AbsentMembers();
+  private final AbsentMembers absent;
 
   // Both are forgotten at a restart, which only delays clean-up.
   private final Deque<Sample> samples = new ArrayDeque<>();
@@ -57,6 +57,7 @@ public final class TableCleanUp {
 
   public TableCleanUp(Catalog catalog, BlobStore blobs) {
     this.blobs = blobs;
+    absent = new AbsentMembers(catalog);
     history = new TableHistory(catalog, new FileStore(blobs, new SharedCache(CACHE_BYTES)));
   }
 
@@ -142,8 +143,7 @@ public final class TableCleanUp {
 
     /** The members are asked, and the leases listed, after the files were found to be garbage. */
     void deleteGarbage() {
-      long kept =
-          absent.keptThrough(Transport.await(history.catalog().status(TableHistory.deadline())));
+      long kept = absent.keptThrough();
       garbage.removeIf(file -> file.position() <= kept);
       Map<Long, List<FileName>> leases = Lease.inForce(blobs, horizon);
       garbage.stream()
