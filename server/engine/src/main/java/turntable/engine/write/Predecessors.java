@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
@@ -70,6 +71,28 @@ final class Predecessors {
     if (other != null) {
       nodes.add(other);
     }
+    return ask(nodes, successor);
+  }
+
+  /**
+   * Asks for the other engine's new writer, which knows only of this node. The table may be moving
+   * between this engine's nodes, and its locks stay behind until they are asked for.
+   */
+  List<EngineProtocol.HandOver> passOn(
+      EngineProtocol.Successor successor, @Nullable Member givenTo) {
+    Fleet fleet = services.catalog().fleet();
+    return ask(
+        Stream.concat(
+                peers(fleet, successor.tableId()).stream(),
+                Stream.of(givenTo, fleet.writer(services.engine(), successor.tableId())))
+            .filter(node -> node != null && !node.address().equals(self))
+            .distinct()
+            .toList(),
+        successor);
+  }
+
+  private List<EngineProtocol.HandOver> ask(
+      List<Member> nodes, EngineProtocol.Successor successor) {
     List<Supplier<EngineProtocol.@Nullable HandOver>> answers =
         nodes.stream().map(node -> ask(node, successor)).toList();
     return answers.stream().map(Supplier::get).filter(Objects::nonNull).toList();
@@ -153,7 +176,7 @@ final class Predecessors {
             .call(node.address(), EngineProtocol.HAND_OVER, successor, Services.catalogDeadline())
             .whenComplete((answer, _) -> {
               silent.remove(node.address());
-              if (wasSettled && answer != null) {
+              if (wasSettled && answer != null && successor.address().equals(self)) {
                 note(node, fleetVersion, answer.standsInFor());
               }
             });

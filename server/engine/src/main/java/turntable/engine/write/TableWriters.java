@@ -183,14 +183,7 @@ final class TableWriters {
       EngineProtocol.@Nullable TableLocks own,
       List<EngineProtocol.HandOver> others) {
     TableHead table = target.head();
-    EngineProtocol.TableLocks locks =
-        Stream.concat(Stream.ofNullable(own), others.stream().map(EngineProtocol.HandOver::locks))
-            .filter(Objects::nonNull)
-            .max(
-                Comparator.comparingLong(EngineProtocol.TableLocks::epoch)
-                    .thenComparingLong(EngineProtocol.TableLocks::definedAt)
-                    .thenComparingInt(each -> each.holdings().size()))
-            .orElse(null);
+    EngineProtocol.TableLocks locks = newest(own, others);
     if (locks == null && others.stream().anyMatch(other -> other.newestEpoch() > writer.epoch())) {
       writer.locks().retire();
     } else if (locks != null && locks.epoch() >= table.route().trustedSince()) {
@@ -219,6 +212,18 @@ final class TableWriters {
       }
     }
     return target.position();
+  }
+
+  private static EngineProtocol.@Nullable TableLocks newest(
+      EngineProtocol.@Nullable TableLocks own, List<EngineProtocol.HandOver> others) {
+    return Stream.concat(
+            Stream.ofNullable(own), others.stream().map(EngineProtocol.HandOver::locks))
+        .filter(Objects::nonNull)
+        .max(
+            Comparator.comparingLong(EngineProtocol.TableLocks::epoch)
+                .thenComparingLong(EngineProtocol.TableLocks::definedAt)
+                .thenComparingInt(each -> each.holdings().size()))
+        .orElse(null);
   }
 
   /**
@@ -273,6 +278,16 @@ final class TableWriters {
                   predecessors.memberAt(successor.address()), Deadline.after(GIVEN_AWAY_FOR)));
         }
       }
+    }
+    // Only on first hearing of the flip, so that the question never goes round.
+    if (!peer && writer == null && known < successor.epoch()) {
+      GivenAway given = givenAway.get(id);
+      List<EngineProtocol.HandOver> others =
+          predecessors.passOn(successor, given == null ? null : given.to());
+      return new EngineProtocol.HandOver(
+          others.stream().mapToLong(EngineProtocol.HandOver::newestEpoch).reduce(known, Math::max),
+          newest(null, others),
+          List.of());
     }
     return new EngineProtocol.HandOver(
         known,
