@@ -305,7 +305,8 @@ public final class Entries {
   public boolean overtakes(EntryChange staged) {
     return switch (staged) {
       case EntryChange.Replace(Entry entry, long expected) -> hasChanged(entry.id(), expected);
-      case EntryChange.Drop(long id, long expected) -> hasChanged(id, expected);
+      case EntryChange.Drop(long id, long expected) ->
+          expected != EntryChange.Drop.IF_PRESENT && hasChanged(id, expected);
       case EntryChange.Create _,
           EntryChange.Require _,
           EntryChange.RequireNoChildren _,

@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -9,13 +10,16 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.proxy.dispatch.Outlines;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
 
 /**
  * Keeps a relation from being dropped or changed by a session that has not seen its newest view,
  * index, sequence or default. The catalog cannot read definitions, but it knows each entry's
- * children. So a new dependent leaves a claim, an empty child, under each committed relation that
- * it rests on, and whoever changes that relation removes the claims that it has seen and commits
- * only if none is left.
+ * children. So a new dependent leaves a claim, a child, under each committed relation that it rests
+ * on, and whoever changes that relation removes the claims that it has seen and commits only if
+ * none is left.
  */
 public final class Claims {
   private Claims() {}
@@ -66,6 +70,10 @@ public final class Claims {
           && !editor.isTemporary(support)
           && editor.entries().byName(name(id, dependent)) == null) {
         editor.relyOn(support);
+        boolean needsOnlyOutline = dependent.view() != null && dependent.partition() == null;
+        if (needsOnlyOutline) {
+          editor.workspace().stage(new EntryChange.RequireName(id, support.entry().name()));
+        }
         editor
             .workspace()
             .stage(
@@ -75,7 +83,7 @@ public final class Claims {
                         editor.workspace().newId(),
                         Entry.Kind.RECORD,
                         0,
-                        new byte[0]),
+                        needsOnlyOutline ? Outlines.of(support.rel()) : new byte[0]),
                     Engine.A));
       }
     }
@@ -93,6 +101,19 @@ public final class Claims {
     return on(supports(dependent, entries), dependent, entries).map(Claims::drop);
   }
 
+  /** Whether nothing that rests on the relation can mind the change, seen or not. */
+  static boolean isHarmless(Item old, Entry.Name name, StoredObject changed) {
+    return old.kind() == Entry.Kind.TABLE
+        && old.partitioning() == null
+        && name.equals(old.entry().name())
+        && changed instanceof StoredObject.Rel rel
+        && rel.definition() instanceof Definition.Table table
+        && table.columns().equals(old.table().columns())
+        && table.indexes().containsAll(old.table().indexes())
+        && table.uniqueKeys().containsAll(old.table().uniqueKeys())
+        && Arrays.equals(Outlines.of(rel), Outlines.of(old.rel()));
+  }
+
   /** Removes the claims on a relation, and fails the commit if another has come since. */
   static Stream<EntryChange> settle(Item relation, Entries entries) {
     return relation.entry().name().space() != Entry.Space.RELATION
@@ -104,7 +125,7 @@ public final class Claims {
   }
 
   private static EntryChange drop(Item claim) {
-    return new EntryChange.Drop(claim.id(), claim.entry().definedAt());
+    return new EntryChange.Drop(claim.id(), EntryChange.Drop.IF_PRESENT);
   }
 
   private static Entry.Name name(long support, Item dependent) {

@@ -337,7 +337,9 @@ public final class Editor {
     if (item.kind() == Entry.Kind.TABLE) {
       workspace.lock(item);
     }
-    Claims.settle(item, entries()).forEach(workspace::stage);
+    if (!Claims.isHarmless(item, name, object)) {
+      Claims.settle(item, entries()).forEach(workspace::stage);
+    }
     long definedAt = item.entry().definedAt();
     workspace.stage(
         new EntryChange.Replace(

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
@@ -16,6 +18,8 @@ import turntable.engineapi.CatalogFull;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
+import turntable.net.RpcException;
+import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -31,6 +35,7 @@ final class Committing {
   private final RetryBudget budget;
   private final List<StagedTable> tables;
   private final List<StagedTable> locked;
+  private List<EntryChange> changes;
 
   Committing(Links links, LockOwner owner, StagedWork work, RetryBudget budget) {
     this.links = links;
@@ -40,6 +45,7 @@ final class Committing {
 
     this.tables = work.written();
     this.locked = work.locked();
+    this.changes = RoomExemption.settle(work.changes());
   }
 
   static SqlException distrusted() {
@@ -97,9 +103,7 @@ final class Committing {
         new Commit(
             new CommitId(position, links.newId()),
             seals.stream().map(Reply.Sealed::part).toList(),
-            Stream.concat(
-                    RoomExemption.settle(work.changes()).stream(), work.requirements().stream())
-                .toList());
+            Stream.concat(changes.stream(), work.requirements().stream()).toList());
     List<Addition> additions = new ArrayList<>(0);
     seals.forEach(seal -> additions.addAll(seal.additions()));
     NamedLocks guard = work.guard();
@@ -148,13 +152,28 @@ final class Committing {
             && work.changes().isEmpty()) {
           throw SequenceClient.passed();
         }
+        Optional<List<EntryChange>> renewed =
+            Outlines.renewed(changes, rejected.subject(), this::newest);
+        if (renewed.isPresent()) {
+          changes = renewed.get();
+          return;
+        }
         // Without changes to entries, the next read point shows which table was redefined.
         if (!work.changes().isEmpty()
-            && locked.stream()
-                .noneMatch(table -> table.id() == rejected.subject() && table.isOnlyRead())) {
+            && (!Outlines.requiring(changes, rejected.subject()).isEmpty()
+                || locked.stream()
+                    .noneMatch(table -> table.id() == rejected.subject() && table.isOnlyRead()))) {
           throw new StalePlanException();
         }
       }
+    }
+  }
+
+  private Optional<Entry> newest(Entry.Name name) {
+    try {
+      return Transport.await(links.catalog().entry(name, budget.deadline()));
+    } catch (RpcException _) {
+      throw new StalePlanException();
     }
   }
 

@@ -12,7 +12,10 @@ public sealed interface EntryChange {
   record Replace(Entry entry, long expectedDefinedAt) implements EntryChange {}
 
   /** The entry must be the parent of nothing, once the earlier changes have applied. */
-  record Drop(long id, long expectedDefinedAt) implements EntryChange {}
+  record Drop(long id, long expectedDefinedAt) implements EntryChange {
+    /** Expects nothing: the entry may have changed, or be gone already. */
+    public static final long IF_PRESENT = -1;
+  }
 
   /** Changes nothing, but makes the commit depend on an entry. */
   record Require(long id, long expectedDefinedAt) implements EntryChange {}

@@ -120,6 +120,8 @@ final class Entries {
                   && Objects.requireNonNull(get(entry.id())).kind() == entry.kind()
               ? put(entry, position, before)
               : new Rejected(Reason.SCHEMA, entry.id());
+      case EntryChange.Drop(long id, long expected) when expected == EntryChange.Drop.IF_PRESENT ->
+          byId.containsKey(id) ? drop(id, before) : null;
       case EntryChange.Drop(long id, long expected) ->
           isAsSeen(id, expected, before) ? drop(id, before) : new Rejected(Reason.SCHEMA, id);
       case EntryChange.KeepSequence _, EntryChange.RequireUnaltered _ -> null;
