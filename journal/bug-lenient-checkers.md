@@ -1,11 +1,14 @@
-# The checkers excused too much (B3, in part)
+# The checkers excused too much (B3)
 
-**How it showed.** By reading. Any overlap with a freeze excused a whole wait, and the simulation recorded each freeze as lasting the whole storm.
-It timed neither a `ROLLBACK` nor a statement that died with its proxy. Its last reads used a new proxy, so an old one that never recovered would have passed.
+**How it showed.** By reading. Any overlap with a freeze excused a whole wait, and a freeze was recorded as lasting until the cluster was whole, or the storm over.
+Logins, a session's first `SET`s, a `ROLLBACK` and a statement that died with its proxy were not timed. A cluster that went on refusing would have passed. Neither workload had
+index statements, views, partitions or `MERGE`, and neither asked whether refused DDL had taken effect.
 
-**Fix.** Both checkers subtract only the time in which the statement's proxy stood still. The simulation times those two kinds of statement, and after
-the storm each surviving proxy must write and read every ledger. No limit, seed or fault was changed. A seed runs as before up to the end of its storm.
+**Fix.** Both checkers subtract only the time in which a statement's own proxy stood still during it, and time all of those. After the faults, each refused client of `turntable faults` must get through,
+and each surviving simulated proxy must write and read every table. Both run the same new work, `Parcels`. No limit, seed or fault was changed, and the simulation's old seeds have their old work.
 
-**Test.** `CheckerTest.aShortFreezeDoesNotExcuseALongWait`. The simulation's 100 seeds, its scenarios and its drills pass under the stricter rules.
+**Test.** `CheckerTest`, `FaultsTest` and `ClusterSimulationTest`. Against bb3bc28b, 2 of the first 20 seeds with parcels fail.
 
-**Still open.** Neither workload has index DDL, views, partitions or `MERGE`. `turntable faults` does not time logins, and its `--observe` excuses a proxy that hangs by itself.
+**What it found.** [An `XX000`](bug-index-at-a-snapshot.md), [lost locks](bug-flip-after-join.md) and [refusals with no fault](bug-view-beside-index.md).
+
+**Limit.** `--observe` cannot tell a frozen proxy from one that does not answer an empty statement for a reason of its own.

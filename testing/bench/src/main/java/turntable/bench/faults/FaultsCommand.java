@@ -150,7 +150,7 @@ public final class FaultsCommand implements Callable<Integer> {
       workload.watchProxies();
       System.out.println("The clients are running, and faults may begin.");
       Workload.pause(Duration.ofSeconds(seconds));
-      workload.finish();
+      workload.finish(false);
     }
   }
 
@@ -186,7 +186,7 @@ public final class FaultsCommand implements Callable<Integer> {
         workload.start();
         new Saboteur(cluster, history, seed, System.out)
             .run(mishaps, count == null ? Integer.MAX_VALUE : count, Duration.ofSeconds(seconds));
-        workload.finish();
+        workload.finish(true);
       }
       System.out.println(
           "Commits that the catalog rejected, \"fence\" for a stale engine or epoch: "

@@ -48,6 +48,9 @@ class FaultsTest {
         .containsPattern("\"fence\":[1-9]")
         .containsPattern("transfer +[1-9]")
         .containsPattern("under lock: table +[1-9]")
+        .containsPattern("parcels: handle +[1-9]")
+        .containsPattern("parcels: define +[1-9]")
+        .containsPattern("log in +[1-9]")
         .containsPattern("order +[1-9]")
         .containsPattern("read tables +[1-9]");
   }

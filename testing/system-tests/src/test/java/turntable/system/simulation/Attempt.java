@@ -2,6 +2,8 @@ package turntable.system.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import turntable.bench.faults.check.Checker;
 import turntable.bench.faults.history.Call;
@@ -18,6 +20,7 @@ final class Attempt {
   final Client client;
   final List<Touch> touches = new ArrayList<>();
   final List<Scan> scans = new ArrayList<>();
+  final Map<String, Boolean> things = new TreeMap<>();
   private final World world;
   private final Journal journal;
   private final String kind;
@@ -30,6 +33,7 @@ final class Attempt {
   private boolean mustNotCommit;
   private long slowestMicros;
   private long sentAtNanos;
+  private final List<String> sent = new ArrayList<>();
 
   Attempt(
       World world,
@@ -60,7 +64,7 @@ final class Attempt {
   void perform(Runnable script, boolean calm, BooleanSupplier passed) {
     try {
       script.run();
-      record(mustNotCommit ? Call.Outcome.NO_EFFECT : Call.Outcome.DONE, "", "");
+      record(mustNotCommit ? Call.Outcome.NO_EFFECT : Call.Outcome.DONE, "", toString());
     } catch (Client.Failure e) {
       journal.count("error " + e.state);
       if (calm && e.state.equals("40001") && !repeatable) {
@@ -72,7 +76,7 @@ final class Attempt {
               ? Call.Outcome.UNKNOWN
               : Call.Outcome.NO_EFFECT,
           e.state.equals(SNAPSHOT_TOO_OLD) && passed.getAsBoolean() ? "" : e.state,
-          e.getMessage());
+          e.getMessage() + " (" + this + ")");
     }
     if (inTransaction) {
       slowestMicros = 0;
@@ -103,12 +107,14 @@ final class Attempt {
             state,
             message);
     journal.count(kind + (outcome == Call.Outcome.DONE ? "" : " " + outcome));
-    journal.events.add(new Event.Write(call, id, touches));
+    journal.events.add(
+        things.isEmpty() ? new Event.Write(call, id, touches) : new Event.Change(call, things));
     journal.events.add(new Event.Read(scans.isEmpty() ? call : call.answered(kind), scans));
   }
 
   Client.Answer run(String sql, long... parameters) {
     sentAtNanos = proxy.awakeNanos();
+    sent.add(sql.substring(0, Math.min(sql.length(), 100)));
     running = true;
     try {
       return client.run(sql, parameters);
@@ -159,6 +165,6 @@ final class Attempt {
 
   @Override
   public String toString() {
-    return kind + " " + id + " since " + start;
+    return kind + " " + id + " since " + start + " " + sent;
   }
 }

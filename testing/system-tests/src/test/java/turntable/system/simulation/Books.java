@@ -2,11 +2,13 @@ package turntable.system.simulation;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.Ledger;
 import turntable.bench.faults.work.Mutex;
+import turntable.bench.faults.work.Parcels;
 import turntable.catalog.simulation.World;
 
 /** The workload's tables: made before a run, and read after it. */
@@ -20,6 +22,9 @@ final class Books {
   private static final int LARGE_ROWS = 4_200;
 
   final Funds funds;
+
+  /** Null in a run that has none. */
+  Parcels parcels;
 
   private final World world;
   private final Journal journal;
@@ -47,6 +52,9 @@ final class Books {
                     .formatted(ledger.table(), ledger.extraColumns()));
     persist(client, Stream.concat(ledgers, Mutex.SET_UP.stream()).collect(Collectors.joining(";")));
     funds.setUp().forEach(statement -> persist(client, statement));
+    if (parcels != null) {
+      parcels.setUp().forEach(statement -> persist(client, statement));
+    }
     for (Ledger ledger : LEDGERS) {
       if (world.oneIn(2)) {
         persist(client, "ALTER TABLE " + ledger.table() + " SET ENGINE b");
@@ -66,6 +74,10 @@ final class Books {
   void exercise(Client client) {
     for (Ledger ledger : LEDGERS) {
       persist(client, "UPDATE %s SET n = n WHERE k = 0".formatted(ledger.table()));
+    }
+    if (parcels != null) {
+      Parcels.TABLES.forEach(
+          table -> persist(client, "UPDATE %s SET id = id WHERE id = 0".formatted(table)));
     }
     for (String engine : List.of("a", "b")) {
       persist(client, "SET turntable.engine = " + engine);
@@ -91,6 +103,10 @@ final class Books {
           new Event.Serial(Long.parseLong(row[0]), Long.parseLong(row[1]), Long.parseLong(row[2])));
     }
     funds.audit(sql -> persist(client, sql));
+    if (parcels != null) {
+      Attempt audit = new Attempt(world, journal, client, "audit", 0, client.proxy.process, 0);
+      journal.events.add(persist(() -> new AttemptCourier(world, journal, audit).audit(parcels)));
+    }
     if (large) {
       auditSweeps(client);
     }
@@ -131,10 +147,14 @@ final class Books {
   }
 
   private List<String[]> persist(Client client, String sql) {
+    return persist(() -> client.run(sql).rows());
+  }
+
+  private <T> T persist(Supplier<T> work) {
     while (true) {
       BooleanSupplier passed = cluster.watchCleanUp();
       try {
-        return client.run(sql).rows();
+        return work.get();
       } catch (Client.Failure e) {
         if (!List.of("40001", "08007").contains(e.state)
             && !(e.state.equals(Attempt.SNAPSHOT_TOO_OLD) && passed.getAsBoolean())) {

@@ -35,6 +35,16 @@ final class Client {
     this.proxy = proxy;
   }
 
+  void logOut() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException e) {
+      throw new Failure(e);
+    }
+  }
+
   /** The parameters are written $1, $2 and so on. */
   Answer run(String sql, long... parameters) {
     try {

@@ -42,9 +42,10 @@ import turntable.table.upkeep.TailFlusher;
 final class Cluster {
   /**
    * {@code large} is for a table of thousands of rows, and {@code cramped} for a catalog that soon
-   * forgets ids and keys. With {@code keepsFiles}, clean-up never overtakes a statement.
+   * forgets ids and keys. With a {@code retention} above zero, clean-up must never overtake a
+   * statement; zero stands for next to none.
    */
-  record Shape(boolean large, boolean relays, boolean cramped, boolean keepsFiles) {}
+  record Shape(boolean large, boolean relays, boolean cramped, Duration retention) {}
 
   /** What runs in a proxy's process once the proxy serves. */
   interface Clients {
@@ -63,7 +64,7 @@ final class Cluster {
   private final List<Address> seeds;
   private final List<Address> relays;
   private final StoredTables.Settings storage;
-  private final boolean keepsFiles;
+  private final Duration safeRetention;
   private long horizon;
 
   Cluster(World world, Weather weather, Journal journal, Shape shape, Clients clients) {
@@ -95,7 +96,7 @@ final class Cluster {
     add(Role.ENGINE_B, 2, this::runEngine);
     add(Role.PROXY, 2, proxy(clients));
     add(Role.CONTROLLER, 1, this::runCleanUp);
-    keepsFiles = shape.keepsFiles();
+    safeRetention = shape.retention();
   }
 
   private static List<Address> addresses(Role role, int count) {
@@ -107,6 +108,15 @@ final class Cluster {
   private void add(Role role, int count, Box.Program program) {
     addresses(role, count)
         .forEach(address -> boxes.add(new Box(address, role, world, threads, wires, program)));
+  }
+
+  /** Starts one more node of an engine. */
+  void join(Role role) {
+    int count = (int) boxes.stream().filter(box -> box.role == role).count();
+    boxes.add(
+        new Box(
+            addresses(role, count + 1).getLast(), role, world, threads, wires, this::runEngine));
+    boxes.getLast().startIfDown();
   }
 
   private void addMember(Address address, Tuning tuning) {
@@ -148,7 +158,9 @@ final class Cluster {
    */
   BooleanSupplier watchCleanUp() {
     long committed = newest(CatalogState.Totals::position);
-    return () -> !keepsFiles && Math.max(horizon, newest(CatalogState.Totals::horizon)) > committed;
+    return () ->
+        safeRetention.isZero()
+            && Math.max(horizon, newest(CatalogState.Totals::horizon)) > committed;
   }
 
   private long newest(ToLongFunction<CatalogState.Totals> total) {
@@ -206,7 +218,7 @@ final class Cluster {
     return (self, transport, process) -> {
       Proxy proxy;
       try {
-        proxy = new Proxy(self, transport, connect(self, transport, process));
+        proxy = new Proxy(self, transport, connect(self, transport, process), process);
       } catch (RpcException | SqlException _) {
         journal.count("proxies that failed to start");
         process.kill();
@@ -242,7 +254,7 @@ final class Cluster {
     TailFlusher flusher = new TailFlusher(catalog, store, 3_000);
     TableCleanUp cleanUp = new TableCleanUp(catalog, store);
     Duration retention =
-        keepsFiles ? Duration.ofMinutes(1) : Duration.ofMillis(world.anyOf(List.of(0, 300)));
+        safeRetention.isZero() ? Duration.ofMillis(world.anyOf(List.of(0, 300))) : safeRetention;
     while (true) {
       Pause.upTo(world, 600);
       try {

@@ -48,6 +48,17 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void promisesHoldForViewsPartitionsIndexesAndMerge() throws Exception {
+    long count = Long.getLong("simulation.count", 20);
+    List<String> report = simulate(ParcelSeeds.class, Long.getLong("simulation.first", 0), count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
+    if (count >= 20) {
+      assertThat(report.getFirst()).contains("HANDLE=", "DEFINE=", "CENSUS=", "calm runs", "KILL=");
+    }
+  }
+
+  @Test
   void oneFaultStallsClientsOnlyBriefly() throws Exception {
     List<String> report =
         simulate(
@@ -93,7 +104,8 @@ class ClusterSimulationTest {
             "write behind a slow commit: saw 1",
             "commit behind a slow commit: saw 11",
             "rollback behind a slow commit: saw 1",
-            "lock kept for long: 2");
+            "lock kept for long: 2",
+            "flip after a join: 0 locks lost");
   }
 
   @Test

@@ -24,12 +24,14 @@ final class Proxy {
 
   final Address address;
   final Catalog catalog;
+  final Threads.Group process;
   private final ChannelHandler acceptor;
 
   /** Kept, or the driver would close one from a real thread when it is collected. */
   private final List<Connection> connections = new ArrayList<>();
 
-  Proxy(Member self, Transport transport, Catalog catalog) {
+  Proxy(Member self, Transport transport, Catalog catalog, Threads.Group process) {
+    this.process = process;
     address = self.address();
     this.catalog = catalog;
     ProxyNode node =

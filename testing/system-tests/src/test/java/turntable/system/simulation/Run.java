@@ -11,10 +11,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import turntable.bench.faults.check.Checker;
 import turntable.bench.faults.check.Verdict;
 import turntable.bench.faults.history.Call;
 import turntable.bench.faults.history.Event;
+import turntable.bench.faults.work.Parcels;
+import turntable.catalog.api.Member.Role;
 import turntable.catalog.simulation.World;
 
 /**
@@ -28,11 +31,17 @@ final class Run {
    */
   record Report(String broken, Map<String, Long> counts, long fingerprint) {}
 
+  private record Operation(String name, Consumer<Attempt> script) {}
+
   private static final Duration STEP = Duration.ofMillis(50);
 
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration JOINING = Duration.ofSeconds(1);
   private static final Duration CALM = Duration.ofSeconds(3);
+
+  /** Just enough for a proxy to report a new statement. */
+  private static final Duration SHORT_RETENTION = Duration.ofMillis(600);
+
   private static final int CLIENTS_PER_PROXY = 3;
 
   private final World world;
@@ -41,6 +50,7 @@ final class Run {
   private final Cluster cluster;
   private final int longestRestMillis;
   private final List<Script.Kind> kinds;
+  private final List<Parcels.Kind> parcelKinds = new ArrayList<>();
   private final Map<Attempt, Threads.Group> underWay = new LinkedHashMap<>();
   private final List<Threads.Group> sessions = new ArrayList<>();
   private final Map<Threads.Group, Proxy> proxies = new LinkedHashMap<>();
@@ -68,7 +78,11 @@ final class Run {
     World world = new World(seed);
     boolean calm = world.oneIn(8);
     Cluster.Shape shape =
-        new Cluster.Shape(world.oneIn(16), world.oneIn(4), world.oneIn(2) && !calm, calm);
+        new Cluster.Shape(
+            world.oneIn(16),
+            world.oneIn(4),
+            world.oneIn(2) && !calm,
+            calm ? Duration.ofMinutes(1) : Duration.ZERO);
     List<Script.Kind> kinds =
         new ArrayList<>(List.of(Script.Kind.APPEND, Script.Kind.READ, Script.Kind.FLIP));
     for (Script.Kind kind : Script.Kind.values()) {
@@ -98,12 +112,49 @@ final class Run {
     });
   }
 
+  /**
+   * Mostly work on {@link Parcels}, through random faults. One time in four there are none, but
+   * engine nodes join and clean-up is close behind.
+   */
+  static Report withParcels(long seed) {
+    World world = new World(seed);
+    boolean calm = world.oneIn(4);
+    int count = world.anyOf(List.of(4, 12, 12, 40, 40, 300));
+    Run run =
+        new Run(
+            world,
+            calm ? Weather.mild(world) : Weather.any(world),
+            new Cluster.Shape(
+                false,
+                world.oneIn(4),
+                world.oneIn(2) && !calm,
+                calm ? SHORT_RETENTION : Duration.ZERO),
+            List.of(Script.Kind.PAYMENT, Script.Kind.LOCK_THEN_WRITE, Script.Kind.MUTEX),
+            world.anyOf(List.of(60, 200)));
+    run.calm = calm;
+    run.books.parcels = new Parcels(count, !calm);
+    run.parcelKinds.addAll(List.of(Parcels.Kind.HANDLE, Parcels.Kind.HANDLE));
+    run.parcelKinds.addAll(List.of(Parcels.Kind.HANDLE_AT_ONCE, Parcels.Kind.CENSUS));
+    run.parcelKinds.addAll(Collections.nCopies(world.random.nextInt(3), Parcels.Kind.DEFINE));
+    return run.run((_, cluster) -> {
+      if (calm) {
+        run.journal.count("calm runs");
+        for (Role role : List.of(Role.ENGINE_A, Role.ENGINE_B)) {
+          world.within(CALM.dividedBy(2), () -> cluster.join(role));
+        }
+        world.runFor(CALM);
+      } else {
+        new Mischief(world, cluster, run.journal).rage();
+      }
+    });
+  }
+
   /** Short work that never pauses, on a cluster with no troubles of its own. */
   static Run fair(long seed, boolean relays) {
     return new Run(
         new World(seed),
         Weather.FAIR,
-        new Cluster.Shape(false, relays, false, false),
+        new Cluster.Shape(false, relays, false, Duration.ZERO),
         List.of(Script.Kind.APPEND, Script.Kind.UPSERT, Script.Kind.PAYMENT),
         60);
   }
@@ -215,21 +266,41 @@ final class Run {
             !stopped;
             Pause.upTo(world, reader ? 2 * longestRestMillis : longestRestMillis)) {
           if (filled) {
-            Script.Kind kind =
-                reader && world.random.nextInt(4) > 0
-                    ? Script.Kind.READ
-                    : reader ? Script.Kind.FLIP : world.anyOf(kinds);
+            Operation operation =
+                books.parcels == null || world.oneIn(6) ? onLedgers(reader) : onParcels(reader);
             Attempt attempt =
-                new Attempt(world, journal, client, kind.name(), session, process, ++attempts);
+                new Attempt(world, journal, client, operation.name(), session, process, ++attempts);
             underWay.put(attempt, process);
-            attempt.perform(
-                () -> new Script(world, journal, attempt, books.funds).run(kind),
-                calm,
-                cluster.watchCleanUp());
+            attempt.perform(() -> operation.script().accept(attempt), calm, cluster.watchCleanUp());
             underWay.remove(attempt);
           }
         }
       });
     }
+  }
+
+  private Operation onLedgers(boolean reader) {
+    Script.Kind kind =
+        reader && world.random.nextInt(4) > 0
+            ? Script.Kind.READ
+            : reader ? Script.Kind.FLIP : world.anyOf(kinds);
+    return new Operation(
+        kind.name(), attempt -> new Script(world, journal, attempt, books.funds).run(kind));
+  }
+
+  private Operation onParcels(boolean reader) {
+    if (reader && world.oneIn(2)) {
+      String flip =
+          "ALTER TABLE %s SET ENGINE %s%s"
+              .formatted(
+                  world.anyOf(Parcels.TABLES),
+                  world.oneIn(2) ? "a" : "b",
+                  !calm && world.oneIn(12) ? " FORCE" : "");
+      return new Operation("FLIP", attempt -> attempt.run(flip));
+    }
+    Parcels.Kind kind = reader ? Parcels.Kind.CENSUS : world.anyOf(parcelKinds);
+    return new Operation(
+        kind.name(),
+        attempt -> new AttemptCourier(world, journal, attempt).run(books.parcels, kind));
   }
 }

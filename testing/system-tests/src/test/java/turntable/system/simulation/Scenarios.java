@@ -3,10 +3,12 @@ package turntable.system.simulation;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import turntable.bench.faults.work.Redefinition;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member.Role;
@@ -42,6 +44,7 @@ public final class Scenarios {
     play(arguments, "commit behind a slow commit", bed -> followSlowCommit(bed, "COMMIT"));
     play(arguments, "rollback behind a slow commit", bed -> followSlowCommit(bed, "ROLLBACK"));
     play(arguments, "lock kept for long", Scenarios::keepLockForLong);
+    play(arguments, "flip after a join", Scenarios::flipAfterJoin);
   }
 
   static void play(String[] arguments, String name, Function<Testbed, String> scenario) {
@@ -49,7 +52,7 @@ public final class Scenarios {
     Set<String> outcomes = new TreeSet<>();
     for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
       World world = new World(seed);
-      Cluster.Shape shape = new Cluster.Shape(false, false, false, true);
+      Cluster.Shape shape = new Cluster.Shape(false, false, false, Duration.ofMinutes(1));
       Cluster cluster = new Cluster(world, Weather.FAIR, new Journal(), shape, (_, _) -> {});
       cluster.boxes.forEach(Box::startIfDown);
       world.runFor(JOINING);
@@ -214,6 +217,26 @@ public final class Scenarios {
     bed.pause(3_000);
     bed.cluster().members.keySet().forEach(Box::kill);
     return answer.join() + (bed.world().now() - start > 10_000_000_000L ? " late" : " in time");
+  }
+
+  /**
+   * A new node is the writer of some of the tables, but has had no reason to ask for their locks.
+   */
+  private static String flipAfterJoin(Testbed bed) {
+    Client holder = bed.client(1);
+    Client other = bed.client(2);
+    List<String> tables = IntStream.range(0, 8).mapToObj(i -> "t" + i).toList();
+    tables.forEach(table -> createCounter(other, table));
+    holder.run("BEGIN");
+    tables.forEach(table -> holder.run("SELECT FROM " + table + " FOR UPDATE"));
+    bed.cluster().join(Role.ENGINE_A);
+    bed.pause(1_000);
+    long free = 0;
+    for (String table : tables) {
+      other.run("ALTER TABLE " + table + " SET ENGINE b");
+      free += other.run("SELECT FROM " + table + " FOR UPDATE SKIP LOCKED").count();
+    }
+    return free + " locks lost";
   }
 
   private static String keepLockForLong(Testbed bed) {

@@ -2,6 +2,7 @@ package turntable.system.simulation;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /**
  * Runs a range of seeds, in a JVM that has the {@link Agent}. It prints each broken promise, what
@@ -11,13 +12,17 @@ public final class Seeds {
   private Seeds() {}
 
   public static void main(String[] arguments) {
+    play(arguments, Run::stormy);
+  }
+
+  static void play(String[] arguments, LongFunction<Run.Report> run) {
     long first = Long.parseLong(arguments[0]);
     long count = Long.parseLong(arguments[1]);
     Map<String, Long> counts = new TreeMap<>();
     long fingerprint = 0;
     int failures = 0;
     for (long seed = first; seed < first + count; seed++) {
-      Run.Report report = Run.stormy(seed);
+      Run.Report report = run.apply(seed);
       report.counts().forEach((what, times) -> counts.merge(what, times, Long::sum));
       fingerprint = report.fingerprint();
       if (!report.broken().isEmpty()) {

@@ -35,6 +35,8 @@ public final class Checker {
     checkAnswers(history, verdict);
     all(history, Event.Orphan.class)
         .forEach(orphan -> verdict.add(Promise.REFERENCES, orphan.toString()));
+    all(history, Event.Mismatch.class)
+        .forEach(mismatch -> verdict.add(Promise.SNAPSHOT, mismatch.description()));
     if (all(history, End.class).isEmpty()) {
       verdict.add(
           Promise.RECOVERS, "the final state was never read, so no write or read could be checked");
@@ -49,6 +51,7 @@ public final class Checker {
         .filter(read -> read.call().outcome() == Call.Outcome.DONE)
         .forEach(read -> trails.place(read, order));
     order.check(verdict);
+    Effects.check(all(history, Event.Change.class), all(history, Event.Inventory.class), verdict);
     Serials.check(all(history, Serial.class), verdict);
     Epochs.check(all(history, Commit.class), all(history, Flip.class), verdict);
     return verdict;

@@ -64,12 +64,12 @@ public final class Summary {
                     call ->
                         alike.stream()
                             .anyMatch(fault ->
-                                endedIn(fault, call) && !fault.proxies().contains(call.proxy())))));
+                                meets(fault, call) && !fault.proxies().contains(call.proxy())))));
     return text.append(
             stallLine(
                 "outside these",
                 "",
-                call -> faults.stream().noneMatch(fault -> endedIn(fault, call))))
+                call -> faults.stream().noneMatch(fault -> meets(fault, call))))
         .toString();
   }
 
@@ -93,7 +93,7 @@ public final class Summary {
                 .orElse("-"));
   }
 
-  private static boolean endedIn(Fault fault, Call call) {
-    return fault.start() <= call.end() && call.end() <= fault.end();
+  private static boolean meets(Fault fault, Call call) {
+    return fault.start() <= call.end() && call.since() <= fault.end();
   }
 }

@@ -3,6 +3,7 @@ package turntable.bench.faults.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 
 /** One line of a history. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
@@ -10,6 +11,9 @@ import java.util.List;
   @JsonSubTypes.Type(Event.Write.class),
   @JsonSubTypes.Type(Event.Read.class),
   @JsonSubTypes.Type(Event.Flip.class),
+  @JsonSubTypes.Type(Event.Change.class),
+  @JsonSubTypes.Type(Event.Inventory.class),
+  @JsonSubTypes.Type(Event.Mismatch.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Trail.class),
   @JsonSubTypes.Type(Event.Serial.class),
@@ -56,6 +60,15 @@ public sealed interface Event {
 
   /** A change of engine or definition, and any routes that the session saw on the way. */
   record Flip(Call call, List<Route> routes) implements Operation {}
+
+  /** An operation after which, if it commits, each of these things exists or does not. */
+  record Change(Call call, Map<String, Boolean> things) implements Operation {}
+
+  /** The things that exist after the run. */
+  record Inventory(List<String> things) implements Event {}
+
+  /** An answer that fits no committed snapshot, as its client could tell at once. */
+  record Mismatch(String description) implements Event {}
 
   record Route(String table, long version, String engine, long epoch) {}
 

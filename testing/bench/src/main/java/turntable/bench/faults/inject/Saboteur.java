@@ -77,8 +77,12 @@ public final class Saboteur {
     List<String> names = victims.stream().map(Site::name).toList();
     long start = history.nowMicros();
     log.printf("%7.1f s  %s %s for %.1f s%n", start / 1e6, mishap, names, length.toMillis() / 1e3);
+    // A freeze excuses its proxies' waits, so it must not outlast the thaw.
+    boolean freezes = mishap.kind() == Kind.FREEZE;
+    long undone = start;
     try {
       inflict(mishap.kind(), victims, length, random);
+      undone = history.nowMicros();
       awaitHealth();
     } finally {
       history.add(
@@ -87,9 +91,9 @@ public final class Saboteur {
               Mishap.label(mishap.target()),
               names,
               start,
-              history.nowMicros(),
+              freezes ? undone : history.nowMicros(),
               Site.sqlAddresses(victims),
-              mishap.kind() == Kind.FREEZE));
+              freezes));
     }
     if (victims.stream().anyMatch(site -> site.role().equals("blob"))) {
       // This also restores every copy. A second lost disk before then is more than is promised.

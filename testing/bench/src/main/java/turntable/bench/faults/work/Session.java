@@ -10,8 +10,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import turntable.bench.faults.check.Checker;
 import turntable.bench.faults.history.Call;
+import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.History;
 import turntable.client.Endpoint;
 
@@ -44,32 +48,67 @@ final class Session implements AutoCloseable {
   private boolean inTransaction;
   private boolean rolledBack;
   private long slowestMicros;
-  private long refusedSince = -1;
+  private @Nullable Call refusal;
 
   Session(int id, Endpoint endpoint, String proxy, String schema, History history)
       throws SQLException {
     this.id = id;
     this.proxy = proxy;
     this.history = history;
-    connection =
-        endpoint
-            .at(List.of(proxy))
-            .connect(
-                Map.of(
-                    "currentSchema",
-                    schema,
-                    "socketTimeout",
-                    String.valueOf(ANSWER_SECONDS),
-                    "loginTimeout",
-                    String.valueOf(CONNECT_SECONDS)));
+    connection = connect(endpoint, proxy, schema, CONNECT_SECONDS);
+  }
+
+  private static Connection connect(Endpoint endpoint, String proxy, String schema, int seconds)
+      throws SQLException {
+    return endpoint
+        .at(List.of(proxy))
+        .connect(
+            Map.of(
+                "currentSchema",
+                schema,
+                "socketTimeout",
+                String.valueOf(ANSWER_SECONDS),
+                "loginTimeout",
+                String.valueOf(seconds)));
+  }
+
+  /** Logs in and out, with as much patience as a statement gets. */
+  static Call logIn(int id, Endpoint endpoint, String proxy, History history) {
+    long start = history.nowMicros();
+    SQLException failure = null;
+    try {
+      connect(endpoint, proxy, "public", ANSWER_SECONDS).close();
+    } catch (SQLException e) {
+      failure = e;
+    }
+    long end = history.nowMicros();
+    return new Call(
+        "log in",
+        id,
+        proxy,
+        start,
+        start,
+        end,
+        end - start,
+        failure == null ? Call.Outcome.DONE : Call.Outcome.NO_EFFECT,
+        failure == null ? "" : String.valueOf(failure.getSQLState()),
+        failure == null ? "" : String.valueOf(failure.getMessage()));
+  }
+
+  static String[] text(ResultSet row) throws SQLException {
+    String[] values = new String[row.getMetaData().getColumnCount()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = row.getString(i + 1);
+    }
+    return values;
   }
 
   Call attempt(String kind, Action action) {
     long start = history.nowMicros();
-    long since = refusedSince < 0 ? start : refusedSince;
+    long since = refusal == null ? start : refusal.since();
     slowestMicros = 0;
     rolledBack = false;
-    refusedSince = -1;
+    refusal = null;
     try {
       action.run();
       return new Call(
@@ -87,21 +126,21 @@ final class Session implements AutoCloseable {
       long end = history.nowMicros();
       Call.Outcome outcome =
           inTransaction || Endpoint.isRefusal(e) ? Call.Outcome.NO_EFFECT : Call.Outcome.UNKNOWN;
-      if (Endpoint.isRefusal(e)) {
-        refusedSince = since;
-      }
       abandonTransaction();
-      return new Call(
-          kind,
-          id,
-          proxy,
-          since,
-          start,
-          end,
-          slowestMicros,
-          outcome,
-          String.valueOf(e.getSQLState()),
-          String.valueOf(e.getMessage()));
+      Call call =
+          new Call(
+              kind,
+              id,
+              proxy,
+              since,
+              start,
+              end,
+              slowestMicros,
+              outcome,
+              String.valueOf(e.getSQLState()),
+              String.valueOf(e.getMessage()));
+      refusal = Endpoint.isRefusal(e) ? call : null;
+      return call;
     }
   }
 
@@ -115,8 +154,9 @@ final class Session implements AutoCloseable {
     }
   }
 
-  boolean wasRefused() {
-    return refusedSince >= 0;
+  /** The last operation, if it may be sent again. */
+  Optional<Call> refusal() {
+    return Optional.ofNullable(refusal);
   }
 
   void begin(String isolation) throws SQLException {
@@ -137,39 +177,45 @@ final class Session implements AutoCloseable {
 
   /** Returns the number of rows written. */
   long execute(String sql, long... parameters) throws SQLException {
-    return timed(() -> {
-      try (PreparedStatement statement = connection.prepareStatement(sql)) {
-        bind(statement, parameters);
-        statement.execute();
-        return statement.getLargeUpdateCount();
-      }
-    });
+    return timed(
+        sql,
+        () -> {
+          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            bind(statement, parameters);
+            statement.execute();
+            return statement.getLargeUpdateCount();
+          }
+        });
   }
 
   <T> List<T> query(String sql, RowReader<T> reader, long... parameters) throws SQLException {
-    return timed(() -> {
-      try (PreparedStatement statement = connection.prepareStatement(sql)) {
-        bind(statement, parameters);
-        List<T> rows = new ArrayList<>();
-        for (ResultSet row = statement.executeQuery(); row.next(); ) {
-          rows.add(reader.read(row));
-        }
-        return rows;
-      }
-    });
+    return timed(
+        sql,
+        () -> {
+          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            bind(statement, parameters);
+            List<T> rows = new ArrayList<>();
+            for (ResultSet row = statement.executeQuery(); row.next(); ) {
+              rows.add(reader.read(row));
+            }
+            return rows;
+          }
+        });
   }
 
   long copy(String sql, String data) throws SQLException {
-    return timed(() -> {
-      try {
-        return connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn(sql, new StringReader(data));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
+    return timed(
+        sql,
+        () -> {
+          try {
+            return connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn(sql, new StringReader(data));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   private static void bind(PreparedStatement statement, long[] parameters) throws SQLException {
@@ -178,12 +224,30 @@ final class Session implements AutoCloseable {
     }
   }
 
-  private <T> T timed(Exchange<T> exchange) throws SQLException {
+  private <T> T timed(String sql, Exchange<T> exchange) throws SQLException {
     long start = history.nowMicros();
     try {
       return exchange.run();
     } finally {
-      slowestMicros = Math.max(slowestMicros, history.nowMicros() - start);
+      long end = history.nowMicros();
+      slowestMicros = Math.max(slowestMicros, end - start);
+      // Recorded by itself too, so that a freeze during another statement cannot excuse it.
+      if (end - start > Checker.LONGEST_WAIT_MICROS) {
+        history.add(
+            new Event.Read(
+                new Call(
+                    "long wait",
+                    id,
+                    proxy,
+                    start,
+                    start,
+                    end,
+                    end - start,
+                    Call.Outcome.UNKNOWN,
+                    "",
+                    sql),
+                List.of()));
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import turntable.bench.faults.check.Checker;
 import turntable.bench.faults.history.Call;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.History;
@@ -29,7 +30,10 @@ public final class Workload implements AutoCloseable {
   private static final Duration MIGRATE_PAUSE = Duration.ofSeconds(2);
   private static final Duration ALTER_PAUSE = Duration.ofMillis(500);
   private static final Duration REDEFINE_PAUSE = Duration.ofMillis(300);
+  private static final Duration PARCEL_PAUSE = Duration.ofMillis(40);
+  private static final Duration LOGIN_PAUSE = Duration.ofMillis(250);
   private static final Duration SILENCE = Duration.ofSeconds(1);
+  private static final String NOT_LISTENING = "08001";
   private static final int IDS_PER_MUTEX = 40;
   private static final List<String> ENGINES = List.of("auto", "a", "b");
 
@@ -51,11 +55,19 @@ public final class Workload implements AutoCloseable {
   private final History history;
   private final String schema = "faults_" + UUID.randomUUID().toString().substring(0, 8);
   private final Keys keys = new Keys();
+
+  /** Enough that a write of half of them goes to files. */
+  private final Parcels parcels = new Parcels(300, true);
+
+  private final AtomicInteger parcelIds = new AtomicInteger();
   private final AtomicInteger sessions = new AtomicInteger();
   private final SplittableRandom seeds;
   private final ExecutorService clients =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
   private volatile boolean running = true;
+
+  /** Once the clients are stopped, those that were refused go on trying until then. */
+  private volatile long lastTryMicros;
 
   public Workload(Settings settings, History history) {
     this.settings = settings;
@@ -128,6 +140,43 @@ public final class Workload implements AutoCloseable {
                   List.of(Flips.alter(session, any(List.of(Ledger.values()), random), random)));
     }
     launch(MIGRATE_PAUSE, random -> session -> List.of(Flips.migrate(session, schema, random)));
+    launchParcels();
+    settings.proxies().forEach(proxy -> clients.execute(() -> timeLogins(proxy)));
+  }
+
+  private void launchParcels() {
+    for (Parcels.Kind kind : Parcels.Kind.values()) {
+      launch(
+          kind == Parcels.Kind.DEFINE ? REDEFINE_PAUSE : PARCEL_PAUSE,
+          random ->
+              session ->
+                  new SessionCourier(session, random)
+                      .run(parcels, kind, parcelIds.incrementAndGet()));
+    }
+    launch(
+        settings.flipPause(),
+        random ->
+            session -> List.of(Flips.flip(session, schema, any(Parcels.TABLES, random), random)));
+  }
+
+  /** The other clients soon give up on a login, and try another proxy. */
+  private void timeLogins(String proxy) {
+    Call call;
+    do {
+      pause(LOGIN_PAUSE);
+      call = Session.logIn(sessions.incrementAndGet(), settings.endpoint(), proxy, history);
+      history.add(new Event.Read(call, List.of()));
+    } while (running
+        || ((call.outcome() != Call.Outcome.DONE && !call.state().equals(NOT_LISTENING))
+            && mayTryAgain(call)));
+  }
+
+  private boolean mayTryAgain(Call refused) {
+    if (running || refused.start() < lastTryMicros) {
+      return true;
+    }
+    history.add(new Event.Trouble("still refused after the faults had ended: " + refused));
+    return false;
   }
 
   private Event redefine(Session session, RandomGenerator random) {
@@ -146,7 +195,7 @@ public final class Workload implements AutoCloseable {
     return Mutex.values()[(int) (keys.lastId() / IDS_PER_MUTEX % Mutex.values().length)];
   }
 
-  private static <T> T any(List<T> choices, RandomGenerator random) {
+  static <T> T any(List<T> choices, RandomGenerator random) {
     return choices.get(random.nextInt(choices.size()));
   }
 
@@ -166,7 +215,9 @@ public final class Workload implements AutoCloseable {
     try (Session session = connect(settings.proxies().getFirst())) {
       session.execute("CREATE SCHEMA " + schema);
       for (String statement :
-          Stream.concat(Mutex.SET_UP.stream(), Families.SET_UP.stream()).toList()) {
+          Stream.of(Mutex.SET_UP, Families.SET_UP, parcels.setUp())
+              .flatMap(List::stream)
+              .toList()) {
         session.execute(statement);
       }
       for (Ledger ledger : Ledger.values()) {
@@ -206,16 +257,27 @@ public final class Workload implements AutoCloseable {
   /** Sessions end now and then, so that a proxy that has come back gets its share. */
   private void runSession(Duration meanPause, Script script, RandomGenerator random) {
     try (Session session = connect(any(settings.proxies(), random))) {
-      session.execute("SET turntable.engine = '" + any(ENGINES, random) + "'");
-      session.execute("SET turntable.result_cache = " + (random.nextBoolean() ? "on" : "off"));
+      Call setUp =
+          session.attempt(
+              "set",
+              () -> {
+                session.execute("SET turntable.engine = '" + any(ENGINES, random) + "'");
+                session.execute(
+                    "SET turntable.result_cache = " + (random.nextBoolean() ? "on" : "off"));
+              });
+      history.add(new Event.Read(setUp, List.of()));
+      if (setUp.outcome() != Call.Outcome.DONE) {
+        pause(RECONNECT);
+        return;
+      }
       for (int left = random.nextInt(50, 500); left > 0 && running && session.isOpen(); left--) {
         Function<Session, List<Event>> operation = script.next(random);
         do {
           operation.apply(session).forEach(history::add);
           pause(
               Duration.ofNanos(random.nextLong(2 * meanPause.toNanos() + 1))
-                  .dividedBy(session.wasRefused() ? 10 : 1));
-        } while (session.wasRefused() && running && session.isOpen());
+                  .dividedBy(session.refusal().isEmpty() ? 1 : 10));
+        } while (session.isOpen() && session.refusal().filter(this::mayTryAgain).isPresent());
       }
     } catch (SQLException e) {
       pause(RECONNECT);
@@ -258,8 +320,13 @@ public final class Workload implements AutoCloseable {
 
   /**
    * Stops the clients and records the final state, waiting for the cluster to recover if it must.
+   *
+   * @param whole whether the faults are known to have ended, so that refusals must end soon too
    */
-  public void finish() {
+  public void finish(boolean whole) {
+    lastTryMicros =
+        history.nowMicros()
+            + (whole ? Checker.LONGEST_WAIT_MICROS : TimeUnit.MICROSECONDS.convert(RECOVERY));
     close();
     long deadline = history.nowMicros() + TimeUnit.MICROSECONDS.convert(RECOVERY);
     for (int attempt = 0; ; attempt++) {
@@ -292,6 +359,7 @@ public final class Workload implements AutoCloseable {
       }
     }
     state.addAll(Families.orphans(session));
+    state.addAll(new SessionCourier(session, seeds).audit(parcels));
     session.begin("REPEATABLE READ");
     for (Ledger ledger : Ledger.values()) {
       state.addAll(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -263,6 +264,26 @@ class CheckerTest {
                 read(7, 0, 60 * SECOND),
                 new Fault("freeze", "proxy", List.of(), 0, SECOND, List.of("proxy"), true)))
         .containsExactly(Promise.PROMPT);
+  }
+
+  private static Event.Change change(long start, Outcome outcome, boolean exists) {
+    return new Event.Change(call(1, start, start + 1, outcome, ""), Map.of("index", exists));
+  }
+
+  @Test
+  void catchesADefinitionThatIsNotAsItsAnswerSaid() {
+    Event.Inventory there = new Event.Inventory(List.of("index"));
+    Event.Change made = change(0, Outcome.DONE, true);
+    assertThat(broken(made, there)).isEmpty();
+    assertThat(broken(made)).containsExactly(Promise.DURABLE);
+    assertThat(broken(change(0, Outcome.NO_EFFECT, true), there))
+        .containsExactly(Promise.NO_EFFECT);
+    assertThat(broken(made, change(2, Outcome.DONE, false), there))
+        .containsExactly(Promise.DURABLE);
+    assertThat(broken(made, change(2, Outcome.NO_EFFECT, false)))
+        .containsExactly(Promise.NO_EFFECT);
+    assertThat(broken(made, change(2, Outcome.UNKNOWN, false))).isEmpty();
+    assertThat(broken(new Event.Mismatch("a parcel twice"))).containsExactly(Promise.SNAPSHOT);
   }
 
   @Test
