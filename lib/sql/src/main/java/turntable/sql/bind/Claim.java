@@ -12,6 +12,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
 import turntable.sql.schema.Access;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.*;
@@ -25,7 +26,31 @@ import turntable.sql.syntax.Query;
  * target's own slot. That is exact only if the statement changes just the rows that the subquery
  * locks, so the two must be joined by the primary key and nothing else.
  */
-record Claim(Query query, WriteTarget target) {
+final class Claim {
+  private final Query query;
+  private final WriteTarget target;
+
+  /** The conditions of the subquery, as the write reads it, that it does not test again. */
+  private final Set<Expr> settled = new HashSet<>();
+
+  private Claim(Query query, WriteTarget target) {
+    this.query = query;
+    this.target = target;
+  }
+
+  Query query() {
+    return query;
+  }
+
+  WriteTarget target() {
+    return target;
+  }
+
+  /** Whether others can change a row between the subquery's lock and the write's. */
+  boolean letsRowsChange() {
+    return LockBinder.strength(query) == Program.Strength.KEY_SHARE;
+  }
+
   /**
    * Null unless the statement has a locking query as its only CTE, its only FROM item, or the right
    * side of its only condition.
@@ -80,7 +105,15 @@ record Claim(Query query, WriteTarget target) {
 
   /** Binds the subquery's body. */
   Plan bind(Scope scope) {
-    return bind(scope, target.newOldRow(), List.of());
+    Plan plan = bind(scope, target.newOldRow(), List.of());
+    for (Plan node = plan;
+        letsRowsChange() && !(node instanceof Plan.Scan);
+        node = Plans.children(node).getFirst()) {
+      if (node instanceof Plan.Filter filter) {
+        settled.add(filter.condition());
+      }
+    }
+    return plan;
   }
 
   /** The {@code carried} values of the row follow the subquery's own. */
@@ -107,16 +140,25 @@ record Claim(Query query, WriteTarget target) {
   /**
    * The write without its subquery's LIMIT and OFFSET, to test again the rows that those picked.
    */
-  static Plan withoutLimit(Plan changes, int targetSlot) {
+  Plan withoutLimit(Plan changes, int targetSlot) {
     if (changes instanceof Plan.Limit limit && JoinedPairs.scans(limit, targetSlot)) {
-      return limit.input();
+      return withoutLimit(limit.input(), targetSlot);
+    }
+    if (changes instanceof Plan.Filter(Plan input, Expr condition) && settled.contains(condition)) {
+      return withoutLimit(input, targetSlot);
     }
     return Plans.mapExpressions(
         Plans.mapChildren(changes, child -> withoutLimit(child, targetSlot)),
         expr -> withoutLimit(expr, targetSlot));
   }
 
-  private static Expr withoutLimit(Expr expr, int targetSlot) {
+  private Expr withoutLimit(Expr expr, int targetSlot) {
+    if (expr instanceof Expr.Compare(var how, Expr key, Expr.ScalarSubquery one)
+        && JoinedPairs.scans(one.query(), targetSlot)) {
+      // It may now give several rows.
+      return new Expr.CompareSubquery(
+          how, false, List.of(key), withoutLimit(one.query(), targetSlot));
+    }
     return Exprs.mapSubquery(
         Exprs.mapChildren(expr, child -> withoutLimit(child, targetSlot)),
         query -> withoutLimit(query, targetSlot));

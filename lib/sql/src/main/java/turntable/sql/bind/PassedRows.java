@@ -26,7 +26,7 @@ record PassedRows(Claim claim, Scope outer) {
     boolean more = query.offset() != null || query.withTies();
     boolean inOrder =
         !query.order().isEmpty() && LockBinder.command(query) != Program.Command.LOCK_SKIP_LOCKED;
-    if (!more && !inOrder) {
+    if (!more && !inOrder && !claim.letsRowsChange()) {
       return changes;
     }
     Binding binding = outer.binding();

@@ -2,6 +2,7 @@ package turntable.sql.bind;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +136,7 @@ abstract class SecondTest {
         : null;
   }
 
-  /** The row must still equal the one that it found in a subquery. One that found none passes. */
+  /** The row must still fit the one that it found in a subquery. One that found none passes. */
   private Expr pinTerm(Expr term) {
     if (!isJoin(term)) {
       return term;
@@ -146,21 +147,44 @@ abstract class SecondTest {
     if (!(term instanceof Expr.Exists(Plan.Project(Plan.Filter filter, _)))) {
       return Exprs.TRUE;
     }
-    List<Expr> terms = new ArrayList<>(List.of(term));
+    List<Expr> terms = new ArrayList<>();
+    List<Expr> inside = new ArrayList<>(Exprs.conjuncts(filter.condition()));
     List<Column> inner = filter.input().output();
     for (Expr part : Exprs.conjuncts(filter.condition())) {
-      if (part instanceof Expr.Compare(var how, Expr left, Expr right)
-          && how == Expr.Comparison.EQUAL) {
-        for (List<Expr> sides : List.of(List.of(left, right), List.of(right, left))) {
-          if (Collections.disjoint(inner, Exprs.freeColumns(sides.getFirst()))
-              && !Exprs.freeColumns(sides.getFirst()).isEmpty()
-              && inner.containsAll(Exprs.freeColumns(sides.getLast()))) {
-            terms.add(unchanged(sides.getFirst()));
-          }
+      Expr equated = outerSide(part, inner);
+      Set<Column> read = Exprs.freeColumns(part);
+      if (equated != null) {
+        terms.add(unchanged(equated));
+      } else if (!Collections.disjoint(inner, read)
+          && !inner.containsAll(read)
+          && !Exprs.any(part, node -> Exprs.subquery(node) != null)) {
+        Map<Integer, Expr> before = new HashMap<>();
+        read.removeAll(inner);
+        read.forEach(column -> before.put(column.id(), carry(new Expr.Reference(column))));
+        inside.add(Exprs.substitute(part, before));
+      }
+    }
+    terms.addFirst(
+        Exprs.mapSubquery(
+            term,
+            query ->
+                Plans.mapChildren(query, _ -> new Plan.Filter(filter.input(), Exprs.and(inside)))));
+    return Exprs.and(terms);
+  }
+
+  /** The value of the outer row that a term equates with one of the inner row, if it does. */
+  private static @Nullable Expr outerSide(Expr term, List<Column> inner) {
+    if (term instanceof Expr.Compare(var how, Expr left, Expr right)
+        && how == Expr.Comparison.EQUAL) {
+      for (List<Expr> sides : List.of(List.of(left, right), List.of(right, left))) {
+        if (Collections.disjoint(inner, Exprs.freeColumns(sides.getFirst()))
+            && !Exprs.freeColumns(sides.getFirst()).isEmpty()
+            && inner.containsAll(Exprs.freeColumns(sides.getLast()))) {
+          return sides.getFirst();
         }
       }
     }
-    return Exprs.and(terms);
+    return null;
   }
 
   private Expr unchanged(Expr value) {

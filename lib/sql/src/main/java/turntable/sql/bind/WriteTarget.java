@@ -405,7 +405,7 @@ final class WriteTarget {
             : new Program.OnConflict<>(onConflict.arbiter(), withGenerated(update)),
         writesRows ? changed.violations() : null,
         changed.returning(),
-        pairs != null ? pairs.recheck() : claim == null ? null : Claim.withoutLimit(rows, slot),
+        pairs != null ? pairs.recheck() : claim == null ? null : claim.withoutLimit(rows, slot),
         List.of(),
         claim == null ? null : LockBinder.command(claim.query()),
         claim == null ? strength : LockBinder.strength(claim.query()),

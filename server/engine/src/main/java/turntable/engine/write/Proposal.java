@@ -67,6 +67,11 @@ public record Proposal(
     return true;
   }
 
+  /** A write with a locking subquery may lock a row first, and change it later. */
+  List<?> rowAndUse() {
+    return List.of(id, action == Program.Action.LOCK);
+  }
+
   Proposal onlyLocked() {
     return new Proposal(Program.Action.LOCK, id, stamp, key, changed);
   }

@@ -240,9 +240,10 @@ final class ProposalLocks {
       Set<RowKey> hidden = lockEach(proposals);
       List<Proposal> revised = revise(proposals);
       if (!stale.isEmpty()) {
-        Set<Long> kept = revised.stream().map(Proposal::id).collect(Collectors.toSet());
+        Set<List<?>> kept =
+            revised.stream().<List<?>>map(Proposal::rowAndUse).collect(Collectors.toSet());
         proposals.stream()
-            .filter(each -> !kept.contains(each.id()))
+            .filter(each -> !kept.contains(each.rowAndUse()))
             .forEach(each -> hidden.add(each.oldKey()));
       }
       if (hidden.isEmpty()) {

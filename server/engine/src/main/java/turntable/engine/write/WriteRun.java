@@ -151,18 +151,14 @@ public record WriteRun(
     } else if (!newest.isEmpty()) {
       Map<List<?>, Deque<Proposal>> byRow = new HashMap<>();
       proposals(execution.open(query, Source.Role.TARGET, target))
-          .forEach(now -> byRow.computeIfAbsent(rowAndUse(now), _ -> new ArrayDeque<>(1)).add(now));
+          .forEach(
+              now -> byRow.computeIfAbsent(now.rowAndUse(), _ -> new ArrayDeque<>(1)).add(now));
       for (int i = 0; i < outdated.size(); i++) {
-        Deque<Proposal> left = byRow.get(rowAndUse(outdated.get(i)));
+        Deque<Proposal> left = byRow.get(outdated.get(i).rowAndUse());
         revised.set(i, left == null ? null : left.poll());
       }
     }
     return revised;
-  }
-
-  /** A write with a locking subquery may lock a row first, and change it later. */
-  private static List<?> rowAndUse(Proposal proposal) {
-    return List.of(proposal.id(), proposal.action() == Program.Action.LOCK);
   }
 
   /** The proposals as the JOINED slot holds them. Null if the write has none. */
