@@ -44,6 +44,7 @@ public final class Drops {
       }
     }
     DropSet set = new DropSet(named.stream().<Part>map(Part.Whole::new).toList(), editor);
+    lock(set, editor);
     set.requireCascade(drop.cascade());
     Stream.concat(named.stream(), set.entries(Entry.Kind.TABLE).stream())
         .forEach(item -> {
@@ -58,6 +59,7 @@ public final class Drops {
   /** For ALTER TABLE. */
   static void drop(List<Part> parts, boolean cascade, Editor editor) {
     DropSet set = new DropSet(parts, editor);
+    lock(set, editor);
     set.requireCascade(cascade);
     remove(set, editor);
   }
@@ -72,11 +74,16 @@ public final class Drops {
     }
   }
 
-  /** The tables that stay are changed first, while all that their texts name is still there. */
-  private static void remove(DropSet set, Editor editor) {
+  /** Whoever has one of them may be about to drop it, or to make it need no more. */
+  private static void lock(DropSet set, Editor editor) {
     Stream.of(Entry.Kind.TABLE, Entry.Kind.VIEW)
         .flatMap(kind -> set.entries(kind).stream())
         .forEach(editor.workspace()::lock);
+  }
+
+  /** The tables that stay are changed first, while all that their texts name is still there. */
+  private static void remove(DropSet set, Editor editor) {
+    lock(set, editor);
     set.entries(Entry.Kind.CONSTRAINT).forEach(new ForeignKeys(editor)::drop);
     Entries before = editor.entries();
     List<Item> emptied =

@@ -18,7 +18,7 @@ import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.StoredObject;
 
-/** Keeps every owner, grantee and group a role that exists, though roles take no locks. */
+/** Keeps every owner, grantee and group a role that exists. */
 public final class RoleUse {
   private RoleUse() {}
 
@@ -105,10 +105,16 @@ public final class RoleUse {
     if (item == null || item.kind() == Entry.Kind.RECORD) {
       return Stream.empty();
     }
-    if (item.object() instanceof StoredObject.Role role) {
-      return role.memberOf().stream();
-    }
-    return item.object() instanceof StoredObject.Schema || item.object() instanceof StoredObject.Rel
+    return item.object() instanceof StoredObject.Role role
+        ? role.memberOf().stream()
+        : holders(item);
+  }
+
+  /** Its owner, and those who have rights on it. */
+  static Stream<Long> holders(@Nullable Item item) {
+    return item != null
+            && (item.object() instanceof StoredObject.Schema
+                || item.object() instanceof StoredObject.Rel)
         ? Stream.concat(
                 Stream.of(item.access().owner()),
                 item.access().grants().stream().map(Access.Grant::grantee))

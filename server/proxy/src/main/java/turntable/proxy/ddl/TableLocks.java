@@ -72,15 +72,20 @@ public final class TableLocks {
         : List.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
   }
 
+  /** A partition is locked with its table. */
   static void lockIfView(SchemaChange.Alter alter, Editor editor) {
     Item item =
         alter.kind() == SchemaChange.ObjectKind.VIEW
                 || alter.kind() == SchemaChange.ObjectKind.TABLE
             ? editor.findRelation(alter.name())
             : null;
-    if (item != null && item.kind() == Entry.Kind.VIEW && item.partition() == null) {
+    if (item != null
+        && item.kind() == Entry.Kind.VIEW
+        && !(alter.alterations().getFirst() instanceof SchemaChange.SetEngine)) {
       editor.rights().requireOwner(item);
-      editor.workspace().lock(item);
+      editor
+          .workspace()
+          .lock(item.partition() == null ? item : PartitionTree.of(item, editor.entries()).table());
     }
   }
 

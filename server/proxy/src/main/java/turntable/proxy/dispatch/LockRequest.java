@@ -14,21 +14,25 @@ import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.schema.Relation;
 
-/** Gets a transaction one lock on a table or a view, through flips and failures. */
-record LockRequest(Links links, LockOwner owner, Lockable what, LockMode mode, boolean nowait) {
+/**
+ * Gets a transaction one lock, through flips and failures.
+ *
+ * @param loose whether the transaction can do without it, and reads no rows as of its grant
+ */
+record LockRequest(
+    Links links, LockOwner owner, Lockable what, LockMode mode, boolean nowait, boolean loose) {
   /** A lock that is held under its owner's last step. */
   record Granted(Request.Target target, StagedPart lock, Member writer) {}
 
   /**
-   * Null for a reader's lock on a table that has no writer, where no other can take a lock either.
+   * Null for a loose lock on a table that has no writer, where no other can take a lock either.
    *
    * @param known a read point of the statement, which may spare another
    */
   @Nullable Granted send(@Nullable ReadPoint known, Cancellation cancellation, RetryBudget budget) {
     long id = what.table().id();
-    for (; ; known = null) {
+    for (boolean asked = false; ; known = null) {
       cancellation.throwIfCancelled();
       // The statement has confirmed its other locks. One that drops a schema may take thousands.
       ReadPoint point =
@@ -37,19 +41,20 @@ record LockRequest(Links links, LockOwner owner, Lockable what, LockMode mode, b
               : links.readPoint(new long[] {id}, budget);
       TableHead head = point.tables().get(id);
       if (head == null || head.definedAt() != what.definedAt()) {
-        throw new StalePlanException();
+        throw new StalePlanException(asked);
       }
       Engine other = head.route().engine() == Engine.A ? Engine.B : Engine.A;
       Member node = links.nodes().writer(head.route().engine(), id);
       if (node != null) {
         Request.Target target = new Request.Target(head, point.position());
+        asked = true;
         if (ask(node, target, cancellation, budget) instanceof Reply.Written written) {
           return new Granted(target, requireNonNull(written.staged()), node);
         }
-      } else if (what.view() != null && links.nodes().writer(other, id) != null) {
+      } else if (what.isKey() && links.nodes().writer(other, id) != null) {
         // A view must not depend on an engine that none of its tables uses.
         links.flip(new long[] {id}, other, false, budget);
-      } else if (mode.onlyReads()) {
+      } else if (loose) {
         return null;
       }
       budget.backOff("the table's writer is not available");
@@ -58,9 +63,8 @@ record LockRequest(Links links, LockOwner owner, Lockable what, LockMode mode, b
 
   private Reply ask(
       Member node, Request.Target target, Cancellation cancellation, RetryBudget budget) {
-    Relation view = what.view();
     // A reader that idles must not hold clean-up back.
-    owner.open(mode == LockMode.ACCESS_SHARE ? Long.MAX_VALUE : target.position());
+    owner.open(loose ? Long.MAX_VALUE : target.position());
     owner.accept(cancellation.terms());
     Request.LockTable request =
         new Request.LockTable(
@@ -69,13 +73,12 @@ record LockRequest(Links links, LockOwner owner, Lockable what, LockMode mode, b
             owner.nextStep(),
             mode,
             nowait,
-            view == null ? List.of() : Request.LockTable.keyOfView(view.id()));
+            what.isKey() ? Request.LockTable.keyOfView(what.id()) : List.of());
     Reply reply =
         LockOwner.answer(owner.send(node, links.newId(), request, budget), cancellation, budget);
     if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.WOULD_WAIT) {
       throw new SqlException(
-          SqlState.LOCK_NOT_AVAILABLE,
-          "could not obtain lock on relation \"" + what.relation().name() + "\"");
+          SqlState.LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"" + what.name() + "\"");
     }
     return reply;
   }

@@ -1,16 +1,20 @@
 package turntable.proxy.dispatch;
 
-import org.jspecify.annotations.Nullable;
 import turntable.sql.schema.Relation;
 
 /**
- * A table or a view, as a writer locks it. A view has no writer, so its lock is a key of another
- * table.
+ * What a writer locks. Whatever is no table has no writer, so its lock is a key of another table.
  *
  * @param definedAt of the table's committed definition
+ * @param id the table's own, or else the key
+ * @param name for messages
  */
-public record Lockable(Relation table, long definedAt, @Nullable Relation view) {
-  Relation relation() {
-    return view != null ? view : table;
+public record Lockable(Relation table, long definedAt, long id, String name) {
+  public Lockable(Relation table, long definedAt) {
+    this(table, definedAt, table.id(), table.name());
+  }
+
+  boolean isKey() {
+    return id != table.id();
   }
 }

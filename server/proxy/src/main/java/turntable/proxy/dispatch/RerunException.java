@@ -17,6 +17,14 @@ public abstract sealed class RerunException extends RuntimeException
     super(cause, null, false, false);
   }
 
+  /**
+   * Whether one who was ahead of it at a table's lock has committed. Any number may be, so no limit
+   * on attempts counts this one.
+   */
+  public boolean movedUpInQueue() {
+    return false;
+  }
+
   /** An early write met a doubt. It runs again at the read point that was asked for beside it. */
   public static final class NeedsReadPoint extends RerunException {
     NeedsReadPoint() {

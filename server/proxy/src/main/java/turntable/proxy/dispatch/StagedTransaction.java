@@ -316,33 +316,37 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public boolean lock(Lockable what, LockMode mode, boolean nowait, Cancellation cancellation) {
-    if (work.holds(what.relation().id(), mode)) {
+    if (work.holds(what.id(), mode)) {
       return false;
     }
-    LockRequest.Granted granted = request(what, mode, nowait, null, cancellation);
+    LockRequest.Granted granted =
+        request(
+            new LockRequest(links, owner, what, mode, nowait, mode.onlyReads()),
+            null,
+            cancellation);
     if (granted != null) {
       stage(granted.target(), what.table(), granted.lock(), granted.writer());
     }
-    if (what.view() != null) {
-      work.noteView(owner.step(), what.relation().id(), mode);
+    if (what.isKey()) {
+      work.noteView(owner.step(), what.id(), mode);
     }
     return true;
   }
 
   @Override
-  public void lockToRead(
-      Lockable what, boolean nowait, @Nullable ReadPoint known, Cancellation cancellation) {
-    request(what, LockMode.ACCESS_SHARE, nowait, known, cancellation);
-  }
-
-  private LockRequest.@Nullable Granted request(
+  public void lockLoosely(
       Lockable what,
       LockMode mode,
       boolean nowait,
       @Nullable ReadPoint known,
       Cancellation cancellation) {
+    request(new LockRequest(links, owner, what, mode, nowait, true), known, cancellation);
+  }
+
+  private LockRequest.@Nullable Granted request(
+      LockRequest request, @Nullable ReadPoint known, Cancellation cancellation) {
     try (RetryBudget budget = RetryBudget.resume()) {
-      return new LockRequest(links, owner, what, mode, nowait).send(known, cancellation, budget);
+      return request.send(known, cancellation, budget);
     } catch (SqlException error) {
       throw error.state() == SqlState.TABLE_DROPPED ? new StalePlanException() : error;
     }
@@ -355,7 +359,7 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public void truncate(Relation table, long definedAt, Cancellation cancellation) {
-    lock(new Lockable(table, definedAt, null), LockMode.ACCESS_EXCLUSIVE, false, cancellation);
+    lock(new Lockable(table, definedAt), LockMode.ACCESS_EXCLUSIVE, false, cancellation);
     StagedTable staged = work.table(table.id());
     if (staged != null) {
       work.add(

@@ -42,13 +42,17 @@ public interface Transaction extends Runner {
   boolean lock(Lockable what, LockMode mode, boolean nowait, Cancellation cancellation);
 
   /**
-   * Takes ACCESS SHARE, which lasts through flips and new definitions. A failure may end it
-   * unnoticed, so the commit must take READ.
+   * Takes a lock that lasts through flips, but that the commit does not check. A failure may end it
+   * unnoticed. For a table it must be ACCESS SHARE, which also lasts through new definitions.
    *
    * @param known a read point of the statement, if it has one
    */
-  void lockToRead(
-      Lockable what, boolean nowait, @Nullable ReadPoint known, Cancellation cancellation);
+  void lockLoosely(
+      Lockable what,
+      LockMode mode,
+      boolean nowait,
+      @Nullable ReadPoint known,
+      Cancellation cancellation);
 
   /** Whether it has such a lock on a table or a view, and will not commit without it. */
   boolean holds(long id, LockMode mode);

@@ -527,7 +527,7 @@ final class Writing {
             : new LockCheck(links, owner, work).readPoint(statement.tableIds(), budget);
     if (!Scope.sameDefinitions(statement, scope.point(), point)) {
       throw supplies == null
-          ? new StalePlanException()
+          ? new StalePlanException(draft == null)
           : RetryBudget.refusal("the table's definition changed while it was being loaded");
     }
     scope = new Scope(point, scope.snapshot(), scope.pinned(), scope.work());

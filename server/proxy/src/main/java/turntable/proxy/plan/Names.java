@@ -188,7 +188,7 @@ public final class Names implements Namespace {
     lookups.add(new Lookup(table.schema(), table.name(), item));
   }
 
-  List<Lookup> lookups() {
+  public List<Lookup> lookups() {
     return List.copyOf(lookups);
   }
 }

@@ -7,6 +7,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.ClusterSettings;
+import turntable.proxy.dispatch.Lockable;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.RoomExemption;
 import turntable.proxy.dispatch.StalePlanException;
@@ -21,8 +22,8 @@ import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
 
 /**
- * The table whose keys are the advisory locks, and the locks of views. It never has a row, and is
- * made when first needed.
+ * The table whose keys are the advisory locks, and the locks of views and definitions. It never has
+ * a row, and is made when first needed.
  */
 final class AdvisoryTable {
   private static final String SCHEMA = SystemCatalog.ADVISORY_SCHEMA;
@@ -52,9 +53,21 @@ final class AdvisoryTable {
     return services.mirror().current().asRelation(table);
   }
 
-  static Item item(Services services) {
+  /** The lock of an entry that is no table, or of a part of one. */
+  static Lockable keyOf(long key, String name, Services services) {
+    Item table = item(services);
+    return new Lockable(
+        services.mirror().current().asRelation(table), table.entry().definedAt(), key, name);
+  }
+
+  /** Until it does, no one has such a lock. */
+  static boolean exists(Entries entries) {
+    return entries.relation(SCHEMA, NAME) != null;
+  }
+
+  private static Item item(Services services) {
     Entries entries = services.mirror().current();
-    if (entries.relation(SCHEMA, NAME) == null) {
+    if (!exists(entries)) {
       create(services, RetryBudget.waitFor(services.mirror()::confirmed));
       entries = RetryBudget.waitFor(services.mirror()::confirmed);
     }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Entry;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.copy.CopyIn;
 import turntable.proxy.copy.CopyOptions;
 import turntable.proxy.copy.CopyOut;
@@ -36,9 +38,8 @@ final class CopyCommands {
   }
 
   long load(Statement.CopyFrom copy, Call call) {
-    session.transaction().confirmedEntries();
-    Editor editor =
-        new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+    lock(copy.table(), LockMode.ROW_EXCLUSIVE);
+    Editor editor = new Editor(workspace());
     Item item = editor.relation(copy.table());
     if (item.kind() != Entry.Kind.TABLE && item.partition() == null) {
       throw new SqlException(
@@ -90,10 +91,30 @@ final class CopyCommands {
     }
   }
 
+  private SessionWorkspace workspace() {
+    session.transaction().confirmedEntries();
+    return new SessionWorkspace(session, planning, queries, List.of(), List.of());
+  }
+
+  /** The columns that are copied are those that the table has after any wait. */
+  private void lock(QualifiedName name, LockMode mode) {
+    SchemaCommands.untilCurrent(() -> {
+      SessionWorkspace workspace = workspace();
+      Editor editor = new Editor(workspace);
+      Item item = editor.systemRelation(name) == null ? editor.relation(name) : null;
+      if (item != null && (item.kind() == Entry.Kind.TABLE || item.partition() != null)) {
+        workspace.lock(PartitionTree.of(item, editor.entries()).table(), mode, false);
+      }
+    });
+  }
+
   long unload(Statement.CopyTo copy, Call call) {
+    if (copy.table() != null && session.transaction().sharesWork(call.last())) {
+      lock(copy.table(), LockMode.ACCESS_SHARE);
+    }
     Planned query =
         copy.query() != null
-            ? planning.plan(copy.query().text(), copy.query().tree(), List.of())
+            ? planning.planToRun(copy.query().text(), copy.query().tree(), List.of())
             : planning.plan(
                 Planned.Recipe.of(select(requireNonNull(copy.table()), copy.columns()), List.of()));
     if (!query.parameters().isEmpty()) {
@@ -116,9 +137,7 @@ final class CopyCommands {
   }
 
   private String select(QualifiedName name, List<String> columns) {
-    session.transaction().confirmedEntries();
-    Editor editor =
-        new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+    Editor editor = new Editor(workspace());
     if (editor.systemRelation(name) != null) {
       throw SqlException.unsupported("COPY of a system catalog without a query");
     }

@@ -52,14 +52,14 @@ final class CursorCommands {
   }
 
   private Answer declare(Statement.Declare declare, Prepared.Utility written, Call call) {
-    if (!declare.hold() && call.last() && !session.transaction().inAnyBlock()) {
+    if (!declare.hold() && !session.transaction().inAnyBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     session.portals().requireFree(declare.name());
     Planned query =
-        planning.plan(declare.query().text(), declare.query().tree(), written.parameters());
+        planning.planToRun(declare.query().text(), declare.query().tree(), written.parameters());
     Portal portal =
         new Portal(
             query,

@@ -232,7 +232,7 @@ final class IndexCommand {
         transaction
             .work()
             .lock(
-                new Lockable(editor.entries().asRelation(table), table.entry().definedAt(), null),
+                new Lockable(editor.entries().asRelation(table), table.entry().definedAt()),
                 LockMode.DEFINE,
                 false,
                 brief);
@@ -267,7 +267,7 @@ final class IndexCommand {
         }
         return result;
       } catch (StalePlanException stale) {
-        if (++overtaken == SchemaCommands.MAX_ATTEMPTS) {
+        if (!stale.movedUpInQueue() && ++overtaken == SchemaCommands.MAX_ATTEMPTS) {
           throw stale;
         }
         transaction.discardWork();

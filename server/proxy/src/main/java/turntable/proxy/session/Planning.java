@@ -129,6 +129,40 @@ final class Planning {
     return new Planned(text, recipe, List.of(), bind(recipe, tree));
   }
 
+  /**
+   * For a statement that is to run. PostgreSQL locks a table as it finds it, so a column that is
+   * being added is waited for and not missed.
+   */
+  Planned planToRun(String text, Statement.Plannable tree, List<SqlType> declared) {
+    while (true) {
+      try {
+        return plan(text, tree, declared);
+      } catch (SqlException error) {
+        if (!error.state().code().startsWith("42") || !locksWhatItFinds(tree, declared)) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  private boolean locksWhatItFinds(Statement.Plannable tree, List<SqlType> declared) {
+    boolean steps = WriteSteps.areNeeded(tree);
+    if (tree instanceof Query query
+        && query.locking().isEmpty()
+        && !steps
+        && !transaction.sharesWork(true)) {
+      return false;
+    }
+    Entries entries = transaction.entries();
+    Names names = session.names(entries, List.of());
+    try {
+      var _ = steps ? WriteSteps.bind(tree, names, declared) : Binder.bind(tree, names, declared);
+    } catch (SqlException _) {
+      // The names that it met on its way to the error are what is wanted.
+    }
+    return locks.takeFor(names.lookups(), entries, session.cancellation());
+  }
+
   Planned plan(Recipe recipe) {
     return new Planned("", recipe, List.of(), bind(recipe, null));
   }
@@ -190,15 +224,15 @@ final class Planning {
   /** {@code taken} is a read point that was asked for after the statement arrived, or null. */
   Confirmed confirm(
       Planned statement, boolean last, Consumer<CachedPlan> meanwhile, @Nullable ReadPoint taken) {
-    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      Confirmed confirmed = agree(statement, last, meanwhile, attempt == 0 ? taken : null);
+    for (int failures = 0; failures < MAX_ATTEMPTS; taken = null) {
+      Confirmed confirmed = agree(statement, last, meanwhile, taken);
       try {
         if (!locksToRead(confirmed.plan(), last)
             || !locks.takeFor(confirmed, last, session.cancellation())) {
           return confirmed;
         }
-      } catch (StalePlanException _) {
-        // Whoever it waited for has changed the table.
+      } catch (StalePlanException stale) {
+        failures += stale.movedUpInQueue() ? 0 : 1;
       }
     }
     throw Errors.definitionChanged();
@@ -206,7 +240,7 @@ final class Planning {
 
   /** A read that is a transaction by itself takes no lock, as its one snapshot is enough. */
   private boolean locksToRead(CachedPlan plan, boolean last) {
-    return !plan.writes() && (!last || transaction.inAnyBlock() || !transaction.untouched());
+    return !plan.writes() && transaction.sharesWork(last);
   }
 
   private Confirmed agree(

@@ -112,7 +112,7 @@ final class Queries {
         } catch (RerunException.RowsTaken _) {
           // The deadline limits these.
         } catch (RerunException rerun) {
-          if (++failures == MAX_ATTEMPTS) {
+          if (!rerun.movedUpInQueue() && ++failures == MAX_ATTEMPTS) {
             throw rerun;
           }
         } finally {

@@ -45,13 +45,9 @@ record RelationLocks(Services services, TransactionState transaction) {
   }
 
   private Lockable lockable(Item item, Entries entries) {
-    Relation relation = entries.asRelation(item);
-    if (item.kind() == Entry.Kind.TABLE) {
-      return new Lockable(relation, item.entry().definedAt(), null);
-    }
-    Item keeper = AdvisoryTable.item(services);
-    return new Lockable(
-        services.mirror().current().asRelation(keeper), keeper.entry().definedAt(), relation);
+    return item.kind() == Entry.Kind.TABLE
+        ? new Lockable(entries.asRelation(item), item.entry().definedAt())
+        : AdvisoryTable.keyOf(item.id(), item.name(), services);
   }
 
   /** Whether the plan may run without {@link #takeFor}. */
@@ -83,9 +79,29 @@ record RelationLocks(Services services, TransactionState transaction) {
     if (!isShared(item, entries) || transaction.hasTaken(item.id(), mode)) {
       return false;
     }
-    transaction.work().lockToRead(lockable(item, entries), nowait, known, cancellation);
+    transaction
+        .work()
+        .lockLoosely(lockable(item, entries), LockMode.ACCESS_SHARE, nowait, known, cancellation);
     transaction.reads().noteLocked(item.id());
     return true;
+  }
+
+  /**
+   * For a statement that does not fit its relations as last committed. Returns whether it took a
+   * lock, or waited for one who has changed them.
+   */
+  boolean takeFor(List<Names.Lookup> lookups, Entries entries, Cancellation cancellation) {
+    boolean took = false;
+    try {
+      for (Names.Lookup lookup : lookups) {
+        Item item = lookup.found();
+        took |=
+            item != null && take(item, entries, LockMode.ACCESS_SHARE, false, null, cancellation);
+      }
+    } catch (StalePlanException _) {
+      return true;
+    }
+    return took;
   }
 
   /** In the order in which the statement names them. */

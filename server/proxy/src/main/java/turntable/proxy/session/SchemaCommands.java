@@ -8,6 +8,7 @@ import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.AccessChanges;
 import turntable.proxy.ddl.ClusterSettings;
+import turntable.proxy.ddl.DefinitionLock;
 import turntable.proxy.ddl.Drops;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Enums;
@@ -68,17 +69,23 @@ final class SchemaCommands {
   }
 
   Answer lock(Statement.LockTable lock, Call call) {
-    if (call.last() && !transaction.inAnyBlock()) {
+    if (!transaction.inAnyBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
-    for (int attempt = 1; ; attempt++) {
+    untilCurrent(() -> TableLocks.lock(lock, editor(List.of(), call)));
+    transaction.requireReadsIntact();
+    return Answer.done("LOCK TABLE");
+  }
+
+  /** Repeats work that looks names up and locks what they mean. */
+  static void untilCurrent(Runnable lock) {
+    for (int failures = 0; ; ) {
       try {
-        TableLocks.lock(lock, editor(List.of(), call));
-        transaction.requireReadsIntact();
-        return Answer.done("LOCK TABLE");
+        lock.run();
+        return;
       } catch (StalePlanException stale) {
-        if (attempt == MAX_ATTEMPTS) {
+        if (!stale.movedUpInQueue() && ++failures == MAX_ATTEMPTS) {
           throw stale;
         }
       }
@@ -165,15 +172,14 @@ final class SchemaCommands {
   }
 
   Editor editor(List<SqlType> types, Call call) {
-    return editor(types, call, LockMode.DEFINE);
+    return new Editor(workspace(types, call, LockMode.DEFINE));
   }
 
-  private Editor editor(List<SqlType> types, Call call, LockMode tableMode) {
+  private SessionWorkspace workspace(List<SqlType> types, Call call, LockMode tableMode) {
     transaction.confirmLocks(session.cancellation());
     transaction.confirmedEntries();
-    return new Editor(
-        new SessionWorkspace(session, planning, queries, types, call.parameters())
-            .locking(tableMode));
+    return new SessionWorkspace(session, planning, queries, types, call.parameters())
+        .locking(tableMode);
   }
 
   private Answer stage(List<SqlType> types, Call call, Function<Editor, String> change) {
@@ -187,15 +193,23 @@ final class SchemaCommands {
   private Answer stage(
       List<SqlType> types, Call call, LockMode tableMode, Function<Editor, String> change) {
     boolean alone = (call.last() || transaction.endsWithStatement()) && transaction.untouched();
-    for (int attempt = 1; ; attempt++) {
-      Runnable undo = alone ? transaction::discardWork : transaction.undoPoint();
+    for (int failures = 0; ; ) {
+      Runnable undo = transaction.undoPoint();
       try {
         if (!alone) {
           // As in PostgreSQL, the snapshot is from before any wait for a lock.
           transaction.pinNow();
         }
         transaction.requireReadsIntact();
-        String tag = change.apply(editor(types, call, tableMode).alone(alone));
+        SessionWorkspace workspace = workspace(types, call, tableMode);
+        String tag = change.apply(new Editor(workspace).alone(alone));
+        DefinitionLock busy = workspace.lockChanges(alone);
+        if (busy != null) {
+          // PostgreSQL would have met that lock first, so the others must not be held meanwhile.
+          undo.run();
+          transaction.definitionLocks().await(busy, session.cancellation());
+          continue;
+        }
         // It may have waited for a lock.
         transaction.requireReadsIntact();
         if (alone && transaction.atCommit().isEmpty()) {
@@ -205,10 +219,14 @@ final class SchemaCommands {
         }
         return Answer.done(tag);
       } catch (RerunException rerun) {
-        if (attempt == MAX_ATTEMPTS) {
+        if (!rerun.movedUpInQueue() && ++failures == MAX_ATTEMPTS) {
           throw rerun;
         }
-        undo.run();
+        if (alone) {
+          transaction.discardWork();
+        } else {
+          undo.run();
+        }
       }
     }
   }

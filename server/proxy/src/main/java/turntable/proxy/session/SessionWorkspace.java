@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.proxy.ddl.DefinitionLock;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
@@ -62,6 +64,10 @@ final class SessionWorkspace implements Workspace {
   /** Held still during the statement, so that all its decisions rest on one view. */
   private Entries entries;
 
+  private final Entries initial;
+  private final Entries committedAtFirst;
+  private final List<EntryChange> changes = new ArrayList<>();
+
   private LockMode tableMode = LockMode.DEFINE;
 
   SessionWorkspace(
@@ -76,7 +82,9 @@ final class SessionWorkspace implements Workspace {
     this.queries = queries;
     this.types = types;
     this.parameters = parameters;
+    this.committedAtFirst = session.services().mirror().current();
     this.entries = transaction.entries();
+    this.initial = entries;
   }
 
   @Override
@@ -147,7 +155,32 @@ final class SessionWorkspace implements Workspace {
     Effort.pause();
     transaction.requireWritable("a schema change");
     transaction.stage(change);
+    changes.add(change);
     entries = entries.with(List.of(change));
+  }
+
+  /**
+   * Locks what the statement has changed, or returns the lock that it must wait for. Throws if the
+   * last holder of one has committed since the statement began.
+   *
+   * @param alone whether it commits at once, and runs again if that is refused
+   */
+  @Nullable DefinitionLock lockChanges(boolean alone) {
+    if (alone && !AdvisoryTable.exists(entries)) {
+      return null;
+    }
+    DefinitionLocks locks = transaction.definitionLocks();
+    List<DefinitionLock> missing = locks.missing(DefinitionLock.of(changes, initial, entries));
+    DefinitionLock busy = locks.tryAll(missing, session.cancellation());
+    if (busy == null && !alone && !missing.isEmpty()) {
+      Entries now = RetryBudget.waitFor(session.services().mirror()::confirmed);
+      if (missing.stream()
+          .anyMatch(
+              lock -> !Objects.equals(lock.subjectIn(committedAtFirst), lock.subjectIn(now)))) {
+        throw new StalePlanException();
+      }
+    }
+    return busy;
   }
 
   @Override
@@ -168,6 +201,13 @@ final class SessionWorkspace implements Workspace {
       transaction.reads().noteReadAt(now.definitionsAt());
       requireUnchanged(item, now);
       requireUnchanged(requireNonNull(entries.byId(item.parent())), now);
+      if (!mode.onlyReads()
+          && !now.equals(committedAtFirst)
+          && !now.dependents(item.id())
+              .toList()
+              .equals(committedAtFirst.dependents(item.id()).toList())) {
+        throw new StalePlanException();
+      }
     }
   }
 

@@ -267,7 +267,7 @@ final class Statements {
   private Prepared prepare(String text, Statement tree, List<SqlType> declared) {
     requireRunnable(tree);
     if (tree instanceof Statement.Plannable plannable) {
-      return planning.plan(text, plannable, declared);
+      return planning.planToRun(text, plannable, declared);
     }
     return new Prepared.Utility(text, tree, parameters(tree, declared));
   }

@@ -61,6 +61,7 @@ final class TransactionState {
       long portals,
       int truncated,
       int reads,
+      int definitionLocks,
       int pastSnapshot,
       boolean readOnly,
       DeferredChecks checks,
@@ -76,6 +77,7 @@ final class TransactionState {
   private final List<Deferred> atCommit = new ArrayList<>();
   private final List<QualifiedName> truncated = new ArrayList<>();
   private final RelationsRead reads = new RelationsRead();
+  private final DefinitionLocks definitionLocks;
 
   /** The tables whose rows its schema changes checked or rewrote in a state after its snapshot. */
   private final List<Long> pastSnapshot = new ArrayList<>();
@@ -140,6 +142,7 @@ final class TransactionState {
     this.services = services;
     this.settings = settings;
     this.portals = portals;
+    this.definitionLocks = new DefinitionLocks(services, this);
     this.memory = new SessionMemory(services.memory(), settings);
   }
 
@@ -200,6 +203,11 @@ final class TransactionState {
   /** Whether a statement that is the last before a Sync has the transaction to itself. */
   boolean untouched() {
     return block == Block.NONE && (work == null || loneStatement);
+  }
+
+  /** Whether a statement is one of several in its transaction. */
+  boolean sharesWork(boolean last) {
+    return !last || inAnyBlock() || !untouched();
   }
 
   boolean mayHoldLocks() {
@@ -475,6 +483,10 @@ final class TransactionState {
     if (snapshot == null && work != null && repeatable()) {
       pin(work.readPoint(new long[0]));
     }
+  }
+
+  DefinitionLocks definitionLocks() {
+    return definitionLocks;
   }
 
   RelationsRead reads() {
@@ -756,6 +768,7 @@ final class TransactionState {
     checks = DeferredChecks.NONE;
     timingBefore.clear();
     reads.forgetAfter(0);
+    definitionLocks.forgetAfter(0);
     loneStatement = false;
     pastSnapshot.clear();
     if (work != null) {
@@ -783,6 +796,7 @@ final class TransactionState {
         portals.mark(),
         truncated.size(),
         reads.count(),
+        definitionLocks.count(),
         pastSnapshot.size(),
         readOnly,
         checks,
@@ -798,6 +812,7 @@ final class TransactionState {
     atCommit.subList(savepoint.deferred(), atCommit.size()).clear();
     truncated.subList(savepoint.truncated(), truncated.size()).clear();
     reads.forgetAfter(savepoint.reads());
+    definitionLocks.forgetAfter(savepoint.definitionLocks());
     pastSnapshot.subList(savepoint.pastSnapshot(), pastSnapshot.size()).clear();
     settings.restore(savepoint.settings());
     checks = savepoint.checks();

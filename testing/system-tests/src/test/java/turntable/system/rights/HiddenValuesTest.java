@@ -16,6 +16,7 @@ import turntable.system.transactions.Client;
  * form: it takes locks on roles, has policies, and shows the values that a statement supplied.
  */
 class HiddenValuesTest {
+  private static final String LOSE_LOCKS = "ALTER TABLE pg_advisory.locks SET ENGINE a FORCE";
   private static final EmbeddedCluster CLUSTER = EmbeddedCluster.shared();
 
   private static Client logIn(String role, String schema) throws SQLException {
@@ -109,15 +110,15 @@ class HiddenValuesTest {
   }
 
   @Test
-  void aRoleAndItsNewTableCannotPassEachOther() throws SQLException {
+  void aRoleAndItsNewTableCannotPassEachOtherEvenAfterALostLock() throws SQLException {
     try (Client first = new Client(CLUSTER.connect("proxy-1"), "passing");
         Client second = new Client(CLUSTER.connect("proxy-2"), "passing")) {
       first.must("CREATE ROLE passing SUPERUSER", "BEGIN", "DROP ROLE passing");
-      second.must("SET ROLE passing", "CREATE TABLE t (n int)");
+      second.must(LOSE_LOCKS, "SET ROLE passing", "CREATE TABLE t (n int)");
       assertThat(first.run("COMMIT")).isEqualTo("error 2BP01");
 
       second.must("DROP TABLE t", "BEGIN", "CREATE TABLE t (n int)");
-      first.must("DROP ROLE passing");
+      first.must(LOSE_LOCKS, "DROP ROLE passing");
       assertThat(second.run("COMMIT")).isEqualTo("error 42704");
     }
   }

@@ -27,7 +27,7 @@ class DependentsTest {
           DROP VIEW early                  | CREATE VIEW late AS SELECT a FROM early
           DROP TABLE base CASCADE          | CREATE VIEW late AS SELECT a FROM early
           """)
-  void theLaterCommitIsRefused(String change, String dependent) throws SQLException {
+  void afterALostLockTheLaterCommitIsRefused(String change, String dependent) throws SQLException {
     String schema = "dependents_" + Integer.toHexString(change.hashCode());
     try (Connection changer = EmbeddedCluster.shared().connect();
         Connection maker = EmbeddedCluster.shared().connect();
@@ -42,6 +42,9 @@ class DependentsTest {
       changing.execute("SET search_path = " + schema);
       changer.setAutoCommit(false);
       changing.execute(change);
+      // With its lock, the change would keep the view waiting.
+      making.execute(
+          "ALTER TABLE base SET ENGINE a FORCE; ALTER TABLE IF EXISTS pg_advisory.locks SET ENGINE a FORCE");
       making.execute(dependent);
 
       assertThatThrownBy(changer::commit)

@@ -84,6 +84,17 @@ public final class Client implements AutoCloseable {
     }
   }
 
+  /** As {@link #awaitLockWaitOf}, for a statement with this text and a lock of any kind. */
+  public void awaitAnyLockWaitOf(CompletableFuture<String> statement, String text) {
+    String waits =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query = $$"
+            + text
+            + "$$";
+    while (must(waits).equals("0")) {
+      assertThat(statement).isNotDone();
+    }
+  }
+
   private String execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       if (!statement.execute(sql)) {

@@ -2,10 +2,12 @@ package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -59,17 +61,26 @@ class RenameRacesTest extends TwoClients {
     secondIsRefused("CREATE TABLE @.p PARTITION OF whole DEFAULT", RENAME);
   }
 
+  private String afterWaitingFor(String first, String second) {
+    one.must("BEGIN", sql(first));
+    CompletableFuture<String> answer = other.start(sql(second));
+    one.awaitAnyLockWaitOf(answer, sql(second));
+    one.must("COMMIT");
+    return answer.join();
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"ALTER SEQUENCE @.s RENAME TO r", "DROP SEQUENCE @.s"})
-  void aSequenceChangesAfterItsNewDefault(String change) {
-    secondIsRefused(DEFAULT, change);
+  @CsvSource({"ALTER SEQUENCE @.s RENAME TO r, 0 rows", "DROP SEQUENCE @.s, error 2BP01"})
+  void aSequenceChangesAfterItsNewDefault(String change, String answer) {
+    assertThat(afterWaitingFor(DEFAULT, change)).isEqualTo(answer);
     assertThat(other.must("INSERT INTO own DEFAULT VALUES RETURNING id")).isEqualTo("1");
   }
 
   @Test
   void aDefaultThatComesBackIsNewAgain() {
     one.must(sql(DEFAULT), "ALTER TABLE own ALTER id DROP DEFAULT");
-    secondIsRefused(DEFAULT, "ALTER SEQUENCE @.s RENAME TO r");
+    assertThat(afterWaitingFor(DEFAULT, "ALTER SEQUENCE @.s RENAME TO r")).isEqualTo("0 rows");
+    assertThat(other.must("INSERT INTO own DEFAULT VALUES RETURNING id")).isEqualTo("1");
   }
 
   @Test
