@@ -148,9 +148,34 @@ public sealed interface StoredObject {
    *
    * @param columnIds the keys, with 0 for an expression
    * @param text what follows the table's name in its CREATE INDEX, such as {@code USING btree (a)}
+   * @param formerLabels those of its columns before a rename, which PostgreSQL goes on using; or
+   *     none
    */
-  record Index(long tableId, IndexKind kind, List<Integer> columnIds, String text)
+  record Index(
+      long tableId,
+      IndexKind kind,
+      List<Integer> columnIds,
+      String text,
+      @Since(5) List<String> formerLabels)
       implements StoredObject {
+    public Index(long tableId, IndexKind kind, List<Integer> columnIds, String text) {
+      this(tableId, kind, columnIds, text, List.of());
+    }
+
+    public List<String> labels() {
+      return formerLabels.isEmpty() ? Parser.parseIndexShape(text).labels() : formerLabels;
+    }
+
+    /** After something in it has been renamed. */
+    public Index withText(String changed) {
+      return new Index(tableId, kind, columnIds, changed, labels());
+    }
+
+    /** The same, for a table that has the same columns under these ids. */
+    public Index on(long table, List<Integer> ids) {
+      return new Index(table, kind, ids, text, formerLabels);
+    }
+
     public boolean isConstraint() {
       return kind == IndexKind.PRIMARY_KEY || kind == IndexKind.UNIQUE_CONSTRAINT;
     }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.StoredObject.IndexKind;
-import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.Texts;
 
 /** Makes up names such as {@code payments_id_seq}, as PostgreSQL does. */
@@ -22,10 +21,11 @@ final class GeneratedNames {
     }
   }
 
-  static String ofIndex(String table, IndexKind kind, IndexShape shape, Predicate<String> taken) {
+  static String ofIndex(
+      String table, IndexKind kind, List<String> labels, Predicate<String> taken) {
     return kind == IndexKind.PRIMARY_KEY
         ? choose(table, List.of(), "pkey", taken)
-        : choose(table, shape.labels(), kind == IndexKind.UNIQUE_CONSTRAINT ? "key" : "idx", taken);
+        : choose(table, labels, kind == IndexKind.UNIQUE_CONSTRAINT ? "key" : "idx", taken);
   }
 
   /** Shortens the longer part until the whole fits. */

@@ -157,6 +157,12 @@ public final class Indexes {
     }
   }
 
+  void takeLabels(Item copy, StoredObject.Index source) {
+    if (!source.formerLabels().isEmpty()) {
+      editor.replace(copy, source.on(index(copy).tableId(), index(copy).columnIds()));
+    }
+  }
+
   /** Adds any index but a unique one of whole columns. */
   void add(Item table, @Nullable String stated, IndexShape shape, boolean unique) {
     add(table, stated, shape, unique, true);
@@ -252,8 +258,7 @@ public final class Indexes {
       StoredObject.Index index = index(item);
       String text =
           shape(item).text(renamed, renamed, name -> name.equals(column.name()) ? newName : name);
-      editor.replace(
-          item, new StoredObject.Index(table.id(), index.kind(), index.columnIds(), text));
+      editor.replace(item, index.withText(text));
     }
   }
 
@@ -271,7 +276,7 @@ public final class Indexes {
                     : "(" + stated.in(key.text(), SqlType.TEXT, row) + ")",
             where -> stated.in(where.text(), SqlType.BOOL, row),
             UnaryOperator.identity());
-    if (shape.computes()) {
+    if (shape.computes() || !index.formerLabels().isEmpty()) {
       // A cast that did nothing has gone, and may have left a plain column.
       List<Integer> ids = columnIds(Parser.parseIndexShape(text), table);
       editor.replace(item, new StoredObject.Index(table.id(), index.kind(), ids, text));

@@ -34,10 +34,9 @@ public final class MissingIndexes {
               GeneratedNames.ofIndex(
                   partition.name(),
                   old.kind(),
-                  Indexes.shape(index),
+                  old.labels(),
                   taken -> present.byName(Editor.relationName(partition.parent(), taken)) != null);
-          StoredObject part =
-              new StoredObject.Index(partition.id(), old.kind(), old.columnIds(), old.text());
+          StoredObject part = old.on(partition.id(), old.columnIds());
           changes.add(
               new EntryChange.Create(
                   new Entry(

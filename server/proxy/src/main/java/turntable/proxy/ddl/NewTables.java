@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -202,7 +204,7 @@ final class NewTables {
     }
     for (Item item : copiedIndexes(like, source)) {
       if (isKeyOfColumns(item)) {
-        draft.addKey(null, Indexes.index(item).kind(), Indexes.shape(item));
+        draft.copyKey(Indexes.index(item));
       }
     }
   }
@@ -211,12 +213,19 @@ final class NewTables {
   private void copyIndexesAndComments(LikeTable like, Item source, long tableId) {
     for (Item item : copiedIndexes(like, source)) {
       if (!isKeyOfColumns(item)) {
-        new Indexes(editor)
-            .add(
-                editor.get(tableId),
-                null,
-                Indexes.shape(item),
-                Indexes.index(item).kind() != IndexKind.PLAIN);
+        Item table = editor.get(tableId);
+        StoredObject.Index index = Indexes.index(item);
+        String name =
+            GeneratedNames.ofIndex(
+                table.name(),
+                index.kind(),
+                index.labels(),
+                taken -> editor.isTaken(table.parent(), taken));
+        Indexes indexes = new Indexes(editor);
+        indexes.add(table, name, Indexes.shape(item), index.kind() != IndexKind.PLAIN);
+        indexes.takeLabels(
+            requireNonNull(editor.entries().byName(Editor.relationName(table.parent(), name))),
+            index);
       }
     }
     if (like.including().contains("comments")) {

@@ -52,7 +52,20 @@ final class PartitionUpkeep {
 
   /** With no name, it gets the one that PostgreSQL would choose. */
   void mirror(Item index, Item partition, @Nullable String name) {
-    add(partition, name, Indexes.index(index).kind(), Indexes.shape(index));
+    StoredObject.Index source = Indexes.index(index);
+    Item made =
+        add(
+            partition,
+            name != null
+                ? name
+                : GeneratedNames.ofIndex(
+                    partition.name(),
+                    source.kind(),
+                    source.labels(),
+                    taken -> editor.isTaken(partition.parent(), taken)),
+            source.kind(),
+            Indexes.shape(index));
+    new Indexes(editor).takeLabels(made, source);
   }
 
   /** Any index but a plain one must be the table's, since only that is enforced. */
@@ -70,7 +83,10 @@ final class PartitionUpkeep {
         stated != null
             ? stated
             : GeneratedNames.ofIndex(
-                partition.name(), kind, shape, taken -> editor.isTaken(partition.parent(), taken));
+                partition.name(),
+                kind,
+                shape.labels(),
+                taken -> editor.isTaken(partition.parent(), taken));
     editor.claim(partition.parent(), name, false);
     Item made =
         editor.create(
@@ -217,14 +233,11 @@ final class PartitionUpkeep {
         followOwn(index, before.table().table(), tree);
       } else if (source != null && now == null) {
         editor.drop(index);
-      } else if (now != null && !Indexes.index(now).isLike(Indexes.index(index))) {
+      } else if (now != null
+          && (!Indexes.index(now).isLike(Indexes.index(index))
+              || !Indexes.index(now).formerLabels().equals(Indexes.index(index).formerLabels()))) {
         editor.replace(
-            index,
-            new StoredObject.Index(
-                partition.id(),
-                Indexes.index(now).kind(),
-                Indexes.index(now).columnIds(),
-                Indexes.index(now).text()));
+            index, Indexes.index(now).on(partition.id(), Indexes.index(now).columnIds()));
       }
     }
     for (Item index : tree.indexes(tree.table())) {
@@ -267,8 +280,7 @@ final class PartitionUpkeep {
     StoredObject.Index stored = Indexes.index(index);
     String text = shape.text(key, key, renamed);
     if (!text.equals(stored.text())) {
-      editor.replace(
-          index, new StoredObject.Index(stored.tableId(), stored.kind(), stored.columnIds(), text));
+      editor.replace(index, stored.withText(text));
     }
   }
 }

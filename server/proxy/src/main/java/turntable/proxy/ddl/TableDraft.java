@@ -17,6 +17,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.Collations;
+import turntable.sql.parse.Parser;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition.*;
 import turntable.sql.schema.Definition.Identity;
@@ -288,6 +289,15 @@ final class TableDraft {
 
   /** Each of the shape's keys is a column. */
   Key addKey(@Nullable String stated, IndexKind kind, IndexShape shape) {
+    return addKey(stated, kind, shape, List.of());
+  }
+
+  void copyKey(StoredObject.Index source) {
+    addKey(null, source.kind(), Parser.parseIndexShape(source.text()), source.formerLabels());
+  }
+
+  private Key addKey(
+      @Nullable String stated, IndexKind kind, IndexShape shape, List<String> formerLabels) {
     editor.rights().require(schema, Access.Privilege.CREATE);
     boolean primary = kind == IndexKind.PRIMARY_KEY;
     if (primary && primaryKey != null) {
@@ -302,15 +312,16 @@ final class TableDraft {
           keyColumn(requireNonNull(part.column()), kind == IndexKind.UNIQUE ? List.of() : ids);
       ids.add(put(column.withNotNull(column.notNull() || primary)).id());
     }
+    StoredObject.Index index = new StoredObject.Index(id, kind, ids, shape.text(), formerLabels);
     String chosen =
         stated != null
             ? stated
             : freeRelationName(
-                primary ? List.of() : shape.labels(),
+                primary ? List.of() : index.labels(),
                 primary ? "pkey" : kind == IndexKind.UNIQUE ? "idx" : "key");
     editor.claim(schema.id(), chosen, false);
     requireFreeConstraintName(chosen);
-    StoredObject.Index index = new StoredObject.Index(id, kind, ids, shape.text());
+
     editor.create(Editor.relationName(schema.id(), chosen), Entry.Kind.INDEX, index);
     List<Integer> distinct = ids.stream().distinct().toList();
     Key key = new Key(chosen, distinct, distinct.equals(ids) ? null : index.kept());

@@ -126,8 +126,7 @@ final class TypeUsers {
       StoredObject.Index index = Indexes.index(item);
       String text = change.of(index.text(), Parser::parseIndexShape);
       if (!text.equals(index.text())) {
-        editor.replace(
-            item, new StoredObject.Index(table.id(), index.kind(), index.columnIds(), text));
+        editor.replace(item, index.withText(text));
       }
     }
     TableDraft draft = TableDraft.of(editor, table);

@@ -103,7 +103,7 @@ record RelationInfo(
       return ownColumns();
     }
     IndexShape shape = shape();
-    List<String> labels = shape.labels();
+    List<String> labels = requireNonNull(index()).labels();
     List<TableColumn> keys = new ArrayList<>();
     for (int columnId : indexedIds()) {
       TableColumn key = column(columnId);

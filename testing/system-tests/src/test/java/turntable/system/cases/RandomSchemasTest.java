@@ -125,9 +125,6 @@ class RandomSchemasTest {
     private void beginOrEnd() {
       run(inTransaction ? pick.one("COMMIT", "COMMIT", "COMMIT", "ROLLBACK") : "BEGIN");
       inTransaction = !inTransaction;
-      if (!inTransaction) {
-        alignSequences();
-      }
     }
 
     private void moveOrFlush() {
