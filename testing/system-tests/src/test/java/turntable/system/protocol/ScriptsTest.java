@@ -93,6 +93,14 @@ final class ScriptsTest {
         .doesNotContain("turntable.routes", "SCHEMA turntable");
   }
 
+  @Test
+  void aDumpCanBeAnArchive(@TempDir Path directory) {
+    String dump = directory.resolve("dump").toString();
+    cluster.client(Postgres.BIN + "/pg_dump", "-Fc", "--schema-only", "--file", dump).checked();
+    assertThat(cluster.client(Postgres.BIN + "/pg_restore", "-C", "--file=-", dump).checked())
+        .contains("CREATE DATABASE");
+  }
+
   private static void compareBooks() {
     for (String check :
         List.of(
