@@ -22,3 +22,6 @@ Each row is one run on three cores.
 
 **A failed try** lost locks, which that scenario showed. A node that had once heard that its peer stood in for no table never asked it again, not even for a table that had been away.
 That word now holds for one version of the fleet, so a node that has limped gets its tables back with their locks too.
+
+**An independent try,** the promise check with four nodes joining, got one `40001` with no fault, in the second of a last wave. A node that a proxy chose before it had itself heard of the wave
+took itself for a stand-in, and asked for no locks. While any node of its engine is taking tables, and for 30 s after, it now always asks. The scenario delays the engines' news, and failed before.

@@ -88,7 +88,7 @@ public final class Joining {
         LOG.info("This node falls behind, and keeps {} sixteenths of its tables", waves.share());
       }
     }
-    catalog.askForShare(Fleet.WHOLE_SHARE);
+    catalog.askForShare(Fleet.SETTLED);
     LOG.info("This node has taken all its tables");
   }
 }

@@ -98,10 +98,15 @@ final class Predecessors {
     return answers.stream().map(Supplier::get).filter(Objects::nonNull).toList();
   }
 
-  /** A node that only stands in asks none, or two that both do would pass the locks to and fro. */
+  /**
+   * A node that only stands in asks none, or two that both do would pass the locks to and fro.
+   * During waves it cannot tell, as a proxy may have heard of the next one first.
+   */
   private List<Member> peers(Fleet fleet, long tableId) {
     List<Member> peers = new ArrayList<>(PEERS_ASKED + 1);
-    if (!isFor(fleet, tableId) && memberAt(self) != null) {
+    if (!isFor(fleet, tableId)
+        && !fleet.isSharingOut(services.engine())
+        && memberAt(self) != null) {
       return peers;
     }
     for (int rank = 0; rank < PEERS_ASKED; rank++) {

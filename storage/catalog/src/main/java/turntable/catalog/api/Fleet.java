@@ -13,18 +13,21 @@ import turntable.net.Address;
  * @param limping the names of those that are far slower than their peers, and get work only when no
  *     other can
  * @param shares by name, how many sixteenths of its tables each engine node has that is still
- *     taking them over
+ *     taking them over, or may yet give some back
  */
 public record Fleet(
     long version, List<Member> members, List<String> limping, Map<String, Integer> shares) {
   public static final int WHOLE_SHARE = 16;
+
+  /** The share of a node that has all its tables for good, and is not listed. */
+  public static final int SETTLED = WHOLE_SHARE + 1;
 
   public Fleet(long version, List<Member> members) {
     this(version, members, List.of(), Map.of());
   }
 
   public int shareOf(Member member) {
-    return shares.getOrDefault(member.name(), WHOLE_SHARE);
+    return shares.getOrDefault(member.name(), SETTLED);
   }
 
   /** As it will be once every node has taken its tables. */
@@ -35,7 +38,7 @@ public record Fleet(
   /** Whether tables may be moving between this engine's nodes. */
   public boolean isSharingOut(Engine engine) {
     return !shares.isEmpty()
-        && withRole(roleOf(engine)).stream().anyMatch(member -> shareOf(member) < WHOLE_SHARE);
+        && withRole(roleOf(engine)).stream().anyMatch(member -> shareOf(member) < SETTLED);
   }
 
   public boolean limps(Member member) {

@@ -40,7 +40,7 @@ public final class Heartbeats {
   private final Set<Member> unreachable = new CopyOnWriteArraySet<>();
   private volatile @Nullable Joined joined;
   private volatile Fleet fleet = new Fleet(0, List.of());
-  private volatile int share = Fleet.WHOLE_SHARE;
+  private volatile int share = Fleet.SETTLED;
   private volatile boolean relaying;
   private volatile Deadline inTouchUntil;
   private volatile int periodMillis = (int) RELAY_PERIOD.toMillis();

@@ -155,8 +155,8 @@ final class FleetTracker {
 
   private void noteShare(Member member, int share) {
     Integer before =
-        share < Fleet.WHOLE_SHARE ? shares.put(member.name(), share) : shares.remove(member.name());
-    sharesChanged |= share != Objects.requireNonNullElse(before, Fleet.WHOLE_SHARE);
+        share < Fleet.SETTLED ? shares.put(member.name(), share) : shares.remove(member.name());
+    sharesChanged |= share != Objects.requireNonNullElse(before, Fleet.SETTLED);
   }
 
   /** Zero until a new leader has had time to hear from everyone. */

@@ -48,19 +48,35 @@ public final class Waits {
     }
     Scenarios.createCounter(holder, "t");
     Box first = bed.writerOf(holder, "t", Engine.A);
+    bed.cluster().catalogsOfEngines.get(first.address).askForShare(Fleet.WHOLE_SHARE);
+    bed.pause(1_000);
     holder.run("BEGIN");
     holder.run(INCREMENT);
     StringBuilder seen = new StringBuilder();
     for (int share : new int[] {0, Fleet.WHOLE_SHARE, 0, Fleet.WHOLE_SHARE}) {
+      Box before = bed.writerOf(rival, "t", Engine.A);
       bed.cluster().catalogsOfEngines.get(first.address).askForShare(share);
-      bed.pause(3_000);
+      delayAnswersToEngines(bed, 400);
+      while (bed.writerOf(rival, "t", Engine.A) == before) {
+        bed.pause(5);
+      }
       seen.append(bed.writerOf(rival, "t", Engine.A) == first ? "back " : "away ")
           .append(
               bed.meanwhile(() -> rival.run("SELECT n FROM t FOR UPDATE NOWAIT").count()).join())
           .append(", ");
+      delayAnswersToEngines(bed, 0);
+      bed.pause(3_000);
     }
     holder.run("COMMIT");
     return seen + "n = " + rival.run("SELECT n FROM t").number();
+  }
+
+  /** So the proxies hear of a new fleet first. */
+  private static void delayAnswersToEngines(Testbed bed, int millis) {
+    bed.cluster()
+        .members
+        .keySet()
+        .forEach(box -> bed.delayToAll(box.address, Role.ENGINE_A, millis));
   }
 
   /** Each round trip of the session's proxy takes {@code millis} longer. */
