@@ -1,7 +1,9 @@
 package turntable.sql.bind;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,8 +32,11 @@ final class Claim {
   private final Query query;
   private final WriteTarget target;
 
-  /** The conditions of the subquery, as the write reads it, that it does not test again. */
+  /** The terms of the subquery, as the write reads it, that only {@link PassedRows} test again. */
   private final Set<Expr> settled = new HashSet<>();
+
+  /** Queries that have a second test of their own. */
+  private final Map<Plan, Plan> retests = new HashMap<>();
 
   private Claim(Query query, WriteTarget target) {
     this.query = query;
@@ -46,9 +51,19 @@ final class Claim {
     return target;
   }
 
-  /** Whether others can change a row between the subquery's lock and the write's. */
-  boolean letsRowsChange() {
-    return LockBinder.strength(query) == Program.Strength.KEY_SHARE;
+  boolean hasSettledTerms() {
+    return !settled.isEmpty();
+  }
+
+  void retestAs(Plan rows, Plan secondTest) {
+    retests.put(rows, secondTest);
+  }
+
+  /** Under KEY SHARE a row can change after its test. A joined one keeps what it was joined to. */
+  private boolean isSettled(Expr term) {
+    return LockBinder.strength(query) == Program.Strength.KEY_SHARE
+        || (LockBinder.command(query) == Program.Command.LOCK
+            && SecondTest.isJoin(term, target.binding()));
   }
 
   /**
@@ -106,11 +121,9 @@ final class Claim {
   /** Binds the subquery's body. */
   Plan bind(Scope scope) {
     Plan plan = bind(scope, target.newOldRow(), List.of());
-    for (Plan node = plan;
-        letsRowsChange() && !(node instanceof Plan.Scan);
-        node = Plans.children(node).getFirst()) {
+    for (Plan node = plan; !(node instanceof Plan.Scan); node = Plans.children(node).getFirst()) {
       if (node instanceof Plan.Filter filter) {
-        settled.add(filter.condition());
+        Exprs.conjuncts(filter.condition()).stream().filter(this::isSettled).forEach(settled::add);
       }
     }
     return plan;
@@ -144,8 +157,16 @@ final class Claim {
     if (changes instanceof Plan.Limit limit && JoinedPairs.scans(limit, targetSlot)) {
       return withoutLimit(limit.input(), targetSlot);
     }
-    if (changes instanceof Plan.Filter(Plan input, Expr condition) && settled.contains(condition)) {
-      return withoutLimit(input, targetSlot);
+    Plan retest = retests.get(changes);
+    if (retest != null) {
+      return retest;
+    }
+    if (changes instanceof Plan.Filter(Plan input, Expr condition)
+        && Exprs.conjuncts(condition).stream().anyMatch(settled::contains)) {
+      return new Plan.Filter(
+          withoutLimit(input, targetSlot),
+          Exprs.and(
+              Exprs.conjuncts(condition).stream().filter(it -> !settled.contains(it)).toList()));
     }
     return Plans.mapExpressions(
         Plans.mapChildren(changes, child -> withoutLimit(child, targetSlot)),

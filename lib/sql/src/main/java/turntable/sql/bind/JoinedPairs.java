@@ -48,7 +48,8 @@ final class JoinedPairs extends SecondTest {
         plan instanceof Plan.Join
             || plan instanceof Plan.Sort
             || (plan instanceof Plan.Filter filter
-                && Exprs.conjuncts(filter.condition()).stream().anyMatch(this::isJoin));
+                && Exprs.conjuncts(filter.condition()).stream()
+                    .anyMatch(term -> isJoin(term, binding)));
     return switch (plan) {
       case Plan.Scan scan -> scan.slot() == targetSlot;
       case Plan.DistinctOn _ -> false;

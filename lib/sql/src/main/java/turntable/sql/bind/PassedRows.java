@@ -26,7 +26,7 @@ record PassedRows(Claim claim, Scope outer) {
     boolean more = query.offset() != null || query.withTies();
     boolean inOrder =
         !query.order().isEmpty() && LockBinder.command(query) != Program.Command.LOCK_SKIP_LOCKED;
-    if (!more && !inOrder && !claim.letsRowsChange()) {
+    if (!more && !inOrder && !claim.hasSettledTerms()) {
       return changes;
     }
     Binding binding = outer.binding();
@@ -38,18 +38,34 @@ record PassedRows(Claim claim, Scope outer) {
             WriteTarget.action(Program.Action.LOCK), row, Exprs.references(row.columns()));
     Plan rows = bind(tables, row, lock);
     List<Column> found = rows.output();
-    List<Field> fields =
-        new ArrayList<>(Field.of(found.subList(found.size() - lock.size(), found.size())));
-    for (Column extra : changes.output().subList(lock.size(), changes.output().size())) {
-      fields.add(new Field(extra.name(), Coercions.nullOf(extra.type())));
+    Plan locks =
+        padded(
+            more ? widened(rows, count(tables)) : rows,
+            found.subList(found.size() - lock.size(), found.size()),
+            changes.output());
+    locks = tables.around(SetOperations.converted(locks, Plans.types(changes.output()), binding));
+    SecondTest.Queries pairs =
+        claim.hasSettledTerms() ? JoinedPairs.of(locks, target, target.slot()) : null;
+    if (pairs != null) {
+      List<Column> own = locks.output();
+      locks = pairs.changes();
+      claim.retestAs(locks, padded(pairs.recheck(), own, locks.output()));
     }
-    Plan locks = binding.project(more ? widened(rows, count(tables)) : rows, fields);
     return new Plan.SetOperation(
         Plan.SetKind.UNION,
         true,
-        tables.around(SetOperations.converted(locks, Plans.types(changes.output()), binding)),
-        changes,
-        binding.copies(changes.output()));
+        locks,
+        padded(changes, changes.output(), locks.output()),
+        binding.copies(locks.output()));
+  }
+
+  /** These columns of the rows, and NULL for the further ones of {@code shape}. */
+  private Plan padded(Plan rows, List<Column> first, List<Column> shape) {
+    List<Field> fields = new ArrayList<>(Field.of(first));
+    for (Column extra : shape.subList(first.size(), shape.size())) {
+      fields.add(new Field(extra.name(), Coercions.nullOf(extra.type())));
+    }
+    return outer.binding().project(rows, fields);
   }
 
   private Plan bind(CommonTables tables, WriteTarget.OldRow row, List<Field> carried) {

@@ -111,7 +111,7 @@ abstract class SecondTest {
   }
 
   /** Whether PostgreSQL makes a join of this term of a condition. */
-  final boolean isJoin(Expr term) {
+  static boolean isJoin(Expr term, Binding binding) {
     return switch (term) {
       case Expr.CompareSubquery(var how, boolean all, var values, Plan query) ->
           how == Expr.Comparison.EQUAL
@@ -119,14 +119,14 @@ abstract class SecondTest {
               && values.stream().noneMatch(binding::isVolatile)
               && values.stream().anyMatch(value -> !Exprs.freeColumns(value).isEmpty())
               && Plans.freeColumns(query).isEmpty();
-      case Expr.Exists(Plan query) -> correlation(query) != null;
-      case Expr.Not(Expr.Exists(Plan query)) -> correlation(query) != null;
+      case Expr.Exists(Plan query) -> correlation(query, binding) != null;
+      case Expr.Not(Expr.Exists(Plan query)) -> correlation(query, binding) != null;
       default -> false;
     };
   }
 
   /** The filter of a plain subquery that refers to the outer row there, and nowhere else. */
-  private Plan.@Nullable Filter correlation(Plan query) {
+  private static Plan.@Nullable Filter correlation(Plan query, Binding binding) {
     return query instanceof Plan.Project(Plan.Filter filter, _)
             && !(filter.input() instanceof Plan.Aggregate)
             && Plans.freeColumns(filter.input()).isEmpty()
@@ -138,7 +138,7 @@ abstract class SecondTest {
 
   /** The row must still fit the one that it found in a subquery. One that found none passes. */
   private Expr pinTerm(Expr term) {
-    if (!isJoin(term)) {
+    if (!isJoin(term, binding)) {
       return term;
     }
     if (term instanceof Expr.CompareSubquery in) {

@@ -140,17 +140,23 @@ public record WriteRun(
     DataSource target = changes.only(newest);
     List<@Nullable Proposal> revised =
         Arrays.<@Nullable Proposal>asList(new Proposal[outdated.size()]);
-    DataSource pairs = pairsOf(outdated, execution);
-    if (pairs != null) {
-      for (Proposal now :
-          proposals(
-              execution.open(
-                  query, Map.of(Source.Role.TARGET, target, Source.Role.JOINED, pairs)))) {
-        revised.set(now.pairNumber(), now);
-      }
+    // With a locking subquery, only the rows that it locks have pairs.
+    boolean claims = program.claim() != null;
+    DataSource pairs =
+        pairsOf(
+            outdated.stream()
+                .filter(each -> !claims || each.action() == Program.Action.LOCK)
+                .toList(),
+            execution);
+    Map<Source.Role, DataSource> given =
+        pairs == null
+            ? Map.of(Source.Role.TARGET, target)
+            : Map.of(Source.Role.TARGET, target, Source.Role.JOINED, pairs);
+    if (pairs != null && !claims) {
+      proposals(execution.open(query, given)).forEach(now -> revised.set(now.pairNumber(), now));
     } else if (!newest.isEmpty()) {
       Map<List<?>, Deque<Proposal>> byRow = new HashMap<>();
-      proposals(execution.open(query, Source.Role.TARGET, target))
+      proposals(execution.open(query, given))
           .forEach(
               now -> byRow.computeIfAbsent(now.rowAndUse(), _ -> new ArrayDeque<>(1)).add(now));
       for (int i = 0; i < outdated.size(); i++) {
