@@ -14,7 +14,8 @@ The leader puts the shares in the fleet, so all proxies agree on each table's wr
 | All tables at once | 8.5 s | 5.8 s |
 | In waves | 2.4 s | 2.1 s |
 
-Each row is one run on three cores.
+Each row is one run on three cores. The case that first showed it, at 6,000 statements a second on eight cores, ran twice with waves and still fails. Its probing clients waited at most 5.2 and 5.9 s with retries,
+where they had waited 18. But its generator waited 42 s. The run that logged its progress was over 20 s behind before any node was killed, since the machine did not carry that rate.
 
 **Cost.** Peers carry more for at least 8 s. Tables change writers more often meanwhile. Heartbeats and the fleet have a new field, within protocol 3.
 

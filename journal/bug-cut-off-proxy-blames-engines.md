@@ -10,4 +10,4 @@
 
 **Test.** `LimpingNodesTest`: the last two failed before. It was seen once under load, and that run was not repeated.
 
-It has had no independent try.
+**Independent try.** The promise check (seed 2101, 200 s, faults of proxies only) muted, froze and isolated a proxy once each, and no engine node limped. One did when its own link to the proxy was cut, as it should.

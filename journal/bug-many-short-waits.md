@@ -17,3 +17,5 @@ Engine nodes time each turn of a request's thread.
 **Tries that failed.** A fixed 8 ms for each step would refuse every long script on a busy cluster, so the pace is the script's own. Of 15 kinds of long script on a calm cluster, one was refused:
 400 reads of a verified table, whose samples run on threads that were not timed. A job now says when it has such threads.
 Replies now carry their times from 2 ms on, not 50, and the count of discarded early reads and the tests' `Tap` did not look inside those. `FailuresTest` hung on that.
+
+**Independent try.** The promise check kept every promise with seed 1313 (300 s, 47 faults): the longest wait was 9.3 s, and 9.1 s for statements sent together.
