@@ -7,3 +7,5 @@
 **Fix.** Only a block will do, or a simple query of several statements.
 
 **Test.** The last case of `cases/definition-locks.txt`, which pgJDBC sends as a pipeline.
+
+The simulation's audit and its swap of a table had relied on the bug. They send the same statements in one piece, now between `BEGIN` and `COMMIT`.

@@ -15,3 +15,5 @@ waits, and runs again, so it holds no table meanwhile. The catalog's check remai
 both succeed in turn, where PostgreSQL gives `XX000`.
 
 **Test.** `cases/definition-locks.txt`. Three cases of `RenameRacesTest` expected `40001` for a sequence that is renamed or dropped beside a new default. They now expect PostgreSQL's wait and answer.
+
+**A bug in the fix.** A migration then counted that table among the user's, as it always had once an advisory lock was taken. It is now left out of every count, and follows the others at the end. `MigrationTest` shows it.

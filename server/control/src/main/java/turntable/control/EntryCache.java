@@ -98,11 +98,24 @@ final class EntryCache {
         .collect(Collectors.toMap(TableHead::id, head -> head.route().engine()));
   }
 
+  /** The table whose keys are the locks of all that is no table. No user counts it as a table. */
+  synchronized List<Long> lockKeeper() {
+    return objects.values().stream()
+        .filter(entry -> entry.kind() == Entry.Kind.TABLE && keepsLocks(entry))
+        .map(Entry::id)
+        .toList();
+  }
+
+  private boolean keepsLocks(Entry table) {
+    return schemaOf(table).equals(Relation.ADVISORY_SCHEMA);
+  }
+
   /** The ids of the matching tables, oldest first. */
   synchronized List<Long> tables(TablePattern pattern) {
     return objects.values().stream()
         .filter(entry ->
             entry.kind() == Entry.Kind.TABLE
+                && !keepsLocks(entry)
                 && pattern.matches(schemaOf(entry), entry.name().name()))
         .map(Entry::id)
         .sorted()

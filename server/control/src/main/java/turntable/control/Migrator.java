@@ -137,6 +137,7 @@ final class Migrator {
       }
     }
     if (!haltedForHarm(migration, before, startedAt)) {
+      bringLocks(to);
       String note = to == Engine.B ? verdictOnEngineA(held.size()) : "";
       // Tables may have been dropped, or moved back by a write, since their waves.
       Collection<Engine> now = entries.owners(chosen).values();
@@ -146,6 +147,15 @@ final class Migrator {
               current
                   .at(Collections.frequency(now, to), now.size(), System.currentTimeMillis())
                   .in(State.DONE, System.currentTimeMillis(), note));
+    }
+  }
+
+  /** They follow most tables, so that none is lost when the other engine is stopped. */
+  private void bringLocks(Engine to) {
+    Collection<Engine> owners = entries.owners(entries.tables(ALL)).values();
+    long[] keeper = entries.lockKeeper().stream().mapToLong(id -> id).toArray();
+    if (keeper.length > 0 && 2 * Collections.frequency(owners, to) >= owners.size()) {
+      writer.flip(keeper, to, false);
     }
   }
 

@@ -37,7 +37,7 @@ public final class Entries {
   /** The database that a cluster starts with, which has no entry. */
   public static final long FIRST_DATABASE = 0;
 
-  public static final String ADVISORY_SCHEMA = "pg_advisory";
+  public static final String ADVISORY_SCHEMA = Relation.ADVISORY_SCHEMA;
 
   public static final Entries EMPTY =
       new Entries(

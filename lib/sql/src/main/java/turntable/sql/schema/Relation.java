@@ -6,6 +6,9 @@ import turntable.sql.type.TypeKind;
 
 /** A named relation. Its id is never reused. */
 public record Relation(long id, String schema, String name, Definition definition) {
+  /** It has the one table whose keys are locks, and belongs to no database. */
+  public static final String ADVISORY_SCHEMA = "pg_advisory";
+
   /** The id of the type of its rows, which only a table or a view has; else zero. */
   public long rowTypeId() {
     return definition instanceof Definition.Table || definition instanceof Definition.View

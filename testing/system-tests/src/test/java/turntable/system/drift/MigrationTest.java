@@ -143,6 +143,7 @@ class MigrationTest {
         .isEqualTo("When it ended, no table or known statement needed engine A.");
     assertThat(sql.run("SELECT count(DISTINCT table_name), min(moved_by) FROM turntable.moves"))
         .isEqualTo(TABLES + "|admin");
+    assertThat(sql.run("EXPLAIN TABLE pg_advisory.locks")).containsIgnoringCase("engine: b");
   }
 
   @Test

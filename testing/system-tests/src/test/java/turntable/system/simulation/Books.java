@@ -88,7 +88,7 @@ final class Books {
   /** Every lock must be free again, and either engine must read the same. */
   void audit(Client client) {
     persist(client, "SELECT k FROM savings FOR UPDATE");
-    persist(client, "LOCK TABLE gate, latches, rebuilt; SELECT 1");
+    persist(() -> client.runInBlock("LOCK TABLE gate, latches, rebuilt; SELECT 1"));
     persist(client, "SET turntable.engine = '" + world.anyOf(List.of("a", "b")) + "'");
     for (String[] row : persist(client, allTrails())) {
       journal.events.add(

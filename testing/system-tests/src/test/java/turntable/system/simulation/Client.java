@@ -66,6 +66,16 @@ final class Client {
     }
   }
 
+  /** Sends the statements in one piece, with a BEGIN and a COMMIT. */
+  Answer runInBlock(String statements) {
+    try {
+      return run("BEGIN; " + statements + "; COMMIT");
+    } catch (Failure failure) {
+      run("ROLLBACK");
+      throw failure;
+    }
+  }
+
   private static Answer rows(ResultSet result) throws SQLException {
     List<String[]> rows = new ArrayList<>();
     while (result.next()) {

@@ -163,7 +163,7 @@ public final class Scenarios {
   }
 
   private static void swap(Client client) {
-    client.run(String.join(";", Redefinition.SWAP.statements()));
+    client.runInBlock(String.join(";", Redefinition.SWAP.statements()));
   }
 
   /** The table goes between the read's read point and its arrival at a node that never had it. */
