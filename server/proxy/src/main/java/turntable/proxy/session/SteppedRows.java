@@ -29,6 +29,9 @@ final class SteppedRows implements RowSource {
   /** Null until the first row is asked for. */
   private @Nullable FoundRows found;
 
+  /** What is left of the rows that were last asked for. They can be far larger than found ones. */
+  private ValueRows answer = ValueRows.NONE;
+
   private long toSkip;
   private long toGive;
 
@@ -68,23 +71,23 @@ final class SteppedRows implements RowSource {
   @Override
   public @Nullable Chunk next(long wanted) {
     found = found == null ? start() : found;
-    while ((toGive > 0 || last != null) && !found.peek(1).isEmpty()) {
+    List<@Nullable Object[]> lot;
+    while ((lot = answer.lots().get()) == null) {
+      answer.close();
+      answer = ValueRows.NONE;
+      if ((toGive == 0 && last == null) || found.peek(1).isEmpty()) {
+        return null;
+      }
       session.checkCancelled();
       List<@Nullable Object[]> rows = toGive > 0 ? within(found, wanted) : ties(found, wanted);
       long skipped = Math.min(toSkip, rows.size());
       toSkip -= skipped;
       toGive = Math.max(0, toGive - (rows.size() - skipped));
-      List<@Nullable Object[]> answer =
-          rows.isEmpty()
-              ? rows
-              : query.read(plan.answer(), skipped, plan.rows().records(rows)).all();
-      if (!answer.isEmpty()) {
-        return forCursor
-            ? ZoneChanges.encode(answer, fields, new StatementContext(session))
-            : new RowFormat(fields, new StatementContext(session)).encode(answer);
-      }
+      answer = query.read(plan.answer(), skipped, plan.rows().records(rows));
     }
-    return null;
+    return forCursor
+        ? ZoneChanges.encode(lot, fields, new StatementContext(session))
+        : new RowFormat(fields, new StatementContext(session)).encode(lot);
   }
 
   private List<@Nullable Object[]> within(FoundRows rows, long wanted) {
@@ -129,6 +132,7 @@ final class SteppedRows implements RowSource {
     if (found != null) {
       found.close();
     }
+    answer.close();
     query.close();
   }
 }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Rows as values, a lot at a time. {@code lots} gives null at the end. */
 record ValueRows(Supplier<@Nullable List<@Nullable Object[]>> lots, Runnable onClose)
     implements AutoCloseable {
+  static final ValueRows NONE = new ValueRows(() -> null, () -> {});
+
   /** Reads to the end, and closes it. */
   List<@Nullable Object[]> all() {
     List<@Nullable Object[]> rows = new ArrayList<>();
