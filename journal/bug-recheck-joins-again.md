@@ -12,7 +12,7 @@ A first version carried computed columns, and so raised errors that a `CASE` gua
 
 **Cost.** Joining writes carry more columns, and they and sorted locking reads have one more query to rewrite and compile.
 
-**Other forms.** Under `EXISTS` with an inequality, a changed row could pass by another row of the subquery. One row must now fit both its states (`cases/row-by-row.txt`).
+**Other forms.** Under `EXISTS` with an inequality, a changed row could pass by another row of the subquery. One row must now fit both its states, also if the subquery has a `LIMIT` or `DISTINCT` (`cases/row-by-row.txt`).
 [`LATERAL`](bug-lateral-recheck.md) and [reads that lock several tables](bug-joined-locks-rerun.md) have their own files.
 
 **Test.** `cases/rechecks.txt`.

@@ -127,13 +127,30 @@ abstract class SecondTest {
 
   /** The filter of a plain subquery that refers to the outer row there, and nowhere else. */
   private static Plan.@Nullable Filter correlation(Plan query, Binding binding) {
-    return query instanceof Plan.Project(Plan.Filter filter, _)
+    return withoutShape(query) instanceof Plan.Filter filter
             && !(filter.input() instanceof Plan.Aggregate)
             && Plans.freeColumns(filter.input()).isEmpty()
             && !Plans.freeColumns(filter).isEmpty()
             && !binding.isVolatile(filter.condition())
         ? filter
         : null;
+  }
+
+  /** Under EXISTS, PostgreSQL drops what cannot change whether there is a row. */
+  private static Plan withoutShape(Plan query) {
+    return switch (query) {
+      // Two select lists in a row are a subquery in FROM.
+      case Plan.Project(Plan input, _) ->
+          input instanceof Plan.Project ? input : withoutShape(input);
+      case Plan.Sort sort -> withoutShape(sort.input());
+      case Plan.Limit limit when limit.offset() == null -> withoutShape(limit.input());
+      case Plan.Aggregate distinct
+          when distinct.calls().isEmpty()
+              && distinct.sets().isEmpty()
+              && !distinct.keys().isEmpty() ->
+          withoutShape(distinct.input());
+      default -> query;
+    };
   }
 
   /** The row must still fit the one that it found in a subquery. One that found none passes. */
@@ -144,7 +161,8 @@ abstract class SecondTest {
     if (term instanceof Expr.CompareSubquery in) {
       return Exprs.and(in.values().stream().map(this::unchanged).toList());
     }
-    if (!(term instanceof Expr.Exists(Plan.Project(Plan.Filter filter, _)))) {
+    if (!(term instanceof Expr.Exists(Plan query)
+        && withoutShape(query) instanceof Plan.Filter filter)) {
       return Exprs.TRUE;
     }
     List<Expr> terms = new ArrayList<>();
@@ -165,10 +183,8 @@ abstract class SecondTest {
       }
     }
     terms.addFirst(
-        Exprs.mapSubquery(
-            term,
-            query ->
-                Plans.mapChildren(query, _ -> new Plan.Filter(filter.input(), Exprs.and(inside)))));
+        new Expr.Exists(
+            new Plan.Project(new Plan.Filter(filter.input(), Exprs.and(inside)), List.of())));
     return Exprs.and(terms);
   }
 
