@@ -305,17 +305,9 @@ public final class DriftGuard implements AutoCloseable {
     }
 
     private Optional<String> obstacleAt(ReadPoint point) {
-      // Witness tables have nothing to add to a list of rows.
-      Consumer<Watch> check =
-          shape -> {
-            if (Shapes.isBulk(statement)) {
-              witnesses.rewrite(shape);
-            } else {
-              awaitCheck(shape, statement, invocation);
-            }
-          };
       Optional<String> obstacle =
-          obstacle(watch, check).or(() -> watch.engineLimit(witnesses.builds()));
+          obstacle(watch, shape -> awaitCheck(shape, statement, invocation))
+              .or(() -> watch.engineLimit(witnesses.builds()));
       return obstacle.isPresent()
               || watch.known.verdict() == Verdict.BLOCKED
               || !verifies(statement)

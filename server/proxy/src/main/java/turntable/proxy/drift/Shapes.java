@@ -215,6 +215,12 @@ final class Shapes {
     }
     if (watch.known.needsEngineA()) {
       watches.asMap().putIfAbsent(watch.key, watch);
+    } else if (watches.getIfPresent(watch.key) == null && isBulk(watch.example.statement())) {
+      // Only its pass is kept, for a client that gave up waiting for it and sends the rows again.
+      if (watch.known.verdict() == KnownShape.Verdict.PASSED) {
+        passedUnder.put(watch.key, watch.known.checkedUnder());
+      }
+      return;
     }
     changed.offer(watch);
   }

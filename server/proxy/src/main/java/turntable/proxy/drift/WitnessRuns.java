@@ -41,14 +41,16 @@ final class WitnessRuns {
     this.findings = findings;
     this.onEachBuild = onEachBuild;
     example = watch.example;
-    bound = example.statement().shipped();
+    BoundStatement shipped = example.statement().shipped();
+    bound = Shapes.isBulk(example.statement()) ? FewerRows.in(shipped) : shipped;
     zone = example.zone();
     // One value for all volatile calls hides the rows that only different values reach.
     inDoubt = !DrawnValues.areOnlyPassedOn(bound);
   }
 
   /** Reports the first difference, if there is one. */
-  boolean agree(Rewritten rewritten) {
+  boolean agree(Rewritten whole) {
+    Rewritten rewritten = Shapes.isBulk(example.statement()) ? rewrite(bound) : whole;
     Trial usual = Witnesses.of(bound, example.parameters(), zone, watch.key);
     if (!agreeAsWritten(rewritten, usual)) {
       return false;
@@ -60,6 +62,15 @@ final class WitnessRuns {
     return agreeAsWritten(rewritten, single) && agreeWhenSettled(usual.and(single));
   }
 
+  private Rewritten rewrite(BoundStatement variant) {
+    try {
+      return Rewriter.rewrite(variant, zone);
+    } catch (SqlException refusal) {
+      throw new SqlException(
+          SqlState.BEYOND_ENGINE, "it cannot be checked: " + refusal.getMessage());
+    }
+  }
+
   private boolean agreeAsWritten(Rewritten rewritten, Trial trial) {
     return agree(
         bound.program().map(OrderedLists::stoppingAtTies), rewritten, trial, this::comparisons);
@@ -67,16 +78,9 @@ final class WitnessRuns {
 
   private boolean agreeWhenSettled(Trial trial) {
     BoundStatement twin = Settled.in(bound);
-    Rewritten rewritten;
-    try {
-      rewritten = Rewriter.rewrite(twin, zone);
-    } catch (SqlException refusal) {
-      throw new SqlException(
-          SqlState.BEYOND_ENGINE, "it cannot be checked: " + refusal.getMessage());
-    }
     return agree(
         twin.program(),
-        rewritten,
+        rewrite(twin),
         trial,
         kept ->
             twin.program().queries().stream()

@@ -6,6 +6,8 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,6 +167,23 @@ class GuardTest {
     ENGINE_B.plant("\\.cents \\+", ".cents -", false);
     assertThat(answer(statement)).isEqualTo("105");
     assertThat(finders()).isEqualTo("witness");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongListOfRowsIsChecked(boolean faulty) {
+    answer("ALTER TABLE @ ADD gross bigint GENERATED ALWAYS AS (cents + 5) STORED");
+    String rows =
+        IntStream.range(3, 8_000)
+            .mapToObj(id -> "(" + id + ", 100)")
+            .collect(Collectors.joining(", "));
+    if (faulty) {
+      ENGINE_B.plant(" \\+ ", " - ", false);
+    }
+    answer("INSERT INTO @ (id, cents) VALUES " + rows);
+    ENGINE_B.heal();
+    assertThat(answer("SELECT DISTINCT gross FROM @ WHERE id > 2")).isEqualTo("105");
+    assertThat(owner()).isEqualTo(faulty ? "a" : "b");
   }
 
   @Test
