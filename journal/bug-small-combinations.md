@@ -8,6 +8,8 @@
 | A read-only transaction could not set a temporary sequence | The test left out only engines' draws. |
 | `SEQUENCE NAME` lost its schema | The parser dropped it. Another schema than the table's is refused. |
 | `UNLOGGED` was missing from the catalogs and from dumps, and a lasting table could refer to such a one | It is kept as a mark. Older tables have none. |
+| `pg_dump --inserts` failed on a partitioned table | It reads `ONLY` each partition, which was refused. That word means nothing for one that is not divided. |
+| `SET STATISTICS` was missing from the catalogs and from dumps | It is kept as a mark. |
 | `pg_trigger` was empty | It lists a foreign key's four triggers. |
 | A domain's check with `nextval` gave `42P01`, and a `NOT VALID` check that fails on a row gave that row's error | Neither ever worked. Both give `0A000`. |
 

@@ -69,9 +69,8 @@ final class Slots {
         if (name.only()
             && (relation.definition() instanceof Definition.Table table
                 ? table.isPartitioned()
-                : relation.definition() instanceof Definition.View view
-                    && view.partition() != null)) {
-          throw SqlException.unsupported("ONLY with a partitioned table or a partition");
+                : namespace.isDivided(relation))) {
+          throw SqlException.unsupported("ONLY with a partitioned table");
         }
         dependOn(relation);
         return relation;

@@ -165,7 +165,7 @@ final class AlterParser {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT, "trigger \"" + in.name() + "\" does not exist");
       }
-      return new NoEffect(null);
+      return new NoEffect();
     }
     if (!in.accept("alter")) {
       throw other(in, "ALTER TABLE");
@@ -234,8 +234,7 @@ final class AlterParser {
       return new DropExpression(column, SchemaParser.ifExists(in));
     }
     if (in.accept("set", "statistics")) {
-      in.signedInteger();
-      return new NoEffect(column);
+      return new SchemaChange.SetStatistics(column, in.signedInteger());
     }
     if (in.at("restart") || (in.at("set") && IDENTITY_OPTIONS.contains(in.peek(1).symbol()))) {
       Boolean always = in.accept("set", "generated") ? TableParser.always(in) : null;

@@ -52,6 +52,11 @@ public interface Namespace {
     return this;
   }
 
+  /** Whether a partition is itself partitioned. */
+  default boolean isDivided(Relation partition) {
+    return false;
+  }
+
   /** Those of a partitioned table, at all levels. */
   default List<Relation> partitionsOf(Relation table) {
     return List.of();

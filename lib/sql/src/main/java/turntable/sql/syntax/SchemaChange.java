@@ -267,8 +267,10 @@ public sealed interface SchemaChange extends Statement {
   /** ENABLE or DISABLE ROW LEVEL SECURITY, or with {@code forOwner} FORCE or NO FORCE. */
   record SetRowSecurity(boolean on, boolean forOwner) implements Alteration {}
 
-  /** A change to what cannot exist here: users' triggers, or the statistics of a column. */
-  record NoEffect(@Nullable String column) implements Alteration {}
+  /** A change to what cannot exist here: users' triggers. */
+  record NoEffect() implements Alteration {}
+
+  record SetStatistics(String column, long target) implements Alteration {}
 
   /** For a sequence. A null column means NONE. */
   record OwnedBy(@Nullable ColumnOf column) implements Alteration {}

@@ -125,7 +125,7 @@ final class Alterations {
         new Columns(editor, named(alter)).setTypes(retypes);
       } else {
         for (Alteration alteration : alterations) {
-          apply(named(alter), alteration);
+          apply(named(alter), alteration, alter.name().only());
           if (alteration instanceof SetDefault set
               && before.partitioning() != null
               && !alter.name().only()) {
@@ -150,6 +150,7 @@ final class Alterations {
   private static boolean suitsOnly(Alteration alteration) {
     return alteration instanceof SchemaChange.Attach
         || alteration instanceof SetDefault
+        || alteration instanceof SchemaChange.SetStatistics
         || alteration instanceof SetOwner
         || alteration instanceof AddConstraint(SchemaChange.KeyConstraint _);
   }
@@ -160,7 +161,7 @@ final class Alterations {
     return item;
   }
 
-  private void apply(Item item, Alteration alteration) {
+  private void apply(Item item, Alteration alteration, boolean only) {
     if (item.partition() != null && alterPartition(item, alteration)) {
       return;
     }
@@ -241,12 +242,8 @@ final class Alterations {
           new ForeignKeys(editor).enforce(Editor.ofKind(item, Entry.Kind.TABLE), set.on());
       case ChangeStorage change -> changeStorage(Editor.ofKind(item, Entry.Kind.TABLE), change);
       case SetRowSecurity set -> setRowSecurity(Editor.ofKind(item, Entry.Kind.TABLE), set);
-      case NoEffect none -> {
-        Item table = Editor.ofKind(item, Entry.Kind.TABLE);
-        if (none.column() != null) {
-          Editor.column(table, none.column());
-        }
-      }
+      case NoEffect _ -> Editor.ofKind(item, Entry.Kind.TABLE);
+      case SchemaChange.SetStatistics set -> StatisticsTargets.set(item, set, only, editor);
       case OwnedBy owned -> {
         requireNoIdentity(Editor.ofKind(item, Entry.Kind.SEQUENCE));
         new StoredSequences(editor).setOwningTable(item, owned.column());
@@ -258,7 +255,8 @@ final class Alterations {
   private boolean alterPartition(Item partition, Alteration alteration) {
     switch (alteration) {
       case SetRowSecurity set -> setRowSecurity(partition, set);
-      case SetEngine _ -> apply(PartitionTree.of(partition, editor.entries()).table(), alteration);
+      case SetEngine _ ->
+          apply(PartitionTree.of(partition, editor.entries()).table(), alteration, false);
       case AddConstraint(SchemaChange.KeyConstraint key) ->
           new PartitionUpkeep(editor)
               .add(

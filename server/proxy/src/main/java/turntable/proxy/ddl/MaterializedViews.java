@@ -37,6 +37,7 @@ final class MaterializedViews {
         || alteration instanceof SchemaChange.SetOwner
         || alteration instanceof SchemaChange.SetEngine
         || alteration instanceof SchemaChange.ChangeStorage
+        || alteration instanceof SchemaChange.SetStatistics
         || alteration instanceof SchemaChange.NoEffect;
   }
 

@@ -164,6 +164,7 @@ final class Partitions {
         bound,
         table
             .rel()
+            .withOptions(StatisticsTargets.renumbered(table, storedId::apply))
             .withComments(
                 table.rel().comments().entrySet().stream()
                     .filter(each ->

@@ -111,6 +111,7 @@ public final class TableLocks {
         || alteration instanceof SchemaChange.ValidateConstraint
         || alteration instanceof SchemaChange.ChangeStorage
         || alteration instanceof SchemaChange.SetAllTriggers
+        || alteration instanceof SchemaChange.SetStatistics
         || alteration instanceof SchemaChange.NoEffect;
   }
 }

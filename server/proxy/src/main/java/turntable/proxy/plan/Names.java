@@ -78,6 +78,12 @@ public final class Names implements Namespace {
   }
 
   @Override
+  public boolean isDivided(Relation partition) {
+    Item item = entries.byId(partition.id());
+    return item != null && item.partitioning() != null;
+  }
+
+  @Override
   public List<Relation> partitionsOf(Relation table) {
     return new PartitionTree(entries, requireNonNull(entries.byId(table.id())))
         .partitions().stream()

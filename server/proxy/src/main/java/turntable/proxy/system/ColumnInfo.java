@@ -4,12 +4,15 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Item;
+import turntable.proxy.ddl.StatisticsTargets;
 import turntable.sql.bind.SequenceCalls;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.SqlType;
@@ -79,6 +82,13 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
 
   boolean isIdentityOf(RelationInfo sequence, Directory directory) {
     return column.isIdentity() && sequence.equals(sequence(directory));
+  }
+
+  int statisticsTarget() {
+    Item item = relation.item();
+    return item != null && item.object() instanceof StoredObject.Rel rel
+        ? StatisticsTargets.of(rel, column.id())
+        : -1;
   }
 
   /** A sequence goes by its shortest name, which clients look for. */

@@ -193,7 +193,8 @@ final class RelationCatalogs {
                   case ALWAYS -> "a";
                 })
         .with("attgenerated", c -> c.column().generated() ? "s" : "")
-        .constant("attstattarget attcacheoff", -1)
+        .with("attstattarget", ColumnInfo::statisticsTarget)
+        .constant("attcacheoff", -1)
         .with("attislocal", c -> !isPartition(c.relation()))
         .with("attinhcount", c -> isPartition(c.relation()) ? 1 : 0);
   }

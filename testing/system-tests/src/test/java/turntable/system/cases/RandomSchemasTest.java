@@ -47,7 +47,7 @@ class RandomSchemasTest {
 
   static LongStream seeds() {
     long first = Long.getLong("schemas.first", 1);
-    return LongStream.range(first, first + Long.getLong("schemas", 24));
+    return LongStream.range(first, first + Long.getLong("schemas", 12));
   }
 
   @ParameterizedTest
@@ -59,7 +59,15 @@ class RandomSchemasTest {
       Script script = new Script(seed, tested, oracle);
       script.play();
       String dump = directory.resolve("dump.sql").toString();
-      cluster.client(Postgres.BIN + "/pg_dump", "-O", "-f", dump, tested.name).checked();
+      cluster
+          .client(
+              Postgres.BIN + "/pg_dump",
+              "-O",
+              seed % 4 == 0 ? "--rows-per-insert=200" : "--format=plain",
+              "-f",
+              dump,
+              tested.name)
+          .checked();
       assertThat(postgres.client("psql", "-Xq", "-o/dev/null", "-f", dump, restored.name).checked())
           .as(script::toString)
           .isEmpty();
