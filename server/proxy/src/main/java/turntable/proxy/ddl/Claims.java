@@ -70,7 +70,10 @@ public final class Claims {
           && !editor.isTemporary(support)
           && editor.entries().byName(name(id, dependent)) == null) {
         editor.relyOn(support);
-        boolean needsOnlyOutline = dependent.view() != null && dependent.partition() == null;
+        boolean needsOnlyOutline =
+            dependent.view() != null
+                && dependent.partition() == null
+                && support.object() instanceof StoredObject.Rel;
         if (needsOnlyOutline) {
           editor.workspace().stage(new EntryChange.RequireName(id, support.entry().name()));
         }
