@@ -11,3 +11,5 @@ checked at any update, as in PostgreSQL.
 **Cost.** 16 bytes a row, for the first million rows of a transaction. Beyond them checks go by value, which refuses more and never less.
 
 **Test.** `cases/deferred-checks.txt`.
+
+**Independent try.** It held, with updates, savepoints, upserts and `MERGE`.

@@ -11,3 +11,5 @@ An alteration, `setval` or `DISCARD` voids them. So does a rename, which leaves 
 **Cost.** Definitions have format 5. A cache saves no time: each draw still visits the catalog, so that it waits for an alteration.
 
 **Test.** `cases/options.txt`.
+
+**Independent try.** It held, with `setval`, restarts, identities and `LIKE`.

@@ -9,4 +9,4 @@ which is the way for a proxy that never returns, and for one that died while a l
 
 **Test.** `SessionEndsTest`, `SeparateDatabasesTest`, `cases/temporary.txt`.
 
-**Independent try.** None was made.
+**Independent try.** It held, with temporary sequences, enums and domains in lasting defaults, columns, indexes, views, partitions and keys.

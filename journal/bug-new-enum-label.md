@@ -9,3 +9,5 @@
 **Cost.** A migration that adds a label and uses it in one transaction must commit between the two, as on PostgreSQL 15. Definitions have format 5.
 
 **Test.** `cases/new-labels.txt`.
+
+**Independent try.** It held, with arrays, domains, JSON, renames, prepared statements and bounds.

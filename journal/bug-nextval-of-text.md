@@ -8,3 +8,5 @@
 A missing sequence is an error only once a value is wanted. A default that an earlier release stored has lost its cast, and stays tied.
 
 **Test.** `cases/options.txt`.
+
+**Independent try.** It held, with other forms of the name.
