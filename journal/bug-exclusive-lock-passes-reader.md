@@ -8,7 +8,9 @@
 that writes also takes `READ` on what it has read, without waiting. A write takes that lock on its sources before it runs, and so waits as in PostgreSQL.
 Changes that PostgreSQL makes beside readers take the new mode `DEFINE`, which agrees with `READ`.
 
-**Cost.** `ADD COLUMN`, `DROP INDEX` and a new partition now refuse earlier readers. A commit takes two more round trips for each table that it only read, and one
+Readers have since come to [hold their lock](bug-readers-take-no-lock.md), so the refusal is left only for one that a failure has freed.
+
+**Cost.** A commit takes two more round trips for each table that it only read, and one
 more in all. A write that reads another table takes about nine more, and never starts early.
 
 **Test.** `EarlierReadsTest`, `cases/relation-locks.txt`. The referee now demands the refusal.

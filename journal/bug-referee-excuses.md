@@ -5,13 +5,14 @@
 **Cause.** The referee ended a play whenever a reader's lock mattered, excused a duplicate that did not wait, and any answer after a new definition. A write by key
 was not listed as waiting until it had a snapshot.
 
-**Fix.** The duplicate's excuse is gone, and waits are listed at once. Only a cursor, `LIKE` or a view's query may pass a table lock. A new definition
-excuses only a read that PostgreSQL shows as empty, and a crash only excuses a newer snapshot in a script that may lock beyond its rows. After any
-`ACCESS EXCLUSIVE` the refusal is demanded. The themes have views, and a statement that reuses a key which it has freed. They found one bug in the new view locks.
+**Fix.** The duplicate's excuse is gone, and waits are listed at once. A new definition
+excuses only a read that PostgreSQL shows as empty, and a crash only excuses a newer snapshot in a script that may lock beyond its rows.
+ The themes have views, and a statement that reuses a key which it has freed. They found one bug in the new view locks.
 
-**New permission.** The fix for readers refuses where PostgreSQL would have made the locker wait, so the referee allows that `40001`. It does so after a commit
-under `ACCESS EXCLUSIVE` on a table that the transaction had read, and, while PostgreSQL's `pg_locks` shows another holding that lock, at a commit that writes
-or a write that reads the table (`readIsTaken`). Both must go when plain reads take their lock.
+**Readers.** For a while the referee allowed a reader `40001` where PostgreSQL makes the locker wait. Since [readers hold their lock](bug-readers-take-no-lock.md), that permission is gone, as are
+the ones for a cursor, `LIKE` or a view's query that passes a table lock, and for a place lost at a planned flip. A read in a transaction must wait, and be waited for, exactly as on PostgreSQL.
+An independent check found two places that compare less than before. A reader and a locker that both wait on one table count as racing, so the later is cancelled. And a play ends if a reader whose lock
+a crash has freed goes on where it may, since PostgreSQL's side has been rolled back by then.
 
 **Left.** Two holders are still excused in the second after a crash, and two different errors of a statement that takes several locks. The themes have no
 session that acts while another computes; `OneSnapshotTest` does that by hand. Calm simulated runs still avoid clean-up and joining engines.

@@ -11,4 +11,10 @@ The later commit gets `40001`, where PostgreSQL commits both; a statement on its
 
 **An independent try** held: 20 races in both orders stranded nothing.
 
-**Open.** The `40001` is the known issue `rename-beside-definition`. Texts hold names, so both could commit only if the later one were made again.
+**Both now commit.** That `40001` came with no fault, as did one for a comment beside a grant, or two changes to one role's groups. A rename now waits for what is being made in the schema itself, as in
+PostgreSQL 15.20. For the rest, a transaction carries its staged changes over each commit that it hears of (`Rebase`): it puts a schema's new name into them, and merges an entry's parts. One that
+renames follows, at its commit, what others have made meanwhile (`SchemaRenames`). Tests: `cases/definitions-side-by-side.txt`, and `RenameRacesTest`, which now uses what was made where it had expected the refusal.
+
+**Open.** Three forms keep the `40001`, which a retry cures. A table holds a copy of each type that it uses, and its staged rows are laid out under that, so the merge leaves types alone. It at least refuses the
+next statement, which used to miss a new label and give `22P02`. And if the renamer has given the old name to another schema, its own statements may have taken one object for the other, which no rewriting at the commit can undo.
+And a rename redefines the schema's views and partitioned tables, so a later view of one leaves a claim that the rename has already said is not there.

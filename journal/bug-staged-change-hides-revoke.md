@@ -5,8 +5,8 @@
 **Cause.** A transaction's copy of an entry lay over the committed one, even if that had since changed. A dropped role fell back on its entry from the
 login.
 
-**Fix.** A staged change whose entry has changed gives `40001` at the next statement. If it only set a role's password or settings, the committed role
-shows instead, so the statement gets PostgreSQL's `42501`; the commit still fails. A dropped role is its name and nothing else. The first try gave
+**Fix.** A staged change whose entry has changed is [merged](bug-rename-races.md) with that change, so the statement gets PostgreSQL's `42501`. If both changed the same
+part, the next statement gets `40001`. A dropped role is its name and nothing else. The first try gave
 `40001` for both, which was safe but not PostgreSQL's answer.
 
 **Test.** `cases/rights.txt`, `HiddenValuesTest`.

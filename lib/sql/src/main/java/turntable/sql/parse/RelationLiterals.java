@@ -27,11 +27,15 @@ public final class RelationLiterals {
   }
 
   public static String replace(String text, String from, String to) {
-    return TokenEdits.replace(
+    return replace(text, Map.of(from, to));
+  }
+
+  /** {@code moved} has the new name for each old one. */
+  public static String replace(String text, Map<String, String> moved) {
+    return map(
         text,
-        tokens(text).stream()
-            .filter(token -> token.text().equals(from))
-            .collect(Collectors.toMap(Token::position, _ -> Identifiers.literal(to))));
+        (type, name) ->
+            type.equals(SqlType.of(TypeKind.REGCLASS)) ? moved.getOrDefault(name, name) : name);
   }
 
   /** The relations that it names by id. */

@@ -168,7 +168,12 @@ final class ProposalLocks {
     Request.Page page = run.request().page();
     boolean patient =
         !skips && command != Program.Command.LOCK_NOWAIT && (page == null || page.patient());
-    LockedRows.Slot slot = rows.take(key, mode, patient && mode != LockMode.FOR_KEY_SHARE);
+    boolean repeatable = run.request().mode() == Request.Mode.REPEATABLE_READ;
+    boolean shares = mode == LockMode.FOR_KEY_SHARE;
+    LockedRows.Slot slot = rows.take(key, mode, patient && !shares && !repeatable);
+    if (slot == null && repeatable && !shares && rows.isReplaced(key, proposal.stamp(), mode)) {
+      run.noteConcurrentChange();
+    }
     boolean waitedForChange = false;
     if (slot == null && patient) {
       waitedForChange = rows.awaitChange(key, mode);

@@ -108,6 +108,9 @@ public record DefinitionLock(long key, LockMode mode, long id, Entry.@Nullable N
           commented =
               !Objects.equals(schema.comment(), ((StoredObject.Schema) old.object()).comment());
           rewritten |= !schema.access().equals(old.access());
+          if (renamed) {
+            whole(old, LockMode.ACCESS_EXCLUSIVE);
+          }
         }
         case StoredObject.Rel rel -> {
           commented = !rel.comments().equals(old.rel().comments());

@@ -4,15 +4,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
-import turntable.metadata.Mirror;
-import turntable.proxy.dispatch.RetryBudget;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
@@ -50,8 +47,7 @@ public final class RoleUse {
    * Checks a transaction's changes against the newest entries, and gives the conditions that keep
    * the answer true until they commit.
    */
-  public static List<EntryChange> atCommit(List<EntryChange> staged, Mirror mirror) {
-    Entries committed = RetryBudget.waitFor(mirror::confirmed);
+  public static List<EntryChange> atCommit(List<EntryChange> staged, Entries committed) {
     Entries after = committed.with(staged);
     Set<Long> named = new HashSet<>();
     List<EntryChange> conditions = new ArrayList<>();
@@ -81,19 +77,6 @@ public final class RoleUse {
       }
     }
     return conditions;
-  }
-
-  /** Whether it changes a role, but not what that role may do. */
-  public static boolean keepsRights(EntryChange change, Supplier<Entries> entries) {
-    if (!(change instanceof EntryChange.Replace(Entry entry, var _))
-        || entry.kind() != Entry.Kind.ROLE) {
-      return false;
-    }
-    Item before = entries.get().byId(entry.id());
-    StoredObject.Role after = (StoredObject.Role) StoredObject.fromBytes(entry.definition());
-    return before != null
-        && before.role().administrator() == after.administrator()
-        && before.role().memberOf().equals(after.memberOf());
   }
 
   static SqlException dropped(long roleId) {

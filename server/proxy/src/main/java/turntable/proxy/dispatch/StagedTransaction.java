@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
@@ -307,6 +308,11 @@ final class StagedTransaction implements Transaction {
   @Override
   public void stage(EntryChange change) {
     work.add(owner.nextStep(), change);
+  }
+
+  @Override
+  public void restage(UnaryOperator<EntryChange> renewed) {
+    work.changes().replaceAll(renewed);
   }
 
   @Override

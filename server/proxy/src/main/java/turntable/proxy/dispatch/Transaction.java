@@ -2,6 +2,7 @@ package turntable.proxy.dispatch;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
@@ -30,6 +31,9 @@ public interface Transaction extends Runner {
 
   /** Stages a change to the entries. Later statements may use a table that it creates. */
   void stage(EntryChange change);
+
+  /** Puts another in the place of each staged change. No table's layout may differ. */
+  void restage(UnaryOperator<EntryChange> renewed);
 
   /** Sets what the commit requires of sequences, if it has anything to commit. */
   void require(List<EntryChange> requirements);

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.engineapi.LockMode;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.AccessChanges;
 import turntable.proxy.ddl.ClusterSettings;
@@ -13,9 +15,11 @@ import turntable.proxy.ddl.Drops;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Enums;
 import turntable.proxy.ddl.SchemaChanges;
+import turntable.proxy.ddl.SchemaRenames;
 import turntable.proxy.ddl.TableLocks;
 import turntable.proxy.ddl.Vacuums;
 import turntable.proxy.dispatch.RerunException;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -119,6 +123,11 @@ final class SchemaCommands {
     }
     if (transaction.changesSchema()) {
       editAtCommit(editor -> new Enums(editor).releaseNewLabels());
+    }
+    for (EntryChange.RequireUnchangedUnder rename : transaction.renames()) {
+      Entries committed = RetryBudget.waitFor(session.services().mirror()::confirmed);
+      editAtCommit(
+          editor -> transaction.renew(rename, SchemaRenames.catchUp(rename, committed, editor)));
     }
     List<Long> indexed = transaction.newlyIndexed();
     Runnable kept = session.drawn().cache().ifCommitted(transaction::alterationsOf);

@@ -2,14 +2,13 @@ package turntable.proxy.session;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +19,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.proxy.ddl.Rebase;
 import turntable.proxy.ddl.RoleUse;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Effect;
@@ -132,8 +132,8 @@ final class TransactionState {
   /** Whether the overlay hides a change that another session has committed. */
   private boolean overtaken;
 
-  /** Staged changes of a role's password or settings. A later committed change shows instead. */
-  private final Set<EntryChange> personal = new HashSet<>();
+  /** The committed entries that the staged changes were last carried over to. */
+  private Entries stagedOn = Entries.EMPTY;
 
   /** Under REPEATABLE READ, once a statement has taken the snapshot. */
   private @Nullable SnapshotDefinitions snapshot;
@@ -439,14 +439,29 @@ final class TransactionState {
     }
     if (!committed.equals(overlayBase)) {
       overlayBase = committed;
-      List<EntryChange> shown =
-          staged.stream()
-              .filter(change -> !(committed.overtakes(change) && personal.contains(change)))
-              .toList();
-      overlay = committed.with(shown, overlay);
-      overtaken = shown.stream().anyMatch(committed::overtakes);
+      restage(new Rebase(staged, stagedOn, committed)::of);
+      stagedOn = committed;
+      overlay = committed.with(staged, overlay);
+      overtaken = staged.stream().anyMatch(change -> Rebase.isHopeless(change, committed));
     }
     return overlay;
+  }
+
+  private void restage(UnaryOperator<EntryChange> renewed) {
+    staged.replaceAll(renewed);
+    work().restage(renewed);
+  }
+
+  /** The conditions of its renames of schemas. */
+  List<EntryChange.RequireUnchangedUnder> renames() {
+    return staged.stream()
+        .filter(EntryChange.RequireUnchangedUnder.class::isInstance)
+        .map(EntryChange.RequireUnchangedUnder.class::cast)
+        .toList();
+  }
+
+  void renew(EntryChange condition, EntryChange renewed) {
+    restage(change -> change.equals(condition) ? renewed : change);
   }
 
   Entries entriesAt(ReadPoint point) {
@@ -576,9 +591,9 @@ final class TransactionState {
   }
 
   void stage(EntryChange change) {
-    memory.chargeStaged(entryOf(change));
-    if (RoleUse.keepsRights(change, this::entries)) {
-      personal.add(change);
+    memory.chargeStaged(Rebase.entryOf(change));
+    if (staged.isEmpty()) {
+      stagedOn = services.mirror().current();
     }
     work().stage(change);
     staged.add(change);
@@ -587,7 +602,7 @@ final class TransactionState {
     }
     if (overlayBase != null) {
       overlay = overlay.with(List.of(change));
-      overtaken |= overlayBase.overtakes(change);
+      overtaken |= Rebase.isHopeless(change, overlayBase);
     }
   }
 
@@ -616,19 +631,13 @@ final class TransactionState {
     return staged.isEmpty()
         ? List.of()
         : staged.stream()
-            .flatMap(change -> Stream.ofNullable(entryOf(change)))
+            .flatMap(change -> Stream.ofNullable(Rebase.entryOf(change)))
             .filter(entry -> entry.kind() == Entry.Kind.INDEX)
             .map(entry -> (StoredObject.Index) StoredObject.fromBytes(entry.definition()))
             .filter(index -> index.kept() != null)
             .map(StoredObject.Index::tableId)
             .distinct()
             .toList();
-  }
-
-  private static @Nullable Entry entryOf(EntryChange change) {
-    return change instanceof EntryChange.Create create
-        ? create.entry()
-        : change instanceof EntryChange.Replace replace ? replace.entry() : null;
   }
 
   DeferredChecks checks() {
@@ -760,7 +769,9 @@ final class TransactionState {
       ExclusiveCommits.recording(locked, staged, services).forEach(work()::stage);
     }
     if (!staged.isEmpty()) {
-      RoleUse.atCommit(staged, services.mirror()).forEach(work()::stage);
+      RetryBudget.waitFor(services.mirror()::confirmed);
+      entries();
+      RoleUse.atCommit(staged, stagedOn).forEach(work()::stage);
     }
   }
 
@@ -837,7 +848,7 @@ final class TransactionState {
     staged.subList(count, staged.size()).clear();
     overlayBase = null;
     overtaken = false;
-    personal.retainAll(staged);
+    stagedOn = staged.isEmpty() ? Entries.EMPTY : stagedOn;
     overlay = Entries.EMPTY;
   }
 

@@ -73,7 +73,7 @@ class HiddenValuesTest {
   }
 
   @Test
-  void aStagedChangeEndsItsTransactionOnceItsEntryHasChanged() throws SQLException {
+  void aStagedChangeHidesNoLaterChangeToItsEntry() throws SQLException {
     try (Client admin = new Client(CLUSTER.connect(), "staged")) {
       admin.must(
           """
@@ -85,7 +85,7 @@ class HiddenValuesTest {
           admin.must("ALTER ROLE staged_user SUPERUSER");
           user.must("BEGIN", "GRANT staged_group TO staged_user", "TABLE staged.t");
           admin.must("ALTER ROLE staged_user NOSUPERUSER");
-          assertThat(user.run(read)).isEqualTo("error 40001");
+          assertThat(user.run(read)).isEqualTo("error 42501");
           user.must("ROLLBACK");
           assertThat(user.run("TABLE staged.t")).isEqualTo("error 42501");
         }

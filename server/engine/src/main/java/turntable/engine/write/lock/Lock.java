@@ -168,6 +168,16 @@ final class Lock {
     return oldest;
   }
 
+  /** Whether another has had the row FOR KEY SHARE since before a change to it. */
+  boolean isSharedThroughChange(Holder holder) {
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      if (hold.holder != holder && hold.mode == LockMode.FOR_KEY_SHARE && hold.coversChange()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** One of the holds of a transaction that has any. */
   Hold holdOf(Holder holder) {
     Hold hold = requireNonNull(first);

@@ -156,6 +156,21 @@ public final class LockedRows {
     return changed.getAsBoolean();
   }
 
+  /**
+   * Whether the row with this stamp has been replaced, and those who keep this mode off its key
+   * lock only what came after it.
+   */
+  public boolean isReplaced(RowKey key, long stamp, LockMode mode) {
+    Locking held = requireNonNull(locking);
+    if (RowKey.stampOf(peek(key)) == stamp
+        || (LockMode.FOR_KEY_SHARE.blocks(mode)
+            && held.writer().locks().isSharedThroughChange(held.holder(), key))) {
+      return false;
+    }
+    sight().awaitCommitted();
+    return true;
+  }
+
   /** What is at a key now, without a lock. */
   public @Nullable Row peek(RowKey key) {
     Slot slot = slots.get(key);

@@ -156,6 +156,11 @@ public final class Locks {
     };
   }
 
+  synchronized boolean isSharedThroughChange(Holder holder, RowKey key) {
+    Lock lock = keys.get(key);
+    return lock != null && lock.isSharedThroughChange(holder);
+  }
+
   public synchronized List<RowKey> lockedAgainst(Holder holder, LockMode mode) {
     List<RowKey> locked = new ArrayList<>();
     keys.forEach((key, lock) -> {
