@@ -15,6 +15,11 @@ final class Idioms {
   private static final Term TRUE = new Term.Literal(true, Simple.BOOLEAN);
   private static final Term FALSE = new Term.Literal(false, Simple.BOOLEAN);
   private static final Term NULL = new Term.Literal(null, Simple.VOID);
+  private static final List<Query.Item> NULLS_AMONG_ROWS =
+      ((Query.Select)
+              Parser.parse(
+                  "SELECT CASE WHEN count(*) = 0 THEN 0 WHEN count(*) = count(r.c0) THEN 1 ELSE 2 END"))
+          .items();
 
   private Idioms() {}
 
@@ -50,8 +55,34 @@ final class Idioms {
   /** {@code value comparison ANY (rows)}. */
   record Any(String comparison, Term value, Query rows) {}
 
-  /** What a condition that compares a value with a query's least or greatest is true for. */
-  static @Nullable Any asAny(Term condition) {
+  /**
+   * The ANY behind {@code CASE WHEN (a row matches) THEN TRUE WHEN (no NULL leaves a doubt) THEN
+   * FALSE END}, if it is that.
+   */
+  static @Nullable Any asAny(Term.Apply call) {
+    Any any = call.name().equals("case") ? match(call.arguments().getFirst()) : null;
+    if (any == null) {
+      return null;
+    }
+    Term noDoubt =
+        Term.Apply.of(
+            "<",
+            new Term.Subquery(over(any.rows(), NULLS_AMONG_ROWS)),
+            Term.Apply.of(
+                "if",
+                Term.Apply.of("isnull", any.value()),
+                new Term.Literal(1L, Simple.INT),
+                new Term.Literal(2L, Simple.INT)));
+    return call.arguments().equals(List.of(call.arguments().getFirst(), TRUE, noDoubt, FALSE, NULL))
+        ? any
+        : null;
+  }
+
+  /** What an IN, or a comparison with a query's least or greatest, is true for. */
+  private static @Nullable Any match(Term condition) {
+    if (condition instanceof Term.InQuery in && in.values().size() == 1) {
+      return new Any("=", in.values().getFirst(), in.query());
+    }
     if (!(condition instanceof Term.Apply call) || call.arguments().size() != 2) {
       return null;
     }
@@ -78,13 +109,17 @@ final class Idioms {
       return null;
     }
     Query expected =
-        new Query.Select(
-            List.of(new Query.Item(Term.Apply.of(extreme, new Term.Name("r", "c0")), "")),
-            new Query.Derived(rows, new Query.Alias("r", List.of())),
-            null,
-            List.of(),
-            List.of());
+        over(rows, List.of(new Query.Item(Term.Apply.of(extreme, new Term.Name("r", "c0")), "")));
     return query.equals(expected) ? new Any(call.name(), call.arguments().getFirst(), rows) : null;
+  }
+
+  private static Query over(Query rows, List<Query.Item> items) {
+    return new Query.Select(
+        items,
+        new Query.Derived(rows, new Query.Alias("r", List.of())),
+        null,
+        List.of(),
+        List.of());
   }
 
   /**

@@ -61,15 +61,8 @@ record TermBinder(
       case Term.Apply call when Idioms.isRowIn(call) ->
           Typed.condition(in((Term.InQuery) call.arguments().getFirst()));
       case Term.Apply call
-          when call.name().equals("case")
-              && Idioms.asAny(call.arguments().getFirst())
-                  instanceof Idioms.Any(var comparison, var value, var rows) -> {
-        List<Typed> operands = bind(call.arguments().subList(1, call.arguments().size()));
-        operands.addFirst(
-            Typed.condition(
-                any(requireNonNull(COMPARISONS.get(comparison)), List.of(value), rows)));
-        yield choose(operands);
-      }
+          when Idioms.asAny(call) instanceof Idioms.Any(var comparison, var value, var rows) ->
+          Typed.condition(any(requireNonNull(COMPARISONS.get(comparison)), List.of(value), rows));
       case Term.Apply call -> {
         if (call.distinct() || call.filter() != null || call.over() != null) {
           throw Coercions.mismatch(call.name() + " cannot aggregate here");

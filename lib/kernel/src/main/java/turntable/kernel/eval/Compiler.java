@@ -253,15 +253,13 @@ public final class Compiler {
       Slot slot = scope.at(depth).newSlot();
       return at(
           Math.max(depth, levelOf(compared)),
-          (rows, run) -> {
-            Rows values = new Rows(Evaluator.evaluateAll(compared, rows, run), rows.size());
-            return run.once(slot, owner -> Subquery.summarise(expr, query, depth > 0, owner))
-                .over(values);
-          });
+          (rows, run) ->
+              run.once(slot, owner -> Subquery.summarise(expr, query, depth > 0, owner))
+                  .over(compared, rows, run));
     }
     Scope inner = scope.nest(outer);
     Operator query = subqueries.apply(plan, inner);
-    Slot cache = Plans.anyExpression(plan, Compiler::isVolatile) ? null : scope.at(depth).newSlot();
+    Slot cache = Exprs.any(expr, Compiler::isVolatile) ? null : scope.at(depth).newSlot();
     return new Subquery.Correlated(
         expr, query, inner.slots(), compile(Exprs.references(outer)), compared, cache);
   }

@@ -1,8 +1,10 @@
 package turntable.kernel.eval;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
@@ -10,23 +12,28 @@ import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
+import turntable.kernel.vector.Vectors;
 import turntable.sql.plan.Expr;
+import turntable.sql.type.SqlType;
 
 /**
  * ANY or ALL over a subquery. As in PostgreSQL, its rows are read only until they decide the values
- * that have been asked about, so those after them raise no error.
+ * that have been asked about, so those after them raise no error. Without rows, the values are not
+ * computed.
  */
 final class Quantified implements Subquery.Summary {
   private final boolean all;
   private final Consumer<Rows> reader;
-  private final Subquery.Summary soFar;
+  private final Function<Rows, Vector> soFar;
   private final RowStream rest;
 
   // Guarded by this. Nothing changes once the rows have ended.
   private volatile boolean ended;
+  private volatile boolean hasRows;
   private @Nullable RuntimeException failure;
 
-  private Quantified(boolean all, Consumer<Rows> reader, Subquery.Summary soFar, RowStream rest) {
+  private Quantified(
+      boolean all, Consumer<Rows> reader, Function<Rows, Vector> soFar, RowStream rest) {
     this.all = all;
     this.reader = reader;
     this.soFar = soFar;
@@ -40,11 +47,11 @@ final class Quantified implements Subquery.Summary {
       return byExtremes(compare, rows);
     }
     Members members = new Members(compare.values().stream().map(Expr::type).toList(), run);
-    if (correlated) {
-      return new Quantified(false, members::add, members::contain, rows);
+    Quantified in = new Quantified(false, members::add, members::contain, rows);
+    while (!correlated && !in.ended) {
+      in.readMore();
     }
-    rows.forEach(members::add);
-    return members::contain;
+    return in;
   }
 
   /** The least value, the greatest and a NULL if there is one decide every other comparison. */
@@ -72,19 +79,30 @@ final class Quantified implements Subquery.Summary {
   }
 
   @Override
-  public Vector over(Rows values) {
-    return ended ? soFar.over(values) : readFor(values);
+  public Vector over(List<Evaluator> compared, Rows rows, Run run) {
+    if (!hasRows && isEmpty()) {
+      return Vectors.constant(SqlType.BOOL, all, rows.size());
+    }
+    Rows values = new Rows(Evaluator.evaluateAll(compared, rows, run), rows.size());
+    return ended ? soFar.apply(values) : readFor(values);
+  }
+
+  private synchronized boolean isEmpty() {
+    while (!hasRows && !ended) {
+      readMore();
+    }
+    return !hasRows;
   }
 
   private synchronized Vector readFor(Rows values) {
     Boolean decisive = !all;
     for (int row = 0; row < values.size(); row++) {
       Rows value = values.slice(row, 1);
-      while (!ended && !decisive.equals(soFar.over(value).get(0))) {
+      while (!ended && !decisive.equals(soFar.apply(value).get(0))) {
         readMore();
       }
     }
-    return soFar.over(values);
+    return soFar.apply(values);
   }
 
   private void readMore() {
@@ -97,6 +115,7 @@ final class Quantified implements Subquery.Summary {
         ended = true;
       } else {
         reader.accept(rows);
+        hasRows = true;
       }
     } catch (RuntimeException e) {
       failure = e;

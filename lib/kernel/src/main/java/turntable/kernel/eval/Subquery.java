@@ -1,10 +1,10 @@
 package turntable.kernel.eval;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.Operator;
 import turntable.kernel.runtime.RowStream;
@@ -32,7 +32,7 @@ final class Subquery {
    * compares, if any.
    */
   interface Summary {
-    Vector over(Rows values);
+    Vector over(List<Evaluator> compared, Rows rows, Run run);
   }
 
   static Summary summarise(Expr expr, Operator query, boolean correlated, Run run) {
@@ -52,7 +52,7 @@ final class Subquery {
         expr instanceof Expr.Exists
             ? Boolean.valueOf(first != null)
             : first == null ? null : first.column(0).get(0);
-    return values -> Vectors.constant(expr.type(), value, values.size());
+    return (_, rows, _) -> Vectors.constant(expr.type(), value, rows.size());
   }
 
   /**
@@ -73,30 +73,49 @@ final class Subquery {
     @Override
     public Vector evaluate(Rows rows, Run run) {
       Batch bindings = new Batch(Evaluator.evaluateAll(outer, rows, run), rows.size());
-      Batch values = new Batch(Evaluator.evaluateAll(compared, rows, run), rows.size());
-      Batch keys = Batches.beside(bindings, values);
+      Batch keys = cache == null ? null : keys(bindings, rows, run);
+      List<Evaluator> fromKeys =
+          IntStream.range(0, compared.size())
+              .<Evaluator>mapToObj(i -> new ColumnValue(outer.size() + i))
+              .toList();
       // Java's equality is wanted here, as it tells 1.0 from 1.00.
       Map<List<@Nullable Object>, Vector> known =
-          cache == null ? new HashMap<>() : run.once(cache, _ -> new ConcurrentHashMap<>());
+          cache == null ? Map.of() : run.once(cache, _ -> new ConcurrentHashMap<>());
       VectorBuilder results = new VectorBuilder(expr.type(), rows.size());
       for (int row = 0; row < rows.size(); row++) {
-        List<@Nullable Object> key = Arrays.asList(Batches.row(keys, row));
-        Vector result = known.get(key);
+        List<@Nullable Object> key = keys == null ? null : Arrays.asList(Batches.row(keys, row));
+        Vector result = key == null ? null : known.get(key);
         if (result == null) {
           try (Run nested = run.nest(Batches.row(bindings, row), slots)) {
+            Summary summary = summarise(expr, query, true, nested);
             result =
-                summarise(expr, query, true, nested).over(Rows.of(Batches.slice(values, row, 1)));
+                keys == null
+                    ? summary.over(compared, rows.slice(row, 1), run)
+                    : summary.over(fromKeys, Rows.of(Batches.slice(keys, row, 1)), run);
           }
-          if (known.size() >= MAX_CACHED_RESULTS) {
-            known.clear();
-          }
-          if (cache != null) {
+          if (key != null) {
+            if (known.size() >= MAX_CACHED_RESULTS) {
+              known.clear();
+            }
             known.put(key, result);
           }
         }
         results.append(result, 0);
       }
       return results.build();
+    }
+
+    /** Null if a compared value fails, which counts only where the subquery has a row. */
+    private @Nullable Batch keys(Batch bindings, Rows rows, Run run) {
+      try {
+        return Batches.beside(
+            bindings, new Batch(Evaluator.evaluateAll(compared, rows, run), rows.size()));
+      } catch (SqlException e) {
+        if (!e.state().isAboutData()) {
+          throw e;
+        }
+        return null;
+      }
     }
   }
 }
