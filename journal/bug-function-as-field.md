@@ -6,3 +6,5 @@
 would change its text's meaning. The library's own helpers, such as `array` and `pg_field_text`, could be called by name, and no longer can.
 
 **Test.** `cases/single-values.txt`.
+
+**Independent try.** Sixty statements over this and the related fixes, views over renamed and dropped columns among them, agreed with PostgreSQL.
