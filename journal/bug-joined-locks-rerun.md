@@ -13,3 +13,15 @@ places, and tests those rows again. It takes many rows together only while none 
 A search against PostgreSQL showed that the first version locked a row's tables in the order of `FROM`. They now go as `OF` names them, and views last.
 
 **Test.** `cases/row-by-row.txt`, and the last case of `cases/rechecks.txt`.
+
+**The search.** About 9,000 generated statements met another transaction's changes, on both engines and with flips, and were compared with PostgreSQL in their answers and their locks. Over a quarter waited.
+Beside [what it led to](bug-claim-offset.md), these differences remain, none of them in a row that is read or stored:
+
+- PostgreSQL locks a partitioned table's row after those of the other tables.
+- A write of over 1,000 rows also locks a row that has replaced one of its own.
+- An update of a unique column that drops a changed row keeps `FOR NO KEY UPDATE` on it, not `FOR UPDATE`.
+
+Two more show in an answer. A write of several children can accept a parent that was deleted and inserted again during its wait, where PostgreSQL gives `23503`.
+With `UNION ALL` in the source, PostgreSQL's own second test repeats or loses rows, which is not copied.
+
+**An independent try.** 5,000 other queries, run as cursors and with `FOR UPDATE`, gave no wrong row. A view that is not updatable gave `55000`, and now gives `0A000`.
