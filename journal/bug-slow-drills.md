@@ -17,3 +17,7 @@ that is not written again, so it never said so, and was waited for at each flip.
 
 With 20 seeds the late stall is now at most 35 ms with a stuttering node of A, and 38 ms with lossy links to B. `ClusterSimulationTest.writesLeaveAnEngineNodeThatStutters` failed before, and passes its 60 seeds.
 This part has had no independent try. A limping node with over 256 such tables is still asked about all.
+
+**An independent try** with 20 seeds found late stalls of 250 to 860 ms in three drills. An engine node that is cut off from the followers finds that out only with a read point, which it seldom needs, so a statement
+could pay for it long after. It now takes one each second. That drill's late stall fell from 806 to 43 ms on the same seeds, and was at most 31 ms on 40 seeds of later code.
+The other two were on lossy links, where a rare run of lost packets may be the cause: 483 ms for an engine node and 857 ms for a relay, which had 401 ms on older code. On other commits they gave 81 and 36 ms. They were not traced.

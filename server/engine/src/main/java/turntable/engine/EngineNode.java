@@ -80,7 +80,7 @@ public final class EngineNode implements AutoCloseable {
             new PlanCache(queries, settings.cacheBytes() / 2),
             new StagedViews(tables, settings.cacheBytes() / 2));
     writer = new Writer(services, settings.self().address());
-    sweeper = new Sweeper(transport, writer.transactions(), jobs);
+    sweeper = new Sweeper(transport, catalog, writer.transactions(), jobs);
     serve(transport, tables);
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Catalog;
 import turntable.engine.write.Transactions;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
@@ -34,6 +35,12 @@ final class Sweeper implements AutoCloseable {
   /** A proxy that refuses connections has most likely died. */
   private static final Duration UNREACHABLE_FOR_JOBS = Duration.ofSeconds(5);
 
+  /**
+   * Only a read point shows that this node is cut off from the catalog's followers. It seldom needs
+   * one, and a statement would then have to wait while it found another way.
+   */
+  private static final Duration READ_POINT_EVERY = Duration.ofSeconds(1);
+
   private final Transport transport;
   private final Transactions transactions;
   private final Jobs jobs;
@@ -42,13 +49,21 @@ final class Sweeper implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
-  Sweeper(Transport transport, Transactions transactions, Jobs jobs) {
+  Sweeper(Transport transport, Catalog catalog, Transactions transactions, Jobs jobs) {
     this.transport = transport;
     this.transactions = transactions;
     this.jobs = jobs;
     var _ =
         timer.scheduleWithFixedDelay(
             this::sweep, EVERY.toMillis(), EVERY.toMillis(), TimeUnit.MILLISECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              var _ = catalog.readPoint(new long[0], Deadline.after(READ_POINT_EVERY));
+            },
+            READ_POINT_EVERY.toMillis(),
+            READ_POINT_EVERY.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   private void sweep() {
