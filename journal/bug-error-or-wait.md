@@ -7,6 +7,7 @@
 
 **Fix.** If the key is taken, the writer looks first. It still waits for a `FOR KEY SHARE` that is older than the change, as PostgreSQL does. A drop locks first.
 
-**Left.** Of two errors that both apply, such as `55006` and a deadlock, either may come.
+**Open.** Of the eight generated scripts that once differed, six now agree. The fix above was meant to settle 32779 too, and does not: a change of a unique value first locks its row as a plain update, so it
+gets `40001` before PostgreSQL's wait for a `FOR KEY SHARE`. In 68071, `CREATE INDEX` under the session's own cursor gives `55006` before it asks for the lock that would deadlock. Both fail on either server.
 
 **Test.** `cases/relation-locks.txt`, `cases/definition-locks.txt`.

@@ -12,7 +12,8 @@ excuses only a read that PostgreSQL shows as empty, and a crash only excuses a n
 **Readers.** For a while the referee allowed a reader `40001` where PostgreSQL makes the locker wait. Since [readers hold their lock](bug-readers-take-no-lock.md), that permission is gone, as are
 the ones for a cursor, `LIKE` or a view's query that passes a table lock, and for a place lost at a planned flip. A read in a transaction must wait, and be waited for, exactly as on PostgreSQL.
 An independent check found two places that compare less than before. A reader and a locker that both wait on one table count as racing, so the later is cancelled. And a play ends if a reader whose lock
-a crash has freed goes on where it may, since PostgreSQL's side has been rolled back by then.
+a crash has freed goes on where it may, since PostgreSQL's side has been rolled back by then. The check confirmed that this (`mayGoOnAsReader`) covers only what the contract allows, and that the
+old referee allowed the same answers even with no fault. Later statements of such a play go unjudged; `EarlierReadsTest` has that sequence. It ended 2 of 2,500 plays.
 
 **Left.** Two holders are still excused in the second after a crash, and two different errors of a statement that takes several locks. The themes have no
 session that acts while another computes; `OneSnapshotTest` does that by hand. Calm simulated runs still avoid clean-up and joining engines.

@@ -7,3 +7,5 @@
 **Fix.** Both get `40001`. A detached table carries the mark `regrouped`.
 
 **Test.** `SnapshotsTest.aRelationThatNeverWasEmptyDoesNotLookSo`.
+
+**Independent try.** Held for 25 ways to fill, detach, attach, rename or move a relation, each read in three ways: the snapshot's rows or `40001`, never none.
