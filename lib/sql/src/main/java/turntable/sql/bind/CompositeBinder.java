@@ -45,6 +45,9 @@ final class CompositeBinder {
                     ? array(inner, target, scope)
                     : scope.bind(element))
             .toList();
+    if (target == null && elements.stream().anyMatch(element -> element.type().isVector())) {
+      throw SqlException.unsupported("an array of the catalogs' vectors");
+    }
     boolean nested = elements.stream().anyMatch(element -> element.type().array());
     if (elements.isEmpty()) {
       if (target != null && target.isVector()) {

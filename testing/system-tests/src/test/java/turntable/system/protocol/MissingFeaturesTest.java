@@ -24,6 +24,7 @@ class MissingFeaturesTest {
         "SELECT 'fat rats' @@ 'rat'",
         "SELECT 'trigger'::regtype",
         "SELECT array_fill(ARRAY[1], ARRAY[2])",
+        "SELECT ARRAY['1 2'::int2vector]",
         "SET seed = 0.5",
         "SELECT tsquery('a')",
         "SELECT timestamptz(current_date, localtime)",
