@@ -8,6 +8,7 @@
 
 **Test.** `SpillingTest`, `BlockJoinTest`.
 
-**Not done.** A join's own condition, and an aggregate with a volatile argument, still take whole batches.
+**An independent try** got `53200` from a join's own condition, and from a window function's argument and filter, each making 128 kB for a row. These now halve their batches too (`InParts`).
+`SpillingTest.joinsAndWindowsNeedNoRoomForAWholeBatchOfTexts` failed before.
 
-**Independent try.** None yet.
+**Not done.** A volatile expression in those places, or in an aggregate, cannot be computed twice, and still takes whole batches.

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.ColumnValue;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
+import turntable.kernel.eval.InParts;
 import turntable.kernel.eval.Piece;
 import turntable.kernel.eval.Selection;
 import turntable.kernel.runtime.Rows;
@@ -20,9 +21,6 @@ import turntable.sql.function.AggregateFunction;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
 import turntable.sql.type.SqlType;
 
@@ -68,14 +66,7 @@ public record Aggregation(
                 call.order().stream().map(SortKey::value),
                 Stream.ofNullable(filter))
             .flatMap(each -> each)
-            .noneMatch(expr -> Exprs.any(expr, Aggregation::hasEffect)));
-  }
-
-  private static boolean hasEffect(Expr node) {
-    Plan query = Exprs.subquery(node);
-    return query == null
-        ? Compiler.isVolatile(node)
-        : Plans.anyExpression(query, Compiler::isVolatile);
+            .allMatch(InParts::isRepeatable));
   }
 
   States newStates(Run run) {

@@ -3,6 +3,7 @@ package turntable.kernel.planning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import turntable.kernel.eval.InParts;
 import turntable.kernel.join.HashJoin;
 import turntable.kernel.join.JoinMode;
 import turntable.kernel.join.JoinSpec;
@@ -150,7 +151,9 @@ final class JoinChoice {
             nullsMatch,
             probes.types(),
             builds.types(),
-            residual.isEmpty() ? null : planner.compiler(pair).compile(Exprs.and(residual)));
+            residual.isEmpty()
+                ? null
+                : InParts.compile(Exprs.and(residual), planner.compiler(pair)));
     Traits.Seek seek = looksUp(how, build) ? build.traits().seek() : null;
     boolean oneMatch = build.traits().isUniqueOn(build.keys);
     Operator join =

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.ColumnValue;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
+import turntable.kernel.eval.InParts;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.spill.Shelf;
 import turntable.kernel.vector.Vector;
@@ -19,7 +20,7 @@ import turntable.sql.plan.Exprs;
  */
 record Argument(Evaluator evaluator, boolean isVolatile) {
   static Argument of(Expr expr, Compiler compiler) {
-    return new Argument(compiler.compile(expr), Exprs.any(expr, Compiler::isVolatile));
+    return new Argument(InParts.compile(expr, compiler), Exprs.any(expr, Compiler::isVolatile));
   }
 
   /** Its value by row. All are computed at once where nobody can tell. */

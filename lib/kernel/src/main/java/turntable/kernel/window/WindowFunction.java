@@ -8,6 +8,7 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
+import turntable.kernel.eval.InParts;
 import turntable.kernel.spill.Shelf;
 import turntable.kernel.vector.Form;
 import turntable.sql.SqlException;
@@ -28,7 +29,7 @@ public final class WindowFunction {
   public WindowFunction(WindowCall call, Compiler compiler) {
     this.call = call;
     Expr condition = call.filter();
-    filter = condition == null ? null : compiler.compile(condition);
+    filter = condition == null ? null : InParts.compile(condition, compiler);
     // An argument is not evaluated for a row that the filter rejects.
     arguments =
         call.arguments().stream()

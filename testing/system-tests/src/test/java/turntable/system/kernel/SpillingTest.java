@@ -91,6 +91,21 @@ class SpillingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM generate_series(1, 3000) a LEFT JOIN generate_series(1, 300) b ON a % 300 = b AND length(repeat('x', 20 * (a + b))) > 18000",
+        "SELECT sum(n) FROM (SELECT lag(length(repeat('x', 20 * g))) OVER () AS n FROM generate_series(1, 3000) g) w",
+        "SELECT sum(n) FROM (SELECT max(length(repeat('x', 20 * g))) FILTER (WHERE length(repeat('y', 20 * g)) > 9) OVER () AS n FROM generate_series(1, 3000) g) w"
+      })
+  void joinsAndWindowsNeedNoRoomForAWholeBatchOfTexts(String sql, @TempDir Path spill)
+      throws SQLException {
+    try (Resources little = new Resources(400_000, spill, 0)) {
+      assertThat(new Database().query(sql, little, rows -> rows))
+          .isEqualTo(TextRows.of(oracle, sql));
+    }
+  }
+
   @Test
   void spilledValuesAreCollectedInTheOrderOfTheirRows(@TempDir Path spill) {
     String sql =
