@@ -6,6 +6,6 @@
 
 **Fix.** The binder makes volatile keys, arguments and filters columns of the input (`sql.plan.Hoisting`), which the planner neither copies nor prunes. Under an `OFFSET`, volatile items are computed for the skipped and the taken rows, and for no others. Queries that stop early have [their own fix](bug-draws-ahead.md).
 
-**Test.** `GeneratedDrawsTest`, which fails on the old code, and passed 6,000 statements. `cases/rewrites.txt`, "a volatile operand of an aggregate" and "the rows that OFFSET steps over".
+**Test.** `GeneratedDrawsTest`. On bb3bc28b 20 of its first 50 statements fail. It passed 50,000 on 49c90758, and 50,000 others on 07fa9898. `cases/rewrites.txt`, "a volatile operand of an aggregate" and "the rows that OFFSET steps over".
 
 **Independent try.** Grouping sets with `nextval`, and volatile limits and frame offsets, held.
