@@ -19,6 +19,16 @@ flip. Nodes are killed, paused, cut off, or brought back with an old or empty di
 | 3f4a10b8 | 1105 | 120 s, `--faults none` | 85,670 | 0 | 58 held, 3 not exercised (P10, P68, P69) |
 | 3e7e7b91 | 1106 | `turntable faults --seconds 120 --alter`, the project's own check | 51,296 | 7 | All of its 13 checks held. The longest stall was 4.3 s |
 | fb3e501b | 1109 | 300 s, `--catalogs 5 --relays 2` | 165,418 | 19 | **P59 broken.** 57 held, 3 not exercised (P51, P63, P68) |
+| 19433618 | 1110 | 300 s | 179,261 | 48 | **P59 broken.** 58 held, 2 not exercised (P51, P63) |
+| 04828df5 | 1301 | 300 s | 161,209 | 36 | **P59 broken.** 58 held, 2 not exercised (P51, P63) |
+| 71a04702 | 1302 | 120 s, `--faults none` | 74,999 | 0 | 58 held, 3 not exercised (P10, P68, P69) |
+| 15f83d93 | 1303 | 300 s, `--catalogs 5 --relays 2` | 158,109 | 37 | 58 held, 3 not exercised (P10, P51, P63) |
+| f07990ad | 1306 | `turntable faults --alter` | 35,972 | 8 | All of its 13 checks held. The longest stall was 9.7 s |
+| 7fa16d0c, after the fix for `many-short-waits` | 1313 | 300 s | 157,096 | 47 | 58 held, 3 not exercised (P51, P63, P68). The longest wait was 9.3 s |
+| d355d028 | 1316 | 300 s | 186,686 | 49 | 59 held, 2 not exercised (P51, P63). The longest wait was 9.6 s |
+| d7d8ced6 | 1314 | `turntable faults --seconds 75`, with damaged catalog disks and failed syncs | 58,075 | 5 | All of its 13 checks held. The longest stall was 7.7 s |
+
+Runs with seeds from 1201 were started and cut off by a restart of the machine. No verdict of theirs was kept.
 
 None of these runs showed a lost write or a wrong answer. What broke:
 
@@ -29,12 +39,14 @@ None of these runs showed a lost write or a wrong answer. What broke:
 | 1104 | P58, P59, P60 | A proxy lost one packet in five, while a node of engine B was partly cut off and a blob node restarted. Through that proxy, an `UPDATE` by key took 10.7 s. A pipeline of 100 statements got `40001` after 10.3 s, and `DROP INDEX CONCURRENTLY` after 11.7 s. |
 | 1104 | P59 | 100 statements sent together to a cold cluster took 13.5 s and 12.1 s. All blob nodes were paused for the last 5 s of each wait. |
 | 1109 | P59 | About 100 statements sent together took 13.5 s and 13.3 s, some 20 s after every node had been killed and started. |
+| 1110 | P59 | Statements sent together took 10.7 s. |
+| 1301 | P59 | 100 statements sent together to a cold cluster took 12.4 s and 12.0 s. 102 took 10.3 s, sent 17 s after every node had been killed and started. |
 
-The waits of seed 1104 are not fixed: they are the known issue `many-short-waits`. With no fault at all, statements sent together
-took up to 9.6 s (seed 1105).
+These waits were the bug `many-short-waits`. Neither run after its fix had a wait over 10 s. Before it, with no fault at all,
+statements sent together took up to 9.6 s (seed 1105).
 
 In seed 1104 one write by key, sent over 2 ms before the `COMMIT` of its row's replacement, changed the new row (note N9; seed 1101
-had 15). The recorder cannot tell this from a late arrival.
+had 15, seeds 1110 and 1301 two each, 1302 three, 1303 and 1316 one each, and 1313 none). The recorder cannot tell this from a late arrival.
 
 ## The requests behind the known bugs
 
@@ -63,10 +75,87 @@ With long pauses, every third fault stops two catalog members or all engine node
 On bb3bc28b the checks of unique indexes, schema changes, sequences and advisory locks held too. So they were not shown to catch the
 old bugs, and their passing says less than that of the other three.
 
-**P52 is broken** in the way of note N6, the known issue `readers-take-no-lock`. Beside `LOCK TABLE`, 635 of 1,236 transactions that
-read and then wrote got `40001` in seed 1107, and 294 of 649 in seed 1108. On PostgreSQL none of 180 did.
+P52 was broken there in the way of note N6. Beside `LOCK TABLE`, 635 of 1,236 transactions that read and then wrote got `40001` in
+seed 1107, and 294 of 649 in seed 1108. On PostgreSQL none of 180 did. With readers' locks, 1 of 2,972 transactions on that counter did (seed 1304).
+
+## Further faults
+
+From seed 1304 on, a third recorder sends the same kinds of request. It adds `MERGE`, `REFRESH`, `ALTER COLUMN TYPE`, real deadlocks, readers beside
+`ACCESS EXCLUSIVE`, large inserts and a PyIceberg reader, and times each statement. All its checks held on PostgreSQL 15 (6,013 operations); they were not tried
+on an old release. Some workloads of the independent check run beside it, at half pace from seed 1305 on, and keep their own judges. The count is of both.
+
+In each run lone reads broke P52, as said below. No run showed a lost write, a wrong answer, or a short statement that took over 10 s.
+
+| Commit | Seed | Faults | Operations | Verdict, apart from lone reads |
+| --- | --- | --- | --- | --- |
+| ac4e0c36 | 1304 | 150 s, 37 of the independent check's | 60,342 | **P52 broken:** `LOCK TABLE` passed open readers twice, once as an engine node stopped limping and once beside a cut-off one. No reader saw a change. The independent check's flipping clients had no tables and failed, so it ended with status 2. |
+| c8574308 | 1305 | 150 s, 6 power cuts: of everything three times, all blob nodes, all catalog members, and one member | 39,910 | Held. P15 was reported 32 times, all for the name `big`: each recorder had such a table, and the judge mixed their histories. So P15 has no verdict here. |
+| 01cf3698 | 1307 | 170 s: a blob disk damaged while running twice and while stopped twice, a catalog disk filled twice, two blob disks filled at once | 106,801 | Held, but that the judge of P62 counted 7 errors `53100`. They came while two of three blob disks were full, which is beyond the faults that are survived. |
+| c803e00c | 1308 | 170 s: the S3 server (SeaweedFS on loopback) killed twice and frozen three times | 93,138 | Held. The only new error was `40001`. |
+| c0c8aceb | 1309 | Two controllers in one directory | 0 | Did not start: both want the console's port. |
+| c0c8aceb | 1310 | 150 s: wall clocks apart by up to 800 days, with 5 jumps, and 10 kills, freezes and cuts | 83,686 | Held. Monotonic clocks were left alone. |
+| 41d884c8 | 1311 | 100 s, no fault: 4 engine nodes join | 65,766 | **P51 broken:** one transfer got `40001` as a node took its last tables. **P52 broken:** one `ADD COLUMN` got `40001` beside a lone `CREATE VIEW`. d88d0e3d and 37fc903f are the fixes. |
+| 957d0577 | 1315 | 150 s, two controllers: the first killed, frozen or cut off 10 times | 84,899 | Held. The second's log does not show whether it took over. |
+| d7d8ced6 | 1312 | 60 s: a blob node and a catalog member replaced by new ones | 30,648 | Held |
+
+For a power cut each node has an ext4 file system on a loop device, which is shut down without a flush. A file written just before was lost each time.
+
+## The other 37 promises
+
+Where a row names no seed, the promise was tried by a script on a calm cluster of 13 nodes. "Compared" means with PostgreSQL 15, on both engines. These are samples, and prove
+no promise whole: the README's known issues list differences under P17 and P18 that they did not meet.
+
+| Promise | Commit or seed | What was tried | Verdict |
+| --- | --- | --- | --- |
+| P6 | 1305 | Power cuts, blob nodes included | Held |
+| P17 | 57872a91 | 700 generated statements, compared | Held |
+| P18 | 57872a91 | 25 options and features, on engine B | Held |
+| P20 | 57872a91 | Forced reads with B's answer cached and A stopped | Held |
+| P26 | 11697fef | 50 writes and schema changes against constraints, compared | Held |
+| P31 | 11697fef; 1304 on | `setval`, `ALTER` and `DROP SEQUENCE` beside open transactions, compared | Held |
+| P32 | 1304 on | Sums of a view during both kinds of `REFRESH` | Held |
+| P33 | 1304 on | PyIceberg beside large inserts and faults | Held |
+| P34 | | | Not tried |
+| P45 | 57872a91 | Six schema changes beside a reader, across a flip, compared | Held |
+| P52 | 57872a91, 11697fef | 31 statements against the eight lock modes, on B, and three schedules | **Broken** on both, see below |
+| P53 | 57872a91, 11697fef | Five waiters for a row or a table, with up to two flips | **Broken** by a flip on the first; held on the second |
+| P54 | 57872a91; 1304 on | 14 deadlocks over rows, keys, views, sequences and advisory locks | Held |
+| P57 | 57872a91 | Seven kinds of open work, forced to each engine | Held |
+| P65 | 07fa9898 | `long-jobs.sh 48 500000 600`: three flips beside 300 writes a second | Held: 17,619 short writes, the worst 76 ms |
+| P66 | 57872a91 | The four timeouts and cancel requests, compared | Held |
+| P67 | 57872a91 | 120 heavy statements at once | Held: 10 answers, 110 refusals, no node ended |
+| P73 | 1307, 1314 | Damaged blob and catalog disks | Held |
+| P74 | 1307, 1314 | Full disks and failed syncs | Held |
+| P75 | 1312 | Replacing nodes under load | Held |
+| P76 | 1310 | Skewed and jumping wall clocks | Held |
+| P78 | 1308 | S3 outages | Held |
+| P80 | 11697fef | The controller and proxies killed at 17 of 600 tables, then `--undo` | Held |
+| P81 | | Only single restarts, in the independent check | Not tried |
+| P83 | 57872a91 | Wrong passwords and an unknown role | Held |
+| P85 | 57872a91 | 22 attempts by a plain role | Held |
+| P86 | 57872a91 | 24 statements under each of eight grants, compared | Held |
+| P87 | 57872a91 | Nine ways to read a table with row security | Held |
+| P88 | 57872a91 | Stray bytes at each internal port, and a node with a wrong secret | Held; TLS not tried |
+| P89 | 57872a91 | Five changes of rights after a table was loaded | Held |
+| P90 | 57872a91 | The activity view, traced logs and each node's metrics | Held |
+| P91 | 57872a91, 11697fef | No sign-in, a plain role, and an administrator demoted after signing in | **Broken** on the first: the demoted one kept its pages. Held on the second |
+| P92 | 57872a91 | 1,500 connections with malformed messages, and three oversized statements | Held |
+| P95 | 11697fef | Nine damaged, unfinished or newer backups | Held |
+| P96 | d7d8ced6 | The data and a backup of 891571a: 99,900 rows, an index and a view | Held |
+| P97 | d7d8ced6 | A new node among those of 891571a | Held |
+| P98 | 11697fef | `pg_dump` both ways | Held |
+
+P52 differs from PostgreSQL in these ways on 11697fef:
+
+- A read that is a transaction by itself does not wait behind `ACCESS EXCLUSIVE`. It gives the rows as last committed.
+- `CREATE INDEX`, a new foreign key, `COMMENT` and `GRANT` conflict with every mode but `ACCESS SHARE`, which is more than in PostgreSQL.
+- `ANALYZE` takes no lock.
+
+On 57872a91 five scripts were at fault, and were mended before the run on 11697fef. Those of P26, P95 and P98 used forms that get `0A000`. That of P31 raced its own
+`setval` against a woken `nextval`. That of P80 killed the nodes after the migration had ended. The script of P53 also stopped comparing with PostgreSQL, which
+does not keep a row's waiters in order, and now asks for the order of arrival.
 
 ## Not run
 
-- The independent check on any commit after fb3e501b.
-- The 37 promises that its recorder does not judge, except as said above.
+- The independent check on any commit after d355d028; with `--faults none` after 71a04702, and with five members and relays after 15f83d93.
+- P34, P81, TLS under P88, and clocks that run at different rates.
