@@ -4,6 +4,7 @@
 | --- | --- |
 | An index on a divided partition missed those below it. `RandomSchemasTest` found it. | Only the table's were passed down. It now comes and goes with them. |
 | A copy of an index, by `LIKE` or in a partition, was named after its columns' present names. `RandomSchemasTest` found it. | PostgreSQL keeps those from before a rename, until a column's type changes. They are now stored. |
+| `LIKE` gave an identity's sequence its column's type, so a later change of type moved its limits. `RandomSchemasTest` found it. | It is a `bigint` one with the same limits, as in PostgreSQL 15. |
 | `CONCURRENTLY` dropped a partitioned index, or made one on a divided partition | Refused, as in PostgreSQL. |
 | A read-only transaction could not set a temporary sequence | The test left out only engines' draws. |
 | `SEQUENCE NAME` lost its schema | The parser dropped it. Another schema than the table's is refused. |

@@ -22,6 +22,7 @@ import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.type.SqlType;
 
 /** CREATE TABLE and CREATE TABLE AS. */
 final class NewTables {
@@ -179,9 +180,11 @@ final class NewTables {
         Definition.Sequence old =
             (Definition.Sequence)
                 StoredSequences.behindIdentity(source, from, editor).rel().definition();
+        // As in PostgreSQL 15, the copy is a bigint sequence with the old limits.
         column =
             draft.withSequence(
                 column,
+                SqlType.INT8,
                 new SequenceOptions(
                     null, null, old.start(), old.increment(), old.min(), old.max(), old.cache()),
                 from.identity());

@@ -220,6 +220,11 @@ final class TableDraft {
   }
 
   TableColumn withSequence(TableColumn column, SequenceOptions options, Identity identity) {
+    return withSequence(column, column.type(), options, identity);
+  }
+
+  TableColumn withSequence(
+      TableColumn column, SqlType type, SequenceOptions options, Identity identity) {
     editor.rights().require(schema, Access.Privilege.CREATE);
     QualifiedName stated = options.name();
     if (stated != null
@@ -235,7 +240,7 @@ final class TableDraft {
         editor.createRelation(
             schema.id(),
             sequenceName,
-            StoredSequences.define(options, column.type()).ownedBy(id, column.id()),
+            StoredSequences.define(options, type).ownedBy(id, column.id()),
             owner,
             StorageOptions.marks(
                 Stream.ofNullable(editor.entries().byId(id)).anyMatch(Item::isUnlogged)));
