@@ -15,5 +15,7 @@ An independent check found two places that compare less than before. A reader an
 a crash has freed goes on where it may, since PostgreSQL's side has been rolled back by then. The check confirmed that this (`mayGoOnAsReader`) covers only what the contract allows, and that the
 old referee allowed the same answers even with no fault. Later statements of such a play go unjudged; `EarlierReadsTest` has that sequence. It ended 2 of 2,500 plays.
 
+**Run.** 7,000 new seeds of the 20,000 wanted, from 1,000,000 on: 6,903 were compared to the end, and none differed.
+
 **Left.** Two holders are still excused in the second after a crash, and two different errors of a statement that takes several locks. The themes have no
 session that acts while another computes; `OneSnapshotTest` does that by hand. Calm simulated runs still avoid clean-up and joining engines.
