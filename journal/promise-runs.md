@@ -97,6 +97,7 @@ In each run lone reads broke P52, as said below. No run showed a lost write, a w
 | 41d884c8 | 1311 | 100 s, no fault: 4 engine nodes join | 65,766 | **P51 broken:** one transfer got `40001` as a node took its last tables. **P52 broken:** one `ADD COLUMN` got `40001` beside a lone `CREATE VIEW`. d88d0e3d and 37fc903f are the fixes. |
 | 957d0577 | 1315 | 150 s, two controllers: the first killed, frozen or cut off 10 times | 84,899 | Held. The second's log does not show whether it took over. |
 | d7d8ced6 | 1312 | 60 s: a blob node and a catalog member replaced by new ones | 30,648 | Held |
+| 4820c491, with both fixes | 1317 | 80 s, no fault: 3 engine nodes join | 54,260 | Held. An earlier start with this seed failed in the launching script, before any node ran. |
 
 For a power cut each node has an ext4 file system on a loop device, which is shut down without a flush. A file written just before was lost each time.
 
@@ -145,7 +146,7 @@ no promise whole: the README's known issues list differences under P17 and P18 t
 | P97 | d7d8ced6 | A new node among those of 891571a | Held |
 | P98 | 11697fef | `pg_dump` both ways | Held |
 
-P52 differs from PostgreSQL in these ways on 11697fef:
+P52 differs from PostgreSQL in these ways on 11697fef, which are the open bugs `weaker-locks` and `stronger-locks`:
 
 - A read that is a transaction by itself does not wait behind `ACCESS EXCLUSIVE`. It gives the rows as last committed.
 - `CREATE INDEX`, a new foreign key, `COMMENT` and `GRANT` conflict with every mode but `ACCESS SHARE`, which is more than in PostgreSQL.
