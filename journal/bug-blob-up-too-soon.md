@@ -22,3 +22,5 @@ member deletes it. So a start takes as long as reading the disk, during which th
 `finishMoving` took the leaving node for dead for good once it had missed one round. With another node down, and the leaving one
 started again during the move, `blob remove` said "no longer needed" right after "192 lack a copy". It now asks the leaving node itself at the end,
 and `aNodeThatMissedOneRoundIsStillNeeded` passes. That mend has had no independent try.
+
+**An independent try at damaged copies,** on a real cluster, held for emptied, cut, lengthened, swapped and unreadable files. By reading, a copy that a read sets aside between a round's inventory and its scrub still counts for that round.

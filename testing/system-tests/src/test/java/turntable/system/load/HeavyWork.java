@@ -35,12 +35,14 @@ final class HeavyWork {
     LARGE_JSON_IN,
     LARGE_TRANSACTION,
     LARGE_RETURNING,
-    COPY_IN
+    COPY_IN,
+    COSTLY
   }
 
   static final int ROWS = 300_000;
   private static final int MAX_VALUE_BYTES = 30 << 20;
   private static final int MAX_WRITTEN_ROWS = 100_000;
+  private static final int HUNG_MILLIS = 120_000;
   private static final int ROWS_PER_STATEMENT = 2_000;
 
   /** Bounds the large values that the clients themselves hold, in bytes. */
@@ -133,6 +135,27 @@ final class HeavyWork {
         remove(first, rows);
       }
       case COPY_IN -> copyIn(upTo(MAX_WRITTEN_ROWS));
+      case COSTLY -> runCostly(CostlyStatements.next(random, "facts_" + side));
+    }
+  }
+
+  /** It may be too deep, too slow or bad in its values, but must be answered. */
+  private void runCostly(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET statement_timeout = '2s'");
+      connection.setNetworkTimeout(Runnable::run, HUNG_MILLIS);
+      try {
+        statement.execute(sql);
+      } catch (SQLException e) {
+        if (!String.valueOf(e.getSQLState()).matches("22...|54001|57014")) {
+          throw new SQLException(e.getMessage() + "\nin " + sql, e.getSQLState(), e);
+        }
+      } finally {
+        if (!connection.isClosed()) {
+          connection.setNetworkTimeout(Runnable::run, 0);
+          statement.execute("RESET statement_timeout");
+        }
+      }
     }
   }
 

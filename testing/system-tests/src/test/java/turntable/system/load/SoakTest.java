@@ -39,6 +39,10 @@ class SoakTest {
   private static final int SECONDS = Integer.getInteger("soak.seconds", 5);
   private static final int CLIENTS = Integer.getInteger("soak.clients", 40);
   private static final long SEED = Long.getLong("soak.seed", 1);
+  private static final List<Kind> KINDS =
+      Arrays.stream(Kind.values())
+          .filter(kind -> kind.name().matches(System.getProperty("soak.only", ".*")))
+          .toList();
 
   /** Only a run on a machine of its own can hold the short statements to a time. */
   private static final long MAX_P99_MILLIS = Long.getLong("soak.p99", Long.MAX_VALUE);
@@ -143,7 +147,7 @@ class SoakTest {
     try (connection) {
       HeavyWork work = open(connection, random);
       while (!end.passed() && !connection.isClosed()) {
-        Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+        Kind kind = KINDS.get(random.nextInt(KINDS.size()));
         String outcome = attempt(work, kind);
         outcomes
             .computeIfAbsent(kind, _ -> new ConcurrentSkipListMap<>())
