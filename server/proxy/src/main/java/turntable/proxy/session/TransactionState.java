@@ -1,26 +1,20 @@
 package turntable.proxy.session;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
-import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.Rebase;
-import turntable.proxy.ddl.RoleUse;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Effect;
 import turntable.proxy.dispatch.RetryBudget;
@@ -32,7 +26,6 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.QualifiedName;
 
 /**
@@ -73,7 +66,8 @@ final class TransactionState {
   private final Portals portals;
   private final SessionMemory memory;
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final List<EntryChange> staged = new ArrayList<>();
+  private final StagedDefinitions staged =
+      new StagedDefinitions(renewed -> work().restage(renewed));
   private final List<Deferred> atCommit = new ArrayList<>();
   private final List<QualifiedName> truncated = new ArrayList<>();
   private final RelationsRead reads = new RelationsRead();
@@ -83,9 +77,6 @@ final class TransactionState {
   private final List<Long> pastSnapshot = new ArrayList<>();
 
   private boolean onNewestRows;
-
-  /** By sequence, the staged alterations of it, oldest first. */
-  private final Map<Long, List<Long>> alterations = new HashMap<>(0);
 
   private DeferredChecks checks = DeferredChecks.NONE;
 
@@ -123,17 +114,6 @@ final class TransactionState {
 
   /** Whether the work was begun only for the locks of a statement that commits by itself. */
   private boolean loneStatement;
-
-  /** The staged changes laid over {@code overlayBase}. */
-  private Entries overlay = Entries.EMPTY;
-
-  private @Nullable Entries overlayBase;
-
-  /** Whether the overlay hides a change that another session has committed. */
-  private boolean overtaken;
-
-  /** The committed entries that the staged changes were last carried over to. */
-  private Entries stagedOn = Entries.EMPTY;
 
   /** Under REPEATABLE READ, once a statement has taken the snapshot. */
   private @Nullable SnapshotDefinitions snapshot;
@@ -433,35 +413,19 @@ final class TransactionState {
 
   /** The newest entries heard of, with this transaction's changes. */
   Entries entries() {
-    Entries committed = services.mirror().current();
-    if (staged.isEmpty()) {
-      return committed;
-    }
-    if (!committed.equals(overlayBase)) {
-      overlayBase = committed;
-      restage(new Rebase(staged, stagedOn, committed)::of);
-      stagedOn = committed;
-      overlay = committed.with(staged, overlay);
-      overtaken = staged.stream().anyMatch(change -> Rebase.isHopeless(change, committed));
-    }
-    return overlay;
-  }
-
-  private void restage(UnaryOperator<EntryChange> renewed) {
-    staged.replaceAll(renewed);
-    work().restage(renewed);
+    return staged.over(services.mirror().current());
   }
 
   /** The conditions of its renames of schemas. */
   List<EntryChange.RequireUnchangedUnder> renames() {
-    return staged.stream()
+    return staged.changes().stream()
         .filter(EntryChange.RequireUnchangedUnder.class::isInstance)
         .map(EntryChange.RequireUnchangedUnder.class::cast)
         .toList();
   }
 
   void renew(EntryChange condition, EntryChange renewed) {
-    restage(change -> change.equals(condition) ? renewed : change);
+    staged.restage(change -> change.equals(condition) ? renewed : change);
   }
 
   Entries entriesAt(ReadPoint point) {
@@ -475,7 +439,7 @@ final class TransactionState {
   private Entries soundEntries() {
     Entries entries = entries();
     Database.requireStillThere(services.mirror().current());
-    if (overtaken) {
+    if (staged.overtaken()) {
       throw new StalePlanException();
     }
     return entries;
@@ -562,7 +526,7 @@ final class TransactionState {
   @Nullable Entries olderEntries() {
     return snapshot == null || snapshot.entries().equals(services.mirror().current())
         ? null
-        : snapshot.entries().with(staged);
+        : snapshot.entries().with(staged.changes());
   }
 
   Entries confirmedEntries() {
@@ -592,22 +556,13 @@ final class TransactionState {
 
   void stage(EntryChange change) {
     memory.chargeStaged(Rebase.entryOf(change));
-    if (staged.isEmpty()) {
-      stagedOn = services.mirror().current();
-    }
+    Entries committed = services.mirror().current();
     work().stage(change);
-    staged.add(change);
-    if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
-      alterations.computeIfAbsent(id, _ -> new ArrayList<>()).add(alteration);
-    }
-    if (overlayBase != null) {
-      overlay = overlay.with(List.of(change));
-      overtaken |= Rebase.isHopeless(change, overlayBase);
-    }
+    staged.add(change, committed);
   }
 
   List<Long> alterationsOf(long sequenceId) {
-    return alterations.getOrDefault(sequenceId, List.of());
+    return staged.alterationsOf(sequenceId);
   }
 
   void noteTruncated(List<QualifiedName> tables) {
@@ -620,7 +575,7 @@ final class TransactionState {
   boolean isFresh(long tableId, Predicate<QualifiedName> namesIt) {
     Savepoint last = savepoints.isEmpty() ? null : savepoints.getLast();
     return truncated.stream().skip(last == null ? 0 : last.truncated()).anyMatch(namesIt)
-        || staged.stream()
+        || staged.changes().stream()
             .skip(last == null ? 0 : last.staged())
             .anyMatch(change ->
                 change instanceof EntryChange.Create create && create.entry().id() == tableId);
@@ -628,16 +583,7 @@ final class TransactionState {
 
   /** The tables that get a new or changed index at the commit. */
   List<Long> newlyIndexed() {
-    return staged.isEmpty()
-        ? List.of()
-        : staged.stream()
-            .flatMap(change -> Stream.ofNullable(Rebase.entryOf(change)))
-            .filter(entry -> entry.kind() == Entry.Kind.INDEX)
-            .map(entry -> (StoredObject.Index) StoredObject.fromBytes(entry.definition()))
-            .filter(index -> index.kept() != null)
-            .map(StoredObject.Index::tableId)
-            .distinct()
-            .toList();
+    return staged.indexedTables();
   }
 
   DeferredChecks checks() {
@@ -766,12 +712,12 @@ final class TransactionState {
   private void completeChanges() {
     List<Long> locked = work().heldExclusively();
     if (!locked.isEmpty() || !staged.isEmpty()) {
-      ExclusiveCommits.recording(locked, staged, services).forEach(work()::stage);
+      ExclusiveCommits.recording(locked, staged.changes(), services).forEach(work()::stage);
     }
     if (!staged.isEmpty()) {
       RetryBudget.waitFor(services.mirror()::confirmed);
       entries();
-      RoleUse.atCommit(staged, stagedOn).forEach(work()::stage);
+      staged.forEachRoleUse(work()::stage);
     }
   }
 
@@ -801,7 +747,7 @@ final class TransactionState {
     return new Savepoint(
         name,
         work().savepoint(),
-        staged.size(),
+        staged.changes().size(),
         atCommit.size(),
         settings.save(),
         portals.mark(),
@@ -834,22 +780,7 @@ final class TransactionState {
   }
 
   private void unstageFrom(int count) {
-    for (EntryChange change : staged.subList(count, staged.size()).reversed()) {
-      if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
-        sequences().endAlteration(alteration);
-        alterations.computeIfPresent(
-            id,
-            (_, made) -> {
-              made.removeLast();
-              return made.isEmpty() ? null : made;
-            });
-      }
-    }
-    staged.subList(count, staged.size()).clear();
-    overlayBase = null;
-    overtaken = false;
-    stagedOn = staged.isEmpty() ? Entries.EMPTY : stagedOn;
-    overlay = Entries.EMPTY;
+    staged.keepFirst(count, alteration -> sequences().endAlteration(alteration));
   }
 
   private int indexOf(String name) {
