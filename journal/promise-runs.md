@@ -160,3 +160,8 @@ does not keep a row's waiters in order, and now asks for the order of arrival.
 
 - The independent check on any commit after d355d028; with `--faults none` after 71a04702, and with five members and relays after 15f83d93.
 - P34, P81, TLS under P88, and clocks that run at different rates.
+
+## Runs made while mending the waits
+
+These were not independent, and had three cores. Seed 1104 (150 s, `--pace 0.5 --no-backup`, an early form of c8574308) made 43,771 operations under 2 faults.
+Seed 2101 (200 s, `--pace 0.3`, faults of proxies only, about a0f9efd5) made 45,520 under 4. Every promise held, with longest waits of 9.9 and 9.6 s.
