@@ -67,6 +67,10 @@ public final class BenchOptions {
           "Further rates, each timed for --before seconds, until the server falls behind.")
   List<Integer> furtherRates = List.of();
 
+  /**
+   * Lets the load run behind PgBouncer before 1.21, and only then is it of use. Off, since drivers
+   * name their statements; its cost was not measured. See journal/first-release-figures.md.
+   */
   @Option(
       names = "--unnamed",
       description = "Prepare no named statements, for a pooler that would lose them.")
@@ -80,9 +84,15 @@ public final class BenchOptions {
       description = "How long each long job sleeps within its statement; 0 for no jobs.")
   int jobSeconds = 10;
 
+  /**
+   * Spares the engines repeated reads; the gain was not measured against a run without it. Off, so
+   * that every read tests an engine. Turn it on to see what clients get by default. See
+   * journal/first-release-figures.md.
+   */
   @Option(names = "--result-cache", description = "Leave Turntable's result cache on.")
   boolean resultCache;
 
+  /** Gains nothing, so leave it off. See journal/bug-merged-increments.md. */
   @Option(names = "--merge-increments", hidden = true, description = "Has no effect.")
   boolean mergeIncrements;
 

@@ -51,6 +51,11 @@ public sealed interface StoredObject {
 
     public static final String UNPOPULATED = "unpopulated";
     private static final String REGROUPED = "regrouped ";
+
+    /**
+     * Accepted, and gains nothing, so there is no reason to turn it on. Sharing a busy row held
+     * 80,000 statements/s against 25,000, but lost writes. See journal/bug-merged-increments.md.
+     */
     public static final String MERGE_INCREMENTS = "merge_increments";
 
     public Rel(

@@ -21,7 +21,10 @@ import turntable.s3.Bucket;
  * @param endpointHost the load balancer, if there is one
  * @param endpointPort the port that clients connect to, which the proxies on one machine share
  * @param consolePort the controller's port for browsers
- * @param icebergPort the controller's port for Iceberg's readers, if they are served
+ * @param icebergPort the controller's port for Iceberg's readers, which then read the stored files
+ *     with no engine; the load that this spares the engines was not measured. A description without
+ *     it opens no such port, since that is a second way to the rows. Set it when other tools must
+ *     read the tables. See journal/iceberg-snapshots.md.
  * @param s3 where the files are, if not on blob nodes
  */
 public record ClusterDescription(
@@ -130,7 +133,11 @@ public record ClusterDescription(
                 + port);
   }
 
-  /** Whether any node listens beyond loopback, so that all traffic must be encrypted. */
+  /**
+   * Whether any node listens beyond loopback, so that all traffic must be encrypted. On loopback
+   * TLS is off, since nothing leaves the machine; what that saves was not measured. It comes on by
+   * itself with the first other address. journal/reconnect-storms.md has what handshakes cost.
+   */
   public boolean needsTls() {
     return nodes.stream().anyMatch(node -> !node.host().matches("localhost|127(\\.[0-9]+){3}"));
   }

@@ -42,6 +42,11 @@ public final class LocalSize {
   @Option(names = "--catalogs", description = "Catalog members in a new cluster: 1, 3 or 5.")
   int catalogs = 3;
 
+  /**
+   * Relays cut the packets into the catalog's leader from 133,000 to 48,000 a second, at 33,000
+   * read points a second. There are none by default, since each request then takes another hop. Add
+   * one for every 25 nodes once there are hundreds. See journal/relays.md.
+   */
   @Option(names = "--relays", description = "Relays in a new cluster, which only large ones need.")
   int relays;
 

@@ -12,6 +12,10 @@ import turntable.s3.Bucket;
 final class S3Options {
   private static final Pattern LOCATION = Pattern.compile("s3://([^/]+)(?:/(.*?))??/?");
 
+  /**
+   * Saves running blob nodes; no gain in speed was measured. Off, since it needs a bucket and a
+   * key. Use it where the company keeps its data in S3 already. See journal/s3-store.md.
+   */
   @Option(
       names = "--s3",
       paramLabel = "s3://BUCKET/PREFIX",

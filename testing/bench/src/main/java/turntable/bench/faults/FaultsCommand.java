@@ -47,6 +47,11 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--flip-millis", description = "The mean pause between two flips of a table.")
   private int flipMillis = 100;
 
+  /**
+   * Also tests changes of definitions under faults; how much more that finds was not measured. Off,
+   * since each change holds up the other clients. Turn it on after a change to definitions or table
+   * locks. See journal/blind-checks.md.
+   */
   @Option(names = "--alter", description = "Also add and drop a column, about twice a second.")
   private boolean alter;
 
