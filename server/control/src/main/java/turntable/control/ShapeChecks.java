@@ -8,10 +8,10 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
-import turntable.engineapi.Futures;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
+import turntable.sql.memory.Futures;
 
 /** Has proxies check shapes, and shows those who wait for a survey that it is getting on. */
 final class ShapeChecks {

@@ -16,10 +16,10 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.engine.run.Services;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
+import turntable.sql.memory.Futures;
 
 /** Finds the nodes that may have a table's locks, and asks for them. */
 final class Predecessors {

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Job;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.Restriction;
@@ -18,6 +17,7 @@ import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.sql.memory.Futures;
 import turntable.sql.type.SqlType;
 
 /**

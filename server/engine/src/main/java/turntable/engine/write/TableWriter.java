@@ -12,8 +12,8 @@ import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
 import turntable.engineapi.Request;
+import turntable.sql.memory.Futures;
 import turntable.sql.schema.Definition;
 import turntable.table.Snapshot;
 

@@ -16,11 +16,11 @@ import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Locks;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
+import turntable.sql.memory.Futures;
 
 /**
  * The transactions that hold locks on this node, and the ways in which they let go. Calls block.

@@ -4,11 +4,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import turntable.engineapi.Futures;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.memory.Effort;
+import turntable.sql.memory.Futures;
 
 /**
  * Work of any length that a statement has another node do, other than running a plan. It is under

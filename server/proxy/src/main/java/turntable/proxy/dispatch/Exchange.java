@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
@@ -18,6 +17,7 @@ import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Futures;
 
 /**
  * One request to one node. Work may take any time, so a node has failed only if it also stops

@@ -10,7 +10,6 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
-import turntable.engineapi.Futures;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
@@ -20,6 +19,7 @@ import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Effort;
+import turntable.sql.memory.Futures;
 
 /** What every part of a dispatcher uses to reach the rest of the cluster. */
 record Links(

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
@@ -17,6 +16,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
+import turntable.sql.memory.Futures;
 
 /** One transaction, or one lone write, as the engines know it: an id that locks are held under. */
 final class LockOwner {

@@ -11,12 +11,12 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Call;
-import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
 import turntable.net.EagerThreads;
 import turntable.net.RpcException;
+import turntable.sql.memory.Futures;
 
 /**
  * Runs one read. It goes to other nodes, at the same read point, if its node fails or falls silent

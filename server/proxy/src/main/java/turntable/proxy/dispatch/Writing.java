@@ -15,7 +15,6 @@ import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Draft;
-import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
@@ -23,6 +22,7 @@ import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Futures;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Relation;
 

@@ -23,7 +23,6 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.controlapi.KnownShape.Verdict;
-import turntable.engineapi.Futures;
 import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Builds;
 import turntable.engineapi.witness.Trial;
@@ -36,6 +35,7 @@ import turntable.proxy.dispatch.RetryBudget;
 import turntable.rewrite.Rewriter;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Futures;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Rewritten;
 

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import turntable.engineapi.Futures;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
+import turntable.sql.memory.Futures;
 
 class RetryBudgetTest {
   @Test

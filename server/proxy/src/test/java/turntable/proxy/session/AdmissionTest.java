@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import turntable.engineapi.Futures;
 import turntable.proxy.session.Admission.Limits;
 import turntable.proxy.session.Admission.Ticket;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Futures;
 
 class AdmissionTest {
   private static final Duration LONG = Duration.ofMinutes(1);

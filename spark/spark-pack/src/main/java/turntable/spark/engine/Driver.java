@@ -15,7 +15,7 @@ import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 import turntable.engine.run.AgainException;
-import turntable.engineapi.Futures;
+import turntable.sql.memory.Futures;
 import turntable.engineapi.Reply;
 import turntable.kernel.Resources;
 import turntable.net.Transport;

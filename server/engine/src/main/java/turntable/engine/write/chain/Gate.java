@@ -5,8 +5,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import turntable.engineapi.Futures;
 import turntable.net.Deadline;
+import turntable.sql.memory.Futures;
 
 /**
  * Gives a table a quiet moment for a commit that lists no keys, which must be based on the head.

@@ -23,11 +23,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
+import turntable.sql.memory.Futures;
 
 /**
  * One table's locks: on the table, on keys, and claims on all the keys of a change that is too

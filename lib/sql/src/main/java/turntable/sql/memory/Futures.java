@@ -1,4 +1,4 @@
-package turntable.engineapi;
+package turntable.sql.memory;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
