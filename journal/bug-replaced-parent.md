@@ -1,7 +1,14 @@
-# Several children accept a parent that replaced their own (open)
+# Several children accepted a parent that replaced their own
 
-**Shows.** An insert of two children waits for a transaction that deletes one parent and inserts it again. It then succeeds, and PostgreSQL gives `23503`. No orphan is stored.
+**Seen.** An insert of two children waited for a transaction that deleted one parent and inserted it again. It then succeeded, and PostgreSQL gives `23503`. No orphan was stored.
+Also, a child with no parent waited for a later child's parent before it failed.
 
-**Not fixed.** The cause has not been traced, and no fix has been tried.
+**Cause.** The parents were locked with one statement. When that found too few, the keys were halved to name the missing one, and each half was looked for on a new snapshot, which had the new parent.
 
-**Test.** The open case `replaced-parent` in `cases/rechecks.txt`.
+**Fix.** A statement for several parents does not wait (`NOWAIT`). If one is locked, the keys are halved until it is alone. The answer to its wait is final, and later keys get a new snapshot, as in PostgreSQL.
+
+**Cost.** Up to 26 more statements for each parent that has to be waited for.
+
+**Test.** Three cases about parents at the end of `cases/rechecks.txt`. All failed before.
+
+Found by: a developer, with a search against PostgreSQL.

@@ -1,10 +1,17 @@
-# A valid shift of keys gives 23505 if several nodes wrote the rows (open)
+# A valid shift of keys gave 23505 if several nodes wrote the rows
 
-**Seen.** Insert 3 on engine A, 2 on B and 1 on A again. `SET id = id + 1` then fails, where PostgreSQL meets the rows as they were written, and succeeds. Nothing is changed.
+**Seen.** Insert 3 on engine A, 2 on B and 1 on A again. `SET id = id + 1` then failed, where PostgreSQL meets the rows as they were written, and succeeds. Nothing was changed.
 
-**Cause.** [The order of writing](bug-unique-shift.md) is taken from stamps. Each node draws those from a block of its own, so they rise only within one node's writes.
+**Cause.** [The order of writing](bug-unique-shift.md) is taken from stamps. Each node draws those from a block of its own, so they rose only within one node's writes.
 
-**Why it is open.** No stored row says more of its age, so no fix is possible for rows that exist. Accepting any order that works would let through the commoner shift that PostgreSQL refuses.
-New rows would need each writer to reserve a higher block at every flip, which puts a commit of the catalog before its first write. That was not tried.
+**Fix.** A node that hands a table over says where its block begins. The new writer takes a new block if its own is lower, if the old writer was not heard, or if the fleet has changed (`RisingStamps`).
 
-**Test.** The open case of `cases/unique-keys.txt`.
+**Cost.** About one commit of the catalog for each node, and each change of direction or of the fleet. After `FORCE`, one for each table. The hand-over has one more field.
+
+**Not taken.** A new block for each new writer would put a commit before most writes to quiet tables. The table's highest stamp is not known without reading its files.
+
+**Limits.** Rows that older releases wrote keep their stamps, and nothing else tells their age. A writer that gets no block within 200 ms goes on with its old one.
+
+**Test.** "A shift goes in the order of writing" in `cases/unique-keys.txt`.
+
+Found by: a developer, with a search against PostgreSQL.

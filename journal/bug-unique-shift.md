@@ -6,7 +6,7 @@
 
 **Fix.** If that order would run into a key that a later row of the statement frees, `WrittenOrder` applies the rows by stamp and row id. So a shift succeeds if it would under either of PostgreSQL's plans.
 
-**Left.** Stamps and ids rise only within one writer's block, so after a flip the order may not be the true one ([open](bug-shift-across-flips.md)). [Large writes](bug-large-key-shift.md) have their own file.
+[Flips](bug-shift-across-flips.md) and [large writes](bug-large-key-shift.md) have their own files.
 
 **Test.** The first case of `cases/unique-keys.txt`.
 

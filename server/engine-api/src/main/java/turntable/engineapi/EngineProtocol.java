@@ -155,9 +155,13 @@ public final class EngineProtocol {
    * @param locks null if the node was not the writer, or has handed them over already
    * @param standsInFor the other tables that belong elsewhere and whose locks it may have, or null
    *     if it cannot list them
+   * @param idFloor the next writer's stamps must come from a block above this
    */
   public record HandOver(
-      long newestEpoch, @Nullable TableLocks locks, @Nullable List<Long> standsInFor) {}
+      long newestEpoch,
+      @Nullable TableLocks locks,
+      @Nullable List<Long> standsInFor,
+      long idFloor) {}
 
   /** All the locks that statements have kept under one writer, and its queues in their order. */
   public record TableLocks(

@@ -61,6 +61,7 @@ final class TableWriters {
   private final Address self;
   private final Opener transactions;
   private final Predecessors predecessors;
+  private final RisingStamps stamps;
 
   /** Changed under the monitor. */
   private final Map<Long, TableWriter> current = new ConcurrentHashMap<>();
@@ -75,6 +76,7 @@ final class TableWriters {
     this.services = services;
     this.self = self;
     this.predecessors = new Predecessors(services, self);
+    this.stamps = new RisingStamps(services);
     this.transactions = transactions;
     epochs.defaultReturnValue(1);
   }
@@ -124,12 +126,10 @@ final class TableWriters {
       EngineProtocol.Successor successor =
           new EngineProtocol.Successor(table.id(), epoch, made.id(), services.engine(), self);
       EngineProtocol.TableLocks own = last == null ? null : last.handOver(successor);
-      lockedUntil =
-          takeOver(
-              made,
-              target,
-              own,
-              predecessors.ask(successor, flipped && table.route().trustedSince() < epoch));
+      boolean asks = flipped && table.route().trustedSince() < epoch;
+      List<EngineProtocol.HandOver> others = predecessors.ask(successor, asks);
+      lockedUntil = takeOver(made, target, own, others);
+      stamps.follow(others, flipped && others.isEmpty());
     } catch (RuntimeException failure) {
       LOG.warn(
           "Locks on table {} must be reclaimed, as they could not be taken over",
@@ -287,12 +287,14 @@ final class TableWriters {
       return new EngineProtocol.HandOver(
           others.stream().mapToLong(EngineProtocol.HandOver::newestEpoch).reduce(known, Math::max),
           newest(null, others),
-          List.of());
+          List.of(),
+          RisingStamps.highestFloor(services.ids(), others));
     }
     return new EngineProtocol.HandOver(
         known,
         writer == null ? null : writer.handOver(successor),
-        peer ? predecessors.standsInFor(successor.address(), current.keySet()) : List.of());
+        peer ? predecessors.standsInFor(successor.address(), current.keySet()) : List.of(),
+        services.ids().floor());
   }
 
   /** Returns once any locks that are on their way to this table's writer have arrived. */

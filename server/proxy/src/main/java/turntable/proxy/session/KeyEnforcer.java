@@ -202,8 +202,7 @@ final class KeyEnforcer {
   /** A key without a parent does no harm once its rows have gone again. */
   private void requireParents(Link link, Keys keys) {
     int count = keys.values().size();
-    if (run(keys, KeyQueries::lockParents) == count
-        || run(keys, queries -> queries.findChild(false, false)) == 0) {
+    if (locksParents(keys) || run(keys, queries -> queries.findChild(false, false)) == 0) {
       return;
     }
     if (count == 1) {
@@ -211,6 +210,21 @@ final class KeyEnforcer {
     }
     requireParents(link, keys.part(0, count / 2));
     requireParents(link, keys.part(count / 2, count));
+  }
+
+  /**
+   * False also if one of several is locked. As in PostgreSQL, it must be waited for in its turn:
+   * the answer to that wait is final, and the keys after it are looked for on a new snapshot.
+   */
+  private boolean locksParents(Keys keys) {
+    try {
+      return run(keys, KeyQueries::lockParents) == keys.values().size();
+    } catch (SqlException error) {
+      if (keys.values().size() == 1 || error.state() != SqlState.LOCK_NOT_AVAILABLE) {
+        throw error;
+      }
+      return false;
+    }
   }
 
   /** With {@code orphans}, a key may have passed to another parent row. */

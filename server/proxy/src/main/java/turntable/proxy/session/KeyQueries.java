@@ -17,14 +17,15 @@ import turntable.sql.type.SqlType;
  */
 record KeyQueries(Link link, KeyList keys) {
 
-  /** One row for each parent that exists. */
+  /** One row for each parent that exists. Only a single one is waited for. */
   Sql lockParents() {
     return keys.sql(
         "SELECT 1 FROM "
             + link.parent().sqlName()
             + " p WHERE "
             + matches(link.parent(), "p.")
-            + " FOR KEY SHARE");
+            + " FOR KEY SHARE"
+            + (keys.keys().size() > 1 ? " NOWAIT" : ""));
   }
 
   /**

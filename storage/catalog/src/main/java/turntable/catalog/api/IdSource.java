@@ -17,6 +17,9 @@ public final class IdSource {
   private long next;
   private long end;
 
+  /** The start of its block. Read without the monitor, which a wait for the catalog may hold. */
+  private volatile long floor;
+
   public IdSource(Catalog catalog) {
     this.catalog = catalog;
   }
@@ -36,10 +39,26 @@ public final class IdSource {
   private synchronized long take(long count, Deadline deadline) {
     if (end - next < count) {
       long size = Math.max(BLOCK, count);
-      next = Transport.await(catalog.reserve(COUNTER, size, deadline)) + 1;
-      end = next + size;
+      use(Transport.await(catalog.reserve(COUNTER, size, deadline)), size);
     }
     next += count;
     return next - count;
+  }
+
+  private synchronized void use(long reserved, long size) {
+    if (reserved >= floor) {
+      floor = next = reserved + 1;
+      end = next + size;
+    }
+  }
+
+  /** Of two sources, the one with the higher floor gives higher ids. Zero before the first id. */
+  public long floor() {
+    return floor;
+  }
+
+  /** Goes on above every id that any source has given. Throws if the catalog does not answer. */
+  public void renew(Deadline deadline) {
+    use(Transport.await(catalog.reserve(COUNTER, BLOCK, deadline)), BLOCK);
   }
 }
