@@ -1,7 +1,11 @@
-# `ALTER INDEX` does not rename a table (open)
+# `ALTER INDEX` did not rename a table
 
-**Shows.** PostgreSQL lets `ALTER INDEX ... RENAME` take any relation. Here a table gives `42809`.
+**Seen.** PostgreSQL lets `ALTER INDEX ... RENAME` take any relation. Here a table gave `42809`.
 
-**Not fixed.** The cause has not been traced, and no fix has been tried.
+**Cause.** The name was looked up as an index's, as for every other `ALTER INDEX`.
 
-**Test.** The open case `alter-index-of-table` in `cases/small-statements.txt`.
+**Fix.** For another relation the statement is run as `ALTER TABLE`, with that one's lock.
+
+**Test.** `cases/small-statements.txt`.
+
+Found by: a developer, with PostgreSQL's regression scripts.

@@ -1,7 +1,13 @@
-# A rename drops the cached values of a sequence (open)
+# A rename dropped the cached values of a sequence
 
-**Shows.** With `CACHE 10`, the second draw gives 11 if the sequence was renamed in between, and 2 in PostgreSQL. No value is given twice.
+**Seen.** With `CACHE 10`, the second draw gave 11 if the sequence was renamed in between, and 2 in PostgreSQL. So it did after a new owner or schema, or an alteration that was rolled back.
 
-**Not fixed.** The cause has not been traced, and no fix has been tried.
+**Cause.** Cached values were void once the count of alterations had moved, and that counts locks and undone alterations too.
 
-**Test.** The open case `rename-drops-cache` in `cases/sequences.txt`.
+**Fix.** The catalog says which alteration made the state that a draw sees, and values hold while that is the same. It also replaces the special case for a transaction's own alteration.
+
+**Cost.** One more chunk in the catalog's snapshot, `OriginRun`.
+
+**Test.** `cases/sequences.txt`.
+
+Found by: a developer, comparing sequences with PostgreSQL's.

@@ -50,10 +50,9 @@ public record SequenceClient(
       return draw(sequence, alteration, count);
     }
     // Even a value in hand waits for an alteration, and holds off the next.
-    long alterations = send(sequence, alteration, new SequenceRequest.Draw(0)).alterations();
+    long origin = send(sequence, alteration, new SequenceRequest.Draw(0)).origin();
     SequenceRef.Drawn inHand =
-        cache.apply(
-            new Swap(sequence.id(), alterations, alteration, count, SequenceRef.Drawn.NONE));
+        cache.apply(new Swap(sequence.id(), origin, count, SequenceRef.Drawn.NONE));
     if (inHand.count() > 0) {
       return inHand;
     }
@@ -64,7 +63,7 @@ public record SequenceClient(
             (int)
                 Math.min(
                     Integer.MAX_VALUE, Math.ceilDiv(count, sequence.cache()) * sequence.cache()));
-    var _ = cache.apply(new Swap(sequence.id(), alterations, alteration, 0, drawn.after(count)));
+    var _ = cache.apply(new Swap(sequence.id(), origin, 0, drawn.after(count)));
     return drawn.upTo(count);
   }
 

@@ -55,12 +55,9 @@ public final class SequenceProtocol {
    * Takes up to {@code wanted} values from a session's cache, or with none wanted puts {@code
    * spare} there.
    *
-   * @param alterations how often the sequence has been altered. Values from before the last time
-   *     are void.
-   * @param own the transaction's latest alteration of it, or zero
+   * @param origin that of the sequence's state. Values from another state are void.
    */
-  public record Swap(
-      long sequenceId, long alterations, long own, int wanted, SequenceRef.Drawn spare) {}
+  public record Swap(long sequenceId, long origin, int wanted, SequenceRef.Drawn spare) {}
 
   public enum Turn {
     /** A client is keeping the sequence. */

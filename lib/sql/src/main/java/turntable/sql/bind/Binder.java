@@ -166,6 +166,17 @@ public final class Binder {
     }
   }
 
+  /** Whether a statement can set this column of a view. */
+  public static boolean isUpdatable(Relation view, String column, Namespace namespace) {
+    try {
+      return new WriteTarget(view, null, new Binding(namespace, List.of()))
+              .indexOf(new Modification.ColumnTarget(column, 0))
+          >= 0;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   /** The name of a select list's item that has no alias. */
   public static String label(Expression item) {
     return SelectList.label(item);

@@ -50,6 +50,9 @@ final class ViewRows {
     this.from = named;
     this.binding = binding;
     this.source = binding.slots().insideView(view, () -> binding.slots().find(named.name()));
+    if (source.definition() instanceof Definition.Sequence) {
+      throw notUpdatable(view);
+    }
     this.inner =
         source.definition() instanceof Definition.View
             ? binding.slots().insideView(view, () -> new ViewRows(source, binding))

@@ -12,10 +12,10 @@ import turntable.sql.parse.Identifiers;
 record EnumCodec(NamedType.Enumeration type) implements LongCodec {
   @Override
   public String toText(Object value, Environment environment) {
-    return label(value);
+    return label(environment.shown(type), value);
   }
 
-  private String label(Object rank) {
+  private static String label(NamedType.Enumeration type, Object rank) {
     int index =
         Collections.binarySearch(
             type.labels(),
@@ -45,7 +45,7 @@ record EnumCodec(NamedType.Enumeration type) implements LongCodec {
 
   @Override
   public byte[] toBinary(Object value) {
-    return label(value).getBytes(UTF_8);
+    return label(type, value).getBytes(UTF_8);
   }
 
   @Override

@@ -59,6 +59,11 @@ public interface Environment {
     throw SqlException.unsupported("a sequence in this context");
   }
 
+  /** The enum whose labels are shown for this one's values. A cursor may outlive a rename. */
+  default NamedType.Enumeration shown(NamedType.Enumeration type) {
+    return type;
+  }
+
   /** A service that only some nodes have, such as the proxy's view of the system catalogs. */
   default <T> T service(Class<T> type) {
     throw SqlException.unsupported("a session or system catalog function in this context");
@@ -106,6 +111,11 @@ public interface Environment {
     @Override
     default SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
       return base().takeFromSequence(sequence, count);
+    }
+
+    @Override
+    default NamedType.Enumeration shown(NamedType.Enumeration type) {
+      return base().shown(type);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import turntable.catalog.api.Entry;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.plan.Scope;
@@ -101,11 +102,29 @@ public final class SchemaChanges {
         yield "COMMENT";
       }
       case Alter alter -> {
-        TableLocks.lockIfView(alter, editor);
-        new Alterations(editor).alter(alter);
+        Alter meant = meaning(alter, editor);
+        TableLocks.lockIfView(meant, editor);
+        new Alterations(editor).alter(meant);
         yield "ALTER " + alter.kind();
       }
     };
+  }
+
+  /** In PostgreSQL, ALTER INDEX renames any other relation as ALTER TABLE does. */
+  private static Alter meaning(Alter alter, Editor editor) {
+    Item item =
+        alter.kind() == ObjectKind.INDEX
+                && alter.alterations().getFirst() instanceof SchemaChange.RenameTo
+            ? editor.findRelation(alter.name())
+            : null;
+    if (item == null || item.kind() == Entry.Kind.INDEX) {
+      return alter;
+    }
+    editor.rights().requireOwner(item);
+    if (item.kind() == Entry.Kind.TABLE) {
+      editor.workspace().lock(item, LockMode.ACCESS_EXCLUSIVE, false);
+    }
+    return new Alter(ObjectKind.TABLE, alter.name(), alter.ifExists(), alter.alterations());
   }
 
   /** The entry that a statement names; any relation passes for a table unless {@code exactly}. */

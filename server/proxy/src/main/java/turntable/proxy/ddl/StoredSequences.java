@@ -162,6 +162,7 @@ public final class StoredSequences {
         && change.unlimited().isEmpty()
         && change.restart() == null) {
       lock(item);
+      forgetValues(item);
       return;
     }
     SqlType type = stated.type() == null ? old.type() : Binder.resolveType(stated.type());
@@ -210,6 +211,7 @@ public final class StoredSequences {
     SequenceRef sequence = ((Sequence) item.rel().definition()).ref(item.id(), item.name());
     long value = editor.workspace().session().sequences().alter(sequence, options, restart).last();
     editor.workspace().requireUnchanged(item);
+    forgetValues(item);
     if (value < options.min() || value > options.max()) {
       throw invalid(
           "RESTART value ("
@@ -222,7 +224,13 @@ public final class StoredSequences {
     }
   }
 
+  /** As in PostgreSQL, ALTER SEQUENCE costs its own session's cache, even if it is undone. */
+  private void forgetValues(Item item) {
+    editor.workspace().session().sequences().forget(item.id());
+  }
+
   void setOwningTable(Item item, @Nullable ColumnOf column) {
+    forgetValues(item);
     long tableId = 0;
     Integer columnId = null;
     if (column != null) {

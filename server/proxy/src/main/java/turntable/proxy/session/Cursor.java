@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.rows.RowReader;
 import turntable.proxy.rows.RowSource;
+import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;
@@ -62,6 +63,14 @@ final class Cursor {
 
   Answer answer() {
     return answer;
+  }
+
+  boolean mayShowLabels() {
+    return zones.mayShowLabels();
+  }
+
+  List<Field> shownFields() {
+    return zones.shownFields();
   }
 
   boolean held() {

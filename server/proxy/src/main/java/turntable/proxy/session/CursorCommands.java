@@ -109,10 +109,13 @@ final class CursorCommands {
               session));
     }
     Cursor cursor = portal.cursor(fetch.name());
-    List<Field> stored = cursor == null ? null : cursor.answer().fields();
-    if (cursor == null || stored == null) {
+    if (cursor == null || cursor.answer().fields() == null) {
       throw Portal.cannotRun(fetch.name());
     }
+    if (cursor.held() && cursor.mayShowLabels()) {
+      session.transaction().confirmedEntries();
+    }
+    List<Field> stored = cursor.shownFields();
     session.alsoRunning(portal.cancellation());
     if (fetch.move() && fetch.count() == 0 && fetch.direction() != Statement.Direction.ABSOLUTE) {
       return Answer.done(cursor.isOnRow() ? "MOVE 1" : "MOVE 0");

@@ -42,6 +42,7 @@ import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
+import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 
 /**
@@ -63,7 +64,12 @@ final class LocalQuery {
         new StatementContext(session, confirmed.point() == null ? null : confirmed.entries());
   }
 
-  ValueRows values(List<@Nullable Object> arguments) {
+  /** For one step of a query, which may run long after it was bound. */
+  ValueRows step(List<@Nullable Object> arguments) {
+    return values(arguments, new NewestLabels(context, session.transaction().entries()));
+  }
+
+  private ValueRows values(List<@Nullable Object> arguments, Environment environment) {
     if (confirmed.plan().needsProxy()) {
       EagerThreads.giveWay();
       AdvisoryLocks.requireEveryRowWanted(
@@ -76,7 +82,7 @@ final class LocalQuery {
         confirmed
             .plan()
             .local(session.services().kernel(), slot -> data.apply(slot).estimatedRows())
-            .open(data, arguments, context);
+            .open(data, arguments, environment);
     return new ValueRows(
         () -> {
           Batch batch = batches.next();
@@ -88,7 +94,7 @@ final class LocalQuery {
   }
 
   RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
-    ValueRows values = values(arguments);
+    ValueRows values = values(arguments, context);
     RowFormat format = new RowFormat(fields, context);
     RowSource rows =
         RowSource.of(

@@ -73,7 +73,7 @@ final class OpenQuery implements AutoCloseable {
         new Confirmed(step, confirmed.runner(), confirmed.point(), confirmed.entries());
     List<@Nullable Object> arguments = arguments(step, count, rows);
     if (step.needsProxy() || step.statement().tableIds().length == 0) {
-      return new LocalQuery(session, queries, part).values(arguments);
+      return new LocalQuery(session, queries, part).step(arguments);
     }
     Invocation invocation = invocation(arguments, List.of()).forValues();
     // A locking read goes where its tables are, as a write does.

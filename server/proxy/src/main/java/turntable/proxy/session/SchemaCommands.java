@@ -130,9 +130,7 @@ final class SchemaCommands {
           editor -> transaction.renew(rename, SchemaRenames.catchUp(rename, committed, editor)));
     }
     List<Long> indexed = transaction.newlyIndexed();
-    Runnable kept = session.drawn().cache().ifCommitted(transaction::alterationsOf);
     transaction.commit();
-    kept.run();
     for (TransactionState.Deferred action : deferred) {
       Engine to = action.flipTo();
       if (to != null) {

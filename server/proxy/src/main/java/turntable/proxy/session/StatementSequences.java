@@ -59,7 +59,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
         sequence,
         new SequenceRequest.SetValue(
             session.services().dispatcher().sequences().newCommitId(), value, called));
-    session.drawn().cache().forget(sequence.id());
+    forget(sequence.id());
     if (called) {
       session.drawn().set(sequence.id(), value);
     }
@@ -93,6 +93,11 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   @Override
   public void lock(SequenceRef sequence) {
     hold(sequence, SequenceRequest.Lock::new);
+  }
+
+  @Override
+  public void forget(long sequenceId) {
+    session.drawn().cache().forget(sequenceId);
   }
 
   private interface Hold {

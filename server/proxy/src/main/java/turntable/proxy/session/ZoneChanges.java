@@ -14,7 +14,8 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
- * A cursor's rows may have been made in another time zone than that of the fetch that shows them.
+ * A cursor's rows may have been made in another time zone, or under other enum labels, than those
+ * of the fetch that shows them.
  */
 final class ZoneChanges {
   private static final Field AS_IT_IS = Field.of("", SqlType.of(TypeKind.BYTEA)).inFormat(true);
@@ -41,7 +42,7 @@ final class ZoneChanges {
   }
 
   private static boolean isRecord(Field field) {
-    return field.type().kind() == TypeKind.RECORD && !field.binary();
+    return field.type().kind() == TypeKind.RECORD;
   }
 
   private static void convertRecords(
@@ -64,21 +65,41 @@ final class ZoneChanges {
 
   Chunk applyTo(Chunk chunk) {
     noteZone();
-    if (!changed && !hasValues) {
+    if (!changed && !hasValues && shownFields().equals(fields)) {
       return chunk;
     }
-    List<@Nullable Object[]> rows = format(false).decode(chunk);
+    List<@Nullable Object[]> rows = format(fields, false).decode(chunk);
     if (hasValues) {
-      convertRecords(rows, fields, bytes -> Values.decode((byte[]) bytes).getFirst());
+      NewestLabels labels = labels();
+      convertRecords(rows, fields, bytes -> labels.in(Values.decode((byte[]) bytes).getFirst()));
     }
-    return format(hasValues).encode(rows);
+    return format(shownFields(), hasValues).encode(rows);
   }
 
-  private RowFormat format(boolean withRecords) {
+  boolean mayShowLabels() {
+    return hasValues || fields.stream().anyMatch(field -> field.type().kind() == TypeKind.ENUM);
+  }
+
+  /** The types of the rows that it gives. */
+  List<Field> shownFields() {
+    if (!mayShowLabels()) {
+      return fields;
+    }
+    NewestLabels labels = labels();
+    return fields.stream().map(field -> field.withType(labels.of(field.type()))).toList();
+  }
+
+  private NewestLabels labels() {
+    return new NewestLabels(new StatementContext(session), session.transaction().entries());
+  }
+
+  private RowFormat format(List<Field> typed, boolean withRecords) {
     return new RowFormat(
-        fields.stream()
+        typed.stream()
             .map(field ->
-                field.type().kind() == TypeKind.TIMESTAMPTZ || (withRecords && isRecord(field))
+                field.type().kind() == TypeKind.TIMESTAMPTZ
+                        || field.type().kind() == TypeKind.ENUM
+                        || (withRecords && isRecord(field))
                     ? field
                     : AS_IT_IS)
             .toList(),

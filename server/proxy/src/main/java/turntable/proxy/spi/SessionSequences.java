@@ -31,4 +31,7 @@ public interface SessionSequences {
    * drawn or set.
    */
   void lock(SequenceRef sequence);
+
+  /** Drops the values that this session has in hand. */
+  void forget(long sequenceId);
 }

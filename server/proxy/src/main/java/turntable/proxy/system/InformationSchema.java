@@ -316,7 +316,15 @@ final class InformationSchema {
         .with(
             "generation_expression",
             (c, directory) -> c.column().generated() ? c.defaultText(directory) : null)
-        .with("is_updatable", (c, directory) -> isWritable(c.relation(), directory));
+        .with(
+            "is_updatable",
+            (c, directory) ->
+                c.relation().kind() == 'v'
+                    ? Binder.isUpdatable(
+                        c.relation().asRelation(),
+                        c.column().name(),
+                        directory.session().namespace())
+                    : isWritable(c.relation(), directory));
   }
 
   private static Contents<TypeInfo> domains() {

@@ -20,6 +20,10 @@ public final class Replies {
       return new Field(name, type, type.typmod(), 0, 0, false);
     }
 
+    public Field withType(SqlType changed) {
+      return new Field(name, changed, modifier, tableOid, columnNumber, binary);
+    }
+
     public Field inFormat(boolean isBinary) {
       return new Field(name, type, modifier, tableOid, columnNumber, isBinary);
     }

@@ -6,8 +6,10 @@ public sealed interface SequenceReply {
    * The state after it. A draw gives fewer values than were wanted only at the limit.
    *
    * @param alterations how often the sequence has been altered or locked, committed or not
+   * @param origin for a draw, the alteration that made the state, or 0. A lock makes none.
    */
-  record Done(SequenceState state, int drawn, long alterations) implements SequenceReply {}
+  record Done(SequenceState state, int drawn, long alterations, long origin)
+      implements SequenceReply {}
 
   /** Nothing was done, as another transaction has altered the sequence, or only claimed it. */
   record Held(SequenceRequest.Holder holder, boolean onlyClaimed) implements SequenceReply {}

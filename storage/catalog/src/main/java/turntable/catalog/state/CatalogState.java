@@ -87,6 +87,7 @@ public final class CatalogState {
         case StateChunk.KeyRun run -> run.writes().forEach(tables.recentKeys()::add);
         case StateChunk.OutcomeRun run -> run.outcomes().forEach(ids::add);
         case StateChunk.SequenceRun run -> run.sequences().forEach(sequences::put);
+        case StateChunk.OriginRun run -> run.origins().forEach(sequences::put);
         case StateChunk.AlterationRun run -> run.counts().forEach(sequences::put);
       }
     }
@@ -405,6 +406,7 @@ public final class CatalogState {
     tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));
     ids.runs().forEach(run -> chunks.add(new StateChunk.OutcomeRun(run)));
     split(sequences.counts(), run -> chunks.add(new StateChunk.AlterationRun(run)));
+    split(sequences.origins(), run -> chunks.add(new StateChunk.OriginRun(run)));
     split(sequences.all(), run -> chunks.add(new StateChunk.SequenceRun(run)));
     split(tables.all(), run -> chunks.addAll(new StateChunk.TableRun(run).cut()));
     return chunks;

@@ -24,6 +24,9 @@ final class Sequences {
   /** How often a sequence has been altered or locked. */
   record Count(long id, long alterations) {}
 
+  /** The committed alteration that last gave a sequence a state of its own. */
+  record Origin(long id, long alteration) {}
+
   /**
    * Stands for the state of a lock, which shares the one beneath it. No sequence has this
    * increment.
@@ -85,6 +88,25 @@ final class Sequences {
   private final Map<Long, Count> counts = new TreeMap<>();
   private final Map<Long, Stored> byId = new TreeMap<>();
 
+  private final Map<Long, Origin> origins = new TreeMap<>();
+
+  List<Origin> origins() {
+    return new ArrayList<>(origins.values());
+  }
+
+  void put(Origin origin) {
+    origins.put(origin.id(), origin);
+  }
+
+  /** The alteration that made the state which this one sees, or 0. */
+  private long origin(Stored sequence, long alteration) {
+    int index = sequence.indexOfState(alteration);
+    Origin committed = origins.get(sequence.id());
+    return index >= 0
+        ? sequence.altered().get(index).holder().alteration()
+        : committed == null ? 0 : committed.alteration();
+  }
+
   List<Stored> all() {
     return new ArrayList<>(byId.values());
   }
@@ -130,19 +152,19 @@ final class Sequences {
     SequenceState state = sequence.seenBy(own);
     Holder claim = sequence.claim();
     return switch (request.action()) {
-      case SequenceRequest.Read _ -> done(sequence, state, 0);
+      case SequenceRequest.Read _ -> done(sequence, own, state, 0);
       case SequenceRequest.Release(long alteration) -> {
         if (sequence.indexOf(alteration) >= 0) {
           put(sequence.withAltered(sequence.altered().subList(0, sequence.indexOf(alteration))));
         } else if (claim != null && claim.alteration() == alteration) {
           put(sequence.withClaim(null));
         }
-        yield done(sequence, state, 0);
+        yield done(sequence, own, state, 0);
       }
       case SequenceRequest.Alter alter when sequence.indexOf(alter.holder().alteration()) >= 0 ->
-          done(sequence, sequence.seenBy(alter.holder().alteration()), 0);
+          done(sequence, own, sequence.seenBy(alter.holder().alteration()), 0);
       case SequenceRequest.Lock lock when sequence.indexOf(lock.holder().alteration()) >= 0 ->
-          done(sequence, state, 0);
+          done(sequence, own, state, 0);
       case SequenceRequest.Action _
           when !sequence.altered().isEmpty() && sequence.indexOf(own) < 0 ->
           new SequenceReply.Held(sequence.altered().getFirst().holder(), false);
@@ -158,17 +180,17 @@ final class Sequences {
       case SequenceRequest.Claim(Holder holder) -> {
         // One that goes ahead of a claim leaves it, for later users to stand behind.
         put(sequence.withClaim(claim != null ? claim : holder));
-        yield done(sequence, state, 0);
+        yield done(sequence, own, state, 0);
       }
       case SequenceRequest.Draw(int wanted) -> {
         int count = (int) state.available(Math.max(0, wanted));
         put(sequence.with(own, state.after(count)));
-        yield done(sequence, state.after(count), count);
+        yield done(sequence, own, state.after(count), count);
       }
       case SequenceRequest.SetValue(CommitId id, long value, boolean called) ->
           once.apply(id, () -> put(sequence.with(own, state.at(value, called))))
                   instanceof Outcome.Committed
-              ? done(sequence, state.at(value, called), 0)
+              ? done(sequence, own, state.at(value, called), 0)
               : new SequenceReply.Unknown();
       case SequenceRequest.Alter alter -> {
         SequenceState from = alter.restart() == null ? state : state.at(alter.restart(), false);
@@ -176,17 +198,17 @@ final class Sequences {
             new SequenceState(
                 from.last(), from.called(), alter.increment(), alter.min(), alter.max());
         hold(sequence.with(own, state), new Altered(alter.holder(), changed), counting);
-        yield done(sequence, changed, 0);
+        yield done(sequence, own, changed, 0);
       }
       case SequenceRequest.Lock lock -> {
         hold(sequence.with(own, state), new Altered(lock.holder(), SHARED), counting);
-        yield done(sequence, state, 0);
+        yield done(sequence, own, state, 0);
       }
     };
   }
 
-  private SequenceReply done(Stored sequence, SequenceState state, int drawn) {
-    return new SequenceReply.Done(state, drawn, alterations(sequence.id()));
+  private SequenceReply done(Stored sequence, long own, SequenceState state, int drawn) {
+    return new SequenceReply.Done(state, drawn, alterations(sequence.id()), origin(sequence, own));
   }
 
   private void hold(Stored sequence, Altered next, boolean counting) {
@@ -228,10 +250,11 @@ final class Sequences {
     // The last alteration of a sequence takes in those before it.
     for (EntryChange change : changes.reversed()) {
       if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
-        byId.computeIfPresent(
-            id,
-            (_, old) ->
-                new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt(), old.claim()));
+        Stored old = byId.get(id);
+        if (old != null) {
+          put(new Origin(id, origin(old, alteration)));
+          put(new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt(), old.claim()));
+        }
       } else if (change instanceof EntryChange.Drop drop) {
         byId.computeIfPresent(
             drop.id(), (id, old) -> new Stored(id, old.committed(), old.altered(), position, null));
@@ -242,5 +265,6 @@ final class Sequences {
   void forgetDroppedBefore(long horizon) {
     byId.values().removeIf(sequence -> sequence.droppedAt() != 0 && sequence.droppedAt() < horizon);
     counts.keySet().retainAll(byId.keySet());
+    origins.keySet().retainAll(byId.keySet());
   }
 }

@@ -48,6 +48,8 @@ public sealed interface StateChunk {
 
   record Bounds(Room room) implements StateChunk {}
 
+  record OriginRun(List<Sequences.Origin> origins) implements StateChunk {}
+
   /** This, in pieces that are quick to send, unless one element alone is larger. */
   default List<StateChunk> cut() {
     return switch (this) {
