@@ -14,6 +14,7 @@ import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Overdue;
 
 /** Commits changes to records. */
 public final class RecordWriter {
@@ -52,7 +53,7 @@ public final class RecordWriter {
         Flip.TYPE.create(
             String.valueOf(id), id, new Flip(to, System.currentTimeMillis(), tableIds, by, reason));
     Commit commit = new Commit(commitId(deadline), List.of(), List.of(record));
-    if (!(Transport.await(catalog.commit(commit, deadline)) instanceof Outcome.Committed)) {
+    if (!(Overdue.await(catalog.commit(commit, deadline)) instanceof Outcome.Committed)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "the flip could not be recorded in time");
     }
@@ -62,7 +63,7 @@ public final class RecordWriter {
   public void noteUnlessThere(
       Engine to, long tableId, String by, String reason, Deadline deadline) {
     long[] ids = {tableId};
-    TableHead head = Transport.await(catalog.readPoint(ids, deadline)).tables().get(tableId);
+    TableHead head = Overdue.await(catalog.readPoint(ids, deadline)).tables().get(tableId);
     if (head == null || head.route().engine() != to) {
       note(to, ids, by, reason, deadline);
     }
@@ -77,7 +78,7 @@ public final class RecordWriter {
 
   private CommitId commitId(Deadline deadline) {
     return new CommitId(
-        Transport.await(catalog.readPoint(new long[0], deadline)).position(), ids.next());
+        Overdue.await(catalog.readPoint(new long[0], deadline)).position(), ids.next());
   }
 
   private static boolean applied(Outcome outcome) {

@@ -6,7 +6,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.IdSource;
 import turntable.net.Deadline;
-import turntable.net.Transport;
+import turntable.sql.memory.Overdue;
 
 /** How long a version stays readable after a newer one replaced it. */
 public record Retention(long minutes) {
@@ -40,6 +40,6 @@ public record Retention(long minutes) {
   }
 
   private static Optional<Entry> stored(Catalog catalog) {
-    return Transport.await(catalog.entry(TYPE.name(KEY), Deadline.after(Duration.ofSeconds(8))));
+    return Overdue.await(catalog.entry(TYPE.name(KEY), Deadline.after(Duration.ofSeconds(8))));
   }
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
+import turntable.sql.memory.Overdue;
 
 /**
  * Lets one caller at a time ask the catalog for what all of them need. The one that is asking may
@@ -14,7 +15,7 @@ final class CatalogTurns {
   private final ReentrantLock turn = new ReentrantLock();
 
   <T> T take(Deadline deadline, Supplier<T> work) {
-    if (!await(deadline)) {
+    if (!turn.tryLock() && !await(deadline)) {
       throw new RpcException(
           RpcException.Reason.TIMED_OUT, "the catalog has yet to answer an earlier request");
     }
@@ -27,7 +28,15 @@ final class CatalogTurns {
 
   private boolean await(Deadline deadline) {
     try {
-      return turn.tryLock() || turn.tryLock(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
+      long since = System.nanoTime();
+      while (!turn.tryLock(
+          Math.min(deadline.remainingNanos(), Overdue.LOOK_EVERY_NANOS), TimeUnit.NANOSECONDS)) {
+        if (deadline.passed()) {
+          return false;
+        }
+        Overdue.checkSince(since);
+      }
+      return true;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return false;

@@ -8,7 +8,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Deadline;
-import turntable.net.Transport;
+import turntable.sql.memory.Overdue;
 import turntable.sql.schema.Definition;
 
 /** Keeps the entries up to date by pulling changes when a read point shows that there are some. */
@@ -63,7 +63,7 @@ public final class Mirror {
 
   /** Entries that include every change acknowledged before this call. */
   public Entries confirmed(Deadline deadline) {
-    return atLeast(Transport.await(catalog.readPoint(new long[0], deadline)), deadline);
+    return atLeast(Overdue.await(catalog.readPoint(new long[0], deadline)), deadline);
   }
 
   private Entries pull(long position, Deadline deadline) {
@@ -71,7 +71,7 @@ public final class Mirror {
     if (known.definitionsAt() < position) {
       copy.current =
           known.updated(
-              Transport.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
+              Overdue.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
               copy::itemOf);
     }
     return current();

@@ -2,7 +2,7 @@ package turntable.metadata;
 
 import turntable.catalog.api.Catalog;
 import turntable.net.Deadline;
-import turntable.net.Transport;
+import turntable.sql.memory.Overdue;
 import turntable.sql.schema.ObjectIds;
 
 /** Hands out the values of a catalog counter, which it takes in blocks. No value comes twice. */
@@ -39,7 +39,7 @@ public final class Numbers {
 
   private long draw(Deadline deadline) {
     if (next == end) {
-      next = FIRST_STORED_ID + Transport.await(catalog.reserve(counter, BLOCK, deadline));
+      next = FIRST_STORED_ID + Overdue.await(catalog.reserve(counter, BLOCK, deadline));
       end = next + BLOCK;
     }
     return next++;

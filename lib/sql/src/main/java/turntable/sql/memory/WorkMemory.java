@@ -118,6 +118,10 @@ public final class WorkMemory {
     pause = action;
   }
 
+  void checkCancelled() {
+    checkCancelled.run();
+  }
+
   void pause() {
     pause.run();
   }

@@ -237,7 +237,7 @@ public final class Job {
       renewedAt = System.nanoTime();
     }
     // Such a write may run out of time, and can then be refused with no question to the catalog.
-    leavesCommit |= !committing && (queuedForMemory || memory.isHeavy());
+    leavesCommit |= !committing && (cancelled || queuedForMemory || memory.isHeavy());
     EngineProtocol.Activity activity =
         queueing.isWaiting()
             ? EngineProtocol.Activity.AWAITING_LOCK

@@ -15,11 +15,11 @@ import turntable.controlapi.ControlProtocol.Evidence;
 import turntable.controlapi.ControlProtocol.Obstacle;
 import turntable.controlapi.ControlProtocol.Readiness;
 import turntable.metadata.Entries;
-import turntable.net.Transport;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.Procedure;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Overdue;
 import turntable.sql.type.SqlType;
 
 /** What is known about moving each table to engine B. */
@@ -113,7 +113,7 @@ public final class EngineEvidence {
 
   private Map<Long, TableHead> heads(Optional<long[]> named) {
     return RetryBudget.waitFor(deadline ->
-            Transport.await(
+            Overdue.await(
                 named.isPresent()
                     ? catalog.readPoint(named.get(), deadline)
                     : catalog.allTables(deadline)))

@@ -19,13 +19,13 @@ import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
-import turntable.net.Transport;
 import turntable.proxy.dispatch.Effect;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Overdue;
 import turntable.sql.type.SqlType;
 
 /**
@@ -165,7 +165,7 @@ public final class MigrationProcedures {
       }
       Entry.Name name = entry.name();
       entry =
-          RetryBudget.waitFor(deadline -> Transport.await(catalog.entry(name, deadline)))
+          RetryBudget.waitFor(deadline -> Overdue.await(catalog.entry(name, deadline)))
               .orElseThrow();
     }
     throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the migration keeps changing");

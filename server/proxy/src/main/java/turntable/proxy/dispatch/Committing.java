@@ -19,9 +19,9 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
 import turntable.net.RpcException;
-import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Overdue;
 
 /**
  * Submits a transaction's parts as one entry, with a trace of its locks. Each table's present
@@ -171,7 +171,7 @@ final class Committing {
 
   private Optional<Entry> newest(Entry.Name name) {
     try {
-      return Transport.await(links.catalog().entry(name, budget.deadline()));
+      return Overdue.await(links.catalog().entry(name, budget.deadline()));
     } catch (RpcException _) {
       throw new StalePlanException();
     }

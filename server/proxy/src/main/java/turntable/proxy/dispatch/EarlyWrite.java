@@ -7,7 +7,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
 import turntable.net.RpcException;
-import turntable.net.Transport;
+import turntable.sql.memory.Overdue;
 
 /**
  * A keyed write that goes to its writer without waiting for its read point. The writer's lock shows
@@ -73,7 +73,7 @@ public final class EarlyWrite implements Runner {
   public @Nullable ReadPoint ownPoint() {
     CompletableFuture<ReadPoint> asked = ownPoint;
     try {
-      return asked == null ? null : RetryBudget.waitFor(_ -> Transport.await(asked));
+      return asked == null ? null : RetryBudget.waitFor(_ -> Overdue.await(asked));
     } catch (RpcException _) {
       return null;
     }

@@ -54,6 +54,10 @@ public final class Effect {
     }
   }
 
+  public boolean isMade() {
+    return state == State.MADE;
+  }
+
   /** For when the client has been given the last statement's answer. */
   public void forget() {
     state = State.NONE;

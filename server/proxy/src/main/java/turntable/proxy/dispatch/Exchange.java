@@ -72,6 +72,7 @@ final class Exchange {
   private Draws draws = Draws.IGNORED;
   private Function<Supplier<Exchange>, Exchange> fetching = Supplier::get;
   private int overdueSlices;
+  private int cancelledSlices;
   private long excusedNanos;
   private volatile boolean probing;
 
@@ -192,17 +193,36 @@ final class Exchange {
   }
 
   /**
-   * Waits for the reply. A cancel is passed on, and the node's reply still awaited, as it may have
-   * committed.
+   * Waits for the reply. A cancel is passed on, and the node's reply still awaited: briefly, or if
+   * it may have committed for as long as it answers probes.
    */
   Reply await(Cancellation cancellation, RetryBudget budget) {
+    return await(cancellation, budget, () -> {});
+  }
+
+  /**
+   * For a step that a cancelled statement may still need. It is stopped only once it is overdue.
+   */
+  Reply awaitUnlessOverdue(RetryBudget budget) {
+    try {
+      return await(new Cancellation(), budget, budget::checkCancelled);
+    } finally {
+      if (!reply.isDone()) {
+        giveUp(RpcException.Reason.HANDLER_FAILED, "is no longer awaited");
+      }
+    }
+  }
+
+  private Reply await(Cancellation cancellation, RetryBudget budget, Runnable eachSlice) {
     EagerThreads.awaitBriefly(reply);
     for (int slices = 1; !Futures.awaitFor(reply, slices * SLICE_NANOS); ) {
+      eachSlice.run();
       cancellation.whenCancelled(this::cancel);
       tend(budget, slices);
       slices =
           isQueued()
                   && silentSlices == 0
+                  && !cancelSent
                   && progress.queued().nanos() > LONG_QUEUE_NANOS
                   && budget.deadline().remainingNanos() > SLICES_IN_QUEUE * SLICE_NANOS
               ? SLICES_IN_QUEUE
@@ -234,7 +254,12 @@ final class Exchange {
     long worked = workedNanos(last.queued(), queued);
     boolean overdue = budget.isOverdue(worked, last.computedNanos());
     overdueSlices = overdue ? overdueSlices + 1 : 0;
-    if (!probing && (silentSlices > 1 || overdue || now + slices * SLICE_NANOS - nextProbe > 0)) {
+    cancelledSlices += cancelSent ? 1 : 0;
+    if (!probing
+        && (silentSlices > 1
+            || overdue
+            || cancelSent
+            || now + slices * SLICE_NANOS - nextProbe > 0)) {
       nextProbe = now + TimeLimits.PROBE_EVERY.toNanos();
       probe(overdue);
     }
@@ -255,6 +280,10 @@ final class Exchange {
       giveUp(RpcException.Reason.TIMED_OUT, "does not answer");
     } else if (overdue && stuck) {
       giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");
+    } else if (cancelledSlices > OVERDUE_SLICES
+        && (!mayCommit || leavesCommit || silentNanos() > TimeLimits.SILENCE.toNanos())) {
+      // It may be waiting for another node, and notice the cancel only then.
+      giveUp(RpcException.Reason.HANDLER_FAILED, "has not stopped");
     } else if (queued && !limpedAtStart && links.nodes().limps(node)) {
       // It may be cut off from the lock's holder, whom the table's next writer can ask.
       giveUp(RpcException.Reason.HANDLER_FAILED, "has lost its tables to another node");

@@ -29,6 +29,7 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.sql.memory.Futures;
+import turntable.sql.memory.Overdue;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Relation;
@@ -314,7 +315,7 @@ public final class FleetDispatcher implements Dispatcher {
                     .thenApply(reply -> Stream.of(reply))
                     .exceptionally(_ -> Stream.empty()))
             .toList();
-    return replies.stream().flatMap(CompletableFuture::join).toList();
+    return replies.stream().flatMap(Overdue::await).toList();
   }
 
   @Override
@@ -340,7 +341,7 @@ public final class FleetDispatcher implements Dispatcher {
                   .writer(head.route().engine() == Engine.A ? Engine.B : Engine.A, tableId);
       try {
         if (node != null) {
-          return Links.awaitUnlessCancelled(
+          return Overdue.await(
                   links
                       .transport()
                       .call(

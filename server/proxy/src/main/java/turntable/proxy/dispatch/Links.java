@@ -18,8 +18,7 @@ import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.memory.Effort;
-import turntable.sql.memory.Futures;
+import turntable.sql.memory.Overdue;
 
 /** What every part of a dispatcher uses to reach the rest of the cluster. */
 record Links(
@@ -48,30 +47,15 @@ record Links(
   ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
     budget.requireTime();
     try {
-      ReadPoint point = awaitUnlessCancelled(catalog.readPoint(tableIds, budget.deadline()));
+      CompletableFuture<ReadPoint> asked = catalog.readPoint(tableIds, budget.deadline());
+      EagerThreads.awaitBriefly(asked);
+      ReadPoint point = Overdue.await(asked);
       positions.note(point);
       written.forgetMoved(tableIds, point);
       return point;
     } catch (RpcException failure) {
       throw unreachable(failure);
     }
-  }
-
-  /**
-   * For a question that changes nothing. A cancel counts only once the answer is long overdue, so
-   * that a cancelled statement can still tidy up.
-   */
-  static <T> T awaitUnlessCancelled(CompletableFuture<T> answer) {
-    EagerThreads.awaitBriefly(answer);
-    long slice = TimeLimits.SILENCE.toNanos();
-    for (; !Futures.awaitFor(answer, slice); slice = Exchange.SLICE_NANOS) {
-      try {
-        Effort.pause();
-      } catch (Effort.Stopped stopped) {
-        throw stopped.reason();
-      }
-    }
-    return Transport.await(answer);
   }
 
   private static SqlException unreachable(RpcException failure) {

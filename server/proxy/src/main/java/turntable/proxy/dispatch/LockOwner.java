@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
@@ -81,15 +82,26 @@ final class LockOwner {
         new Request(requestId, id, links.self(), work, terms, budget.deadline().remainingNanos()));
   }
 
-  /** For work that no client can cancel. A node that fails counts as one that says to try again. */
   Reply ask(Member node, Request.Work work, RetryBudget budget) {
-    return answer(send(node, links.newId(), work, budget), new Cancellation(), budget);
+    return answer(send(node, links.newId(), work, budget), budget);
   }
 
-  /** Throws the reply if it is an error, or says that a lock is lost. */
+  /** For work that a cancel stops only once it is overdue. */
+  static Reply answer(Exchange exchange, RetryBudget budget) {
+    return answer(() -> exchange.awaitUnlessOverdue(budget), new Cancellation());
+  }
+
   static Reply answer(Exchange exchange, Cancellation cancellation, RetryBudget budget) {
+    return answer(() -> exchange.await(cancellation, budget), cancellation);
+  }
+
+  /**
+   * Throws the reply if it is an error, or says that a lock is lost. A node that fails counts as
+   * one that says to try again.
+   */
+  private static Reply answer(Supplier<Reply> awaited, Cancellation cancellation) {
     try {
-      Reply reply = exchange.await(cancellation, budget);
+      Reply reply = awaited.get();
       if (reply instanceof Reply.Failed) {
         throw Exchange.errorOf(reply, cancellation);
       }

@@ -100,7 +100,7 @@ public final class NamedLocks {
         budget.backOff("the keeper of advisory locks is not available");
       }
     } catch (RuntimeException failure) {
-      if (held != null) {
+      if (held != null && owner.step() > before) {
         held.removeLocksOf(owner.step());
       }
       owner.releaseAfter(before);

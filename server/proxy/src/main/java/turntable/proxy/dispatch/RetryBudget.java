@@ -11,6 +11,7 @@ import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Overdue;
 
 /**
  * One request's deadline, which all its statements and their steps share. It is set when the
@@ -353,8 +354,14 @@ public final class RetryBudget implements AutoCloseable {
     return lostTwo;
   }
 
+  /** Within a step. Throws if the statement is cancelled, and the step is long overdue. */
+  void checkCancelled() {
+    Overdue.checkSince(changedAt);
+  }
+
   /** Waits before the next attempt, or refuses the statement. */
   void backOff(String trouble) {
+    checkCancelled();
     if (lostTwo) {
       throw refusal("two engine nodes failed while they ran the statement");
     }

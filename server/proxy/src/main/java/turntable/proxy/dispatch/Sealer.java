@@ -63,7 +63,7 @@ record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
       return;
     }
     exchange.discountTimeSoFar();
-    Reply reply = LockOwner.answer(exchange, new Cancellation(), budget);
+    Reply reply = LockOwner.answer(exchange, budget);
     if (reply instanceof Reply.Sealed sealed) {
       seals.add(sealed);
     } else if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.TENURE_ENDED) {

@@ -118,6 +118,7 @@ final class Writing {
    * A short write is committed by its writer. A long one comes back staged, and is committed here.
    */
   private boolean commit(Done done, StagedPart part) {
+    invocation.cancellation().throwIfCancelled();
     StagedWork work = new StagedWork();
     work.add(
             owner.step(), done.target(), StagedTransaction.definitionOf(table), part, done.writer())
@@ -474,7 +475,8 @@ final class Writing {
     List<Result.Chunk> chunks = new ArrayList<>();
     long bytes = 0;
     try (Result rows =
-        new StreamedResult(exchange, written.returned(), new Cancellation(), engine, () -> {})) {
+        new StreamedResult(
+            exchange, written.returned(), invocation.cancellation(), engine, () -> {})) {
       for (Result.Chunk chunk = rows.next(); chunk != null; chunk = rows.next()) {
         chunks.add(chunk);
         bytes += chunk.dataRows().length;

@@ -49,7 +49,8 @@ final class Conversation {
     this.statements = new Statements(session);
     this.memory =
         new WorkMemory(
-            session.services().memory(), session::checkCancelled, Conversation::awaitMemory);
+            session.services().memory(), this::checkCancelledInWait, Conversation::awaitMemory);
+    memory.pauseBy(session::checkCancelled);
     this.tracing = new Tracing(session);
     this.extended = new ExtendedQuery(session, statements);
   }
@@ -178,6 +179,13 @@ final class Conversation {
     if (!admitted || cancellation.cancelled()) {
       session.turnAway(cancellation);
       dropCancel();
+    }
+  }
+
+  /** After its commit, a statement that obeyed could only say that its answer was lost. */
+  private void checkCancelledInWait() {
+    if (!effect.isMade()) {
+      session.checkCancelled();
     }
   }
 

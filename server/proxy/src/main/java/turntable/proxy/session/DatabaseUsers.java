@@ -27,6 +27,7 @@ import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.SessionInfo.DatabaseUse;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Overdue;
 
 /**
  * Tells which proxies have sessions in a database, even while one is paused or cut off. Before its
@@ -188,10 +189,7 @@ public final class DatabaseUsers {
             .recordsUnder(database)
             .map(record -> ask(record.name().substring(PREFIX.length()), database, deadline))
             .toList();
-    return answers.stream()
-        .map(CompletableFuture::join)
-        .max(Enum::compareTo)
-        .orElse(DatabaseUse.NONE);
+    return answers.stream().map(Overdue::await).max(Enum::compareTo).orElse(DatabaseUse.NONE);
   }
 
   private CompletableFuture<DatabaseUse> ask(String proxy, long database, Deadline deadline) {

@@ -22,6 +22,7 @@ import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.Activity;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Overdue;
 
 /** This proxy's sessions, and the way to those of the other proxies. Safe for several threads. */
 public final class Sessions {
@@ -171,6 +172,6 @@ public final class Sessions {
                     .call(peer.address(), method, request, deadline)
                     .handle((reply, _) -> Optional.ofNullable(reply)))
             .toList();
-    return calls.stream().map(CompletableFuture::join).toList();
+    return calls.stream().map(Overdue::await).toList();
   }
 }

@@ -18,11 +18,11 @@ import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Deadline;
-import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Overdue;
 import turntable.sql.type.Texts;
 
 /** The turntable schema: routes, history and the fleet. */
@@ -38,7 +38,7 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   /** Waits for the catalog's answer, as part of the statement. */
   static ReadPoint await(Function<Deadline, CompletableFuture<ReadPoint>> question) {
-    return RetryBudget.waitFor(deadline -> Transport.await(question.apply(deadline)));
+    return RetryBudget.waitFor(deadline -> Overdue.await(question.apply(deadline)));
   }
 
   void register(BiConsumer<String, Contents<?>> add) {

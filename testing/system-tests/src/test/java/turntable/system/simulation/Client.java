@@ -45,6 +45,15 @@ final class Client {
     }
   }
 
+  /** From another thread. */
+  void cancel() {
+    try {
+      proxy.cancel(connection);
+    } catch (SQLException e) {
+      throw new Failure(e);
+    }
+  }
+
   /** The parameters are written $1, $2 and so on. */
   Answer run(String sql, long... parameters) {
     try {

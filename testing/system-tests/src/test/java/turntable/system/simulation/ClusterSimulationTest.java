@@ -14,10 +14,13 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Runs fixed seeds. {@code -Dsimulation.first=N -Dsimulation.count=M} runs others, or replays one.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class ClusterSimulationTest {
   @TempDir Path directory;
 
@@ -119,6 +122,19 @@ class ClusterSimulationTest {
             "500 writes, busy: done later, n = 500",
             "timeout with no catalog: 57014 after 1 s",
             "lock through waves: away 55P03, back 55P03, away 55P03, back 55P03, n = 1");
+  }
+
+  @Test
+  void aCancelEndsAWaitForAFailedNodeAndKeepsEarlierLocks() throws Exception {
+    assertThat(simulate(Cancels.class, 0, 1))
+        .containsExactly(
+            "FROZEN_STORE: prompt",
+            "FROZEN_CATALOG: prompt",
+            "FROZEN_ENGINES: prompt",
+            "NO_ENGINES: prompt",
+            "ENGINES_WITHOUT_CATALOG: prompt",
+            "FROZEN_PEERS: prompt",
+            "advisory lock: 57014, rival gets f");
   }
 
   private List<String> simulate(Class<?> main, long first, long count)

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.postgresql.PGConnection;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.client.Endpoint;
@@ -72,6 +73,15 @@ final class Proxy {
                     Map.of("socketFactory", Pipe.Factory.class.getName(), "sslmode", "disable")));
     connections.add(connection);
     return connection;
+  }
+
+  void cancel(Connection connection) throws SQLException {
+    var _ =
+        ScopedValue.where(Pipe.Factory.ACCEPTOR, acceptor)
+            .call(() -> {
+              connection.unwrap(PGConnection.class).cancelQuery();
+              return connection;
+            });
   }
 
   /** After the run. The driver holds on to an open connection, and so to the whole cluster. */

@@ -1,5 +1,6 @@
 package turntable.system.simulation;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import turntable.blob.BlobException;
@@ -11,9 +12,12 @@ import turntable.catalog.simulation.World;
  * be out of reach.
  */
 final class SlowStore extends MemoryStore {
+  private static final Duration FROZEN_WAIT = Duration.ofSeconds(6);
+
   private final Weather weather;
   private final World world;
   private boolean down;
+  private boolean frozen;
 
   SlowStore(World world, Weather weather) {
     this.weather = weather;
@@ -24,11 +28,19 @@ final class SlowStore extends MemoryStore {
     this.down = down;
   }
 
+  /** From now on each caller waits as long as for frozen blob nodes, and in vain. */
+  void freeze() {
+    frozen = true;
+  }
+
   private void travel() {
+    if (frozen) {
+      Pause.of(FROZEN_WAIT.toNanos());
+    }
     // As in the real store, an interrupted caller gets no answer.
     LockSupport.parkNanos(
         world.random.nextLong(world.oneIn(weather.slowBlob()) ? 400_000_000 : 2_000_000));
-    if (down || Thread.currentThread().isInterrupted()) {
+    if (down || frozen || Thread.currentThread().isInterrupted()) {
       throw new BlobException(BlobException.Reason.UNAVAILABLE, "no blob node answers");
     }
   }

@@ -76,6 +76,8 @@ public record Locking(
    */
   public StagedPart keep(
       StagedPart part, Map<RowKey, LockMode> keys, boolean beyondRows, boolean sawNewer) {
+    // The proxy may have stopped waiting for a cancelled request, and freed its step already.
+    waiting.giveWay();
     byte[] encoded = LockedKeys.encode(keys);
     return writer
         .locks()
