@@ -186,6 +186,7 @@
             <properties>
               <configurationParameters>
                 junit.jupiter.execution.timeout.default = ${test.limit}
+                junit.jupiter.execution.parallel.enabled = true
                 junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
               </configurationParameters>
             </properties>

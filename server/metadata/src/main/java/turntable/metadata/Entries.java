@@ -128,6 +128,11 @@ public final class Entries {
     return schema != null && schema.entry().name().equals(schemaEntry(schema.name()));
   }
 
+  /** Whether its keys are the locks of all that is no table. No user counts it as a table. */
+  public boolean keepsLocks(Item table) {
+    return schemaName(table).equals(ADVISORY_SCHEMA);
+  }
+
   public @Nullable Item role(String name) {
     return byName(new Entry.Name(Entry.Space.ROLE, 0, name));
   }

@@ -86,6 +86,7 @@ public final class EngineEvidence {
     return heads(named).values().stream()
         .flatMap(head ->
             Stream.ofNullable(entries.byId(head.id()))
+                .filter(table -> !entries.keepsLocks(table))
                 .map(table -> {
                   Evidence evidence =
                       seen.getOrDefault(head.id(), new Evidence(head.id(), 0, 0, 0));

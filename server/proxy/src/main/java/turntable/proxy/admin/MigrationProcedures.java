@@ -111,6 +111,7 @@ public final class MigrationProcedures {
       if (!choice.equals("*")
           && entries
               .ofKind(Entry.Kind.TABLE)
+              .filter(table -> !entries.keepsLocks(table))
               .noneMatch(table -> wanted.matches(entries.schemaName(table), table.name()))) {
         throw new SqlException(SqlState.UNDEFINED_TABLE, "no table matches \"" + choice + "\"");
       }

@@ -358,7 +358,7 @@ final class Alterations {
   }
 
   private void place(Item item, Item schema, String name) {
-    editor.rights().require(schema, Access.Privilege.CREATE);
+    editor.requireCreate(schema);
     if (item.kind() == Entry.Kind.TYPE) {
       new UserTypes(editor).place(item, schema, name);
       return;

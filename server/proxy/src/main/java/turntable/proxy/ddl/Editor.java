@@ -239,8 +239,16 @@ public final class Editor {
                         new SqlException(
                             SqlState.INVALID_SCHEMA_NAME,
                             "no schema has been selected to create in")));
-    rights().require(schema, Privilege.CREATE);
+    requireCreate(schema);
     return schema;
+  }
+
+  /** What lay beside the table of locks would be in no listing, dump or migration. */
+  void requireCreate(Item schema) {
+    if (schema.name().equals(Entries.ADVISORY_SCHEMA)) {
+      throw Rights.denied("permission denied for schema " + schema.name());
+    }
+    rights().require(schema, Privilege.CREATE);
   }
 
   boolean isTemporary(Item relation) {

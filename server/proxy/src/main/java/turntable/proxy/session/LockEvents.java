@@ -9,7 +9,6 @@ import turntable.engineapi.EngineProtocol;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.spi.Activity;
-import turntable.proxy.spi.SystemCatalog;
 
 /** Names the engines' lock waits as pg_stat_activity does. */
 final class LockEvents {
@@ -35,8 +34,6 @@ final class LockEvents {
     if (item == null || item.kind() != Entry.Kind.TABLE) {
       return "object";
     }
-    return entries.schemaName(item).equals(SystemCatalog.ADVISORY_SCHEMA)
-        ? "advisory"
-        : "transactionid";
+    return entries.keepsLocks(item) ? "advisory" : "transactionid";
   }
 }

@@ -25,8 +25,8 @@ final class TransactionCommands {
           session.warn(
               SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
-        transaction.openBlock();
         setModes(begin.modes(), Settings.ISOLATION, Settings.READ_ONLY, Settings.DEFERRABLE);
+        transaction.openBlock();
         yield begin.start() ? "START TRANSACTION" : "BEGIN";
       }
       case Statement.Commit(boolean chain) -> end("COMMIT", !transaction.failed(), chain);

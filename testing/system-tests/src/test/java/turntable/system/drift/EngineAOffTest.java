@@ -138,6 +138,15 @@ class EngineAOffTest {
   }
 
   @Test
+  void theTableOfLocksIsNotListedAndNoTableHidesBesideIt() throws SQLException {
+    sql.run("SELECT pg_advisory_xact_lock(1)");
+    assertThat(sql.run("SELECT table_name FROM turntable.evidence")).isEqualTo("t");
+    assertThat(sql.answer("CALL turntable.readiness('locks')")).contains("42P01");
+    assertThat(sql.answer("CREATE TABLE pg_advisory.hidden (v int)")).contains("42501");
+    assertThat(sql.answer("ALTER TABLE t SET SCHEMA pg_advisory")).contains("42501");
+  }
+
+  @Test
   void aWriteHoldsBackOnlyItsOwnTable() throws SQLException {
     sql.run("CREATE TABLE picks (v float8)");
     sql.run("WITH s AS (SELECT v FROM t) DELETE FROM picks WHERE " + BLOCKED.formatted("s"));
