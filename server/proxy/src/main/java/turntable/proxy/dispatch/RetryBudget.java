@@ -38,6 +38,9 @@ public final class RetryBudget implements AutoCloseable {
    */
   private static final int WORK_PER_SPARE_WAIT = 10;
 
+  /** A request that has stood behind others for this long is a part of their script. */
+  private static final long PIPELINED_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final long LONG_WORK_NANOS = TimeLimits.LONGEST_SILENCE.toNanos();
 
   private static final long STALLED_NANOS = TimeLimits.HOLDER_STALLED.toNanos();
@@ -189,10 +192,17 @@ public final class RetryBudget implements AutoCloseable {
     piecesNanos = 0;
     long now = System.nanoTime();
     Deadline own = new Deadline(arrivedAt + TimeLimits.STATEMENT.toNanos());
-    if (arrivedAt - changedAt > 0 || own.remainingNanos() >= remaining().remainingNanos()) {
+    boolean behind = arrivedAt - changedAt <= 0;
+    if (behind) {
+      endGap(now);
+    }
+    if (!behind || own.remainingNanos() >= deadline.remainingNanos()) {
       deadline = own;
-      doubtedNanos = TimeLimits.DOUBTED.toNanos();
-      pace.reset();
+      // In a pipeline of short requests, no single one would get far enough to earn anything.
+      if (!behind || now - arrivedAt < PIPELINED_NANOS) {
+        doubtedNanos = TimeLimits.DOUBTED.toNanos();
+        pace.reset();
+      }
       fallBehind(changedAt - now);
       changedAt = now;
     }

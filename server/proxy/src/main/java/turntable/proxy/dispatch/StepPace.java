@@ -57,7 +57,9 @@ final class StepPace {
   }
 
   void noteCommit() {
-    allow(COMMIT_NANOS);
+    // So that 150 statements make a script, whether or not each commits.
+    allowedNanos += COMMIT_NANOS / 2;
+    savedNanos += COMMIT_NANOS;
   }
 
   /**

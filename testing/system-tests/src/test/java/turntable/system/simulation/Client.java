@@ -1,5 +1,7 @@
 package turntable.system.simulation;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -7,6 +9,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
 
 /** One session of a proxy. It logs in when it is first used, and again if it is ended. */
 final class Client {
@@ -42,6 +47,39 @@ final class Client {
       }
     } catch (SQLException e) {
       throw new Failure(e);
+    }
+  }
+
+  /**
+   * Sends each statement as a request of its own without waiting for answers, which the driver
+   * cannot. Returns how many of them failed.
+   */
+  int pipeline(List<String> statements) {
+    run("");
+    try {
+      PGStream stream =
+          (PGStream)
+              Proxy.field(
+                  QueryExecutorBase.class,
+                  connection.unwrap(BaseConnection.class).getQueryExecutor(),
+                  "pgStream");
+      for (String sql : statements) {
+        byte[] text = (sql + '\0').getBytes(StandardCharsets.UTF_8);
+        stream.sendChar('Q');
+        stream.sendInteger4(Integer.BYTES + text.length);
+        stream.send(text);
+      }
+      stream.flush();
+      int failed = 0;
+      for (int answered = 0; answered < statements.size(); ) {
+        int type = stream.receiveChar();
+        stream.skip(stream.receiveInteger4() - Integer.BYTES);
+        failed += type == 'E' ? 1 : 0;
+        answered += type == 'Z' ? 1 : 0;
+      }
+      return failed;
+    } catch (SQLException | IOException e) {
+      throw new IllegalStateException(e);
     }
   }
 

@@ -120,6 +120,9 @@ class ClusterSimulationTest {
             "140 reads of one snapshot, slow link: 40001 in time, n = 0",
             "2,000 writes, calm: done later, n = 2000",
             "500 writes, busy: done later, n = 500",
+            "pipeline of sleeps: done later",
+            "pipeline of writes: done later",
+            "pipeline, slow link: some refused in time",
             "timeout with no catalog: 57014 after 1 s",
             "lock through waves: away 55P03, back 55P03, away 55P03, back 55P03, n = 1");
   }

@@ -56,8 +56,12 @@ final class Proxy {
   }
 
   private static Object field(Object owner, String name) {
+    return field(owner.getClass(), owner, name);
+  }
+
+  static Object field(Class<?> type, Object owner, String name) {
     try {
-      Field field = owner.getClass().getDeclaredField(name);
+      Field field = type.getDeclaredField(name);
       field.setAccessible(true);
       return field.get(owner);
     } catch (ReflectiveOperationException e) {

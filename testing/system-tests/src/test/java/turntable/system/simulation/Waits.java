@@ -1,6 +1,7 @@
 package turntable.system.simulation;
 
 import java.util.Collections;
+import java.util.List;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member.Role;
@@ -12,6 +13,7 @@ import turntable.net.TimeLimits;
 public final class Waits {
   private static final String INCREMENT = "UPDATE t SET n = n + 1 WHERE k = 1";
   private static final String READ = "SELECT n FROM t WHERE k = 1 AND random() < 2";
+  private static final String SLEEP = "SELECT pg_sleep(1)";
 
   private Waits() {}
 
@@ -24,8 +26,27 @@ public final class Waits {
         bed -> send(bed, "BEGIN ISOLATION LEVEL REPEATABLE READ", READ, 140, 90));
     Scenarios.play(arguments, "2,000 writes, calm", bed -> send(bed, "", INCREMENT, 2_000, 6));
     Scenarios.play(arguments, "500 writes, busy", bed -> send(bed, "", INCREMENT, 500, 20));
+    Scenarios.play(
+        arguments, "pipeline of sleeps", bed -> pipeline(bed, List.of(SLEEP, INCREMENT), 12, 0));
+    Scenarios.play(
+        arguments, "pipeline of writes", bed -> pipeline(bed, List.of(INCREMENT), 1_000, 12));
+    Scenarios.play(
+        arguments, "pipeline, slow link", bed -> pipeline(bed, List.of(INCREMENT), 150, 95));
     Scenarios.play(arguments, "timeout with no catalog", Waits::timeOutWithNoCatalog);
     Scenarios.play(arguments, "lock through waves", Waits::lockThroughWaves);
+  }
+
+  /** As {@link #send}, but each statement is a request, and has its own answer. */
+  private static String pipeline(Testbed bed, List<String> round, int times, int millis) {
+    Client client = bed.client(1);
+    Scenarios.createCounter(client, "t");
+    bed.delayToAll(bed.proxy(1), Role.CATALOG, millis);
+    bed.delayToAll(bed.proxy(1), Role.ENGINE_A, millis);
+    long start = bed.world().now();
+    int failed =
+        client.pipeline(Collections.nCopies(times, round).stream().flatMap(List::stream).toList());
+    boolean inTime = bed.world().now() - start <= TimeLimits.PROMISED.toNanos();
+    return (failed == 0 ? "done" : "some refused") + (inTime ? " in time" : " later");
   }
 
   private static String timeOutWithNoCatalog(Testbed bed) {
