@@ -62,6 +62,10 @@ final class Conversation {
     session.replies().beforeOverflow(this::awaitTurns);
     try {
       budget.during(() -> effect.during(() -> memory.during(this::answerMessages)));
+    } catch (ConnectionEnded ended) {
+      // A driver gives the last error to the statement that still lacks its ReadyForQuery.
+      SqlException reason = ended.reason();
+      throw reason == null ? ended : new ConnectionEnded(effect.explain(reason));
     } finally {
       memory.finish();
       leavePlace();
@@ -129,6 +133,7 @@ final class Conversation {
         leavePlace();
         statements.endEarlyRead();
         session.ready();
+        effect.forget();
         tracing.answered();
       }
       idle = answeredWithReady;

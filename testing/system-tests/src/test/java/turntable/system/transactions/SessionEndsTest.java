@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.catalog.protocol.Request;
 import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
 
@@ -55,6 +56,23 @@ class SessionEndsTest {
         TAPS.get("proxy-2").whileFrozen(() -> admin.must("DROP DATABASE books WITH (FORCE)"));
         assertThat(user.run("SELECT n FROM t")).isEqualTo("error 57P01");
       }
+    }
+  }
+
+  @Test
+  void aSessionThatIsEndedDuringItsCommitIsNotToldThatNothingRan() throws SQLException {
+    try (Client admin = new Client(cluster.connect("proxy-2"), "ended");
+        Client payer = new Client(cluster.connect("proxy-1"), "ended")) {
+      admin.must("CREATE TABLE paid (n int)");
+      String process =
+          payer.must("BEGIN", "INSERT INTO paid VALUES (1)", "SELECT pg_backend_pid()");
+      Tap.Trap sent = TAPS.get("proxy-1").holdRequest(Request.Submit.class::isInstance);
+      CompletableFuture<String> commit = payer.start("COMMIT");
+      sent.awaitSprung();
+      admin.must("SELECT pg_terminate_backend(" + process + ")");
+      sent.open();
+      assertThat(commit.join()).isEqualTo("error 08007");
+      assertThat(admin.run("TABLE paid")).isEqualTo("1");
     }
   }
 
