@@ -17,9 +17,3 @@ Found by calling each of PostgreSQL's overloads with random values, and by runni
 
 **Open.** `json-path-is-text`: a path from a `text` column is accepted. Refusing it would leave no way to compute a path without the type `jsonpath`,
 which would be a new feature.
-
-`vector-bounds`: the start at 0 is kept only in memory, so a copy in a table starts at 1. Storing it would need arrays with any lower bound, which are refused.
-Once a vector could be written, `ARRAY[vector]` was seen to have two dimensions, where PostgreSQL has one. It is refused with `0A000`.
-
-`binary-record-ids`: a record's value holds the plain types of its fields, because tables of one shape share a plan and its values must name none of them.
-The proxy would have to rewrite each record as it is sent, from a shape that only the binder knows, and that a `UNION` or a `CASE` loses. No fix was tried.

@@ -12,6 +12,3 @@ Found by comparing mutated texts, and calls with parameters, with PostgreSQL. Th
 
 **Open.** `malformed-input`: in 32,000 mutated texts, what still differs is not valid in any documented form. PostgreSQL takes `1-` for a year
 and `::ffff:1.2.34` for an address. The well-formed ones among the finds were added. The rest come from how its scanners happen to work, and only a copy of those would match them all.
-
-`last-timestamps`: a timestamp is 64 bits of microseconds since 1970, in files, on the wire to engine B and in Spark. PostgreSQL counts from 2000,
-so its last 30 years do not fit. No fix is possible short of another stored format.

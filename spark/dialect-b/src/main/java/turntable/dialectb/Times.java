@@ -1,5 +1,7 @@
 package turntable.dialectb;
 
+import static turntable.sql.type.DateTimes.add;
+
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.util.List;
@@ -163,15 +165,7 @@ record Times(Compilation compilation) {
     try {
       return Math.multiplyExact(day, DateTimes.DAY);
     } catch (ArithmeticException _) {
-      throw DateTimes.outOfRange("timestamp");
-    }
-  }
-
-  private static long add(long micros, long more) {
-    try {
-      return Math.addExact(micros, more);
-    } catch (ArithmeticException _) {
-      throw DateTimes.outOfRange("timestamp");
+      throw DateTimes.noTimestampOn(day);
     }
   }
 

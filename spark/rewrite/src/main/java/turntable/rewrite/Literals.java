@@ -42,7 +42,7 @@ record Literals(Context context) {
     if (type.kind() == TypeKind.RECORD && !(type.array() && value.equals(List.of()))) {
       throw SqlException.unsupported("a constant of type record on engine B");
     }
-    if (value instanceof List<?> array && SqlArrays.lowerBound(array) != 1) {
+    if (value instanceof List<?> array && SqlArrays.lowerBounds(array).contains(0)) {
       throw SqlException.unsupported("an array that starts at 0 on engine B");
     }
     String text = Types.codec(type.unmodified()).toText(value, FixedZone.UTC);

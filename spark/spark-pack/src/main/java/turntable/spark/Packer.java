@@ -49,7 +49,7 @@ final class Packer {
   }
 
   private void typed(@Nullable Object value, SqlType type) {
-    out.append(TypeLabel.of(type.unmodified())).append(END);
+    out.append(TypeLabel.of(type.isVector() ? type : type.unmodified())).append(END);
     nullable(value, type);
   }
 
@@ -67,6 +67,7 @@ final class Packer {
       out.append(END);
       integer(SqlArrays.dimensions(array).size());
       SqlArrays.dimensions(array).forEach(this::integer);
+      SqlArrays.lowerBounds(array).forEach(this::integer);
       return;
     }
     switch (type.kind()) {
@@ -90,6 +91,10 @@ final class Packer {
         }
         out.append(END);
         row.names().forEach(this::name);
+        for (int i = 0; i < row.size(); i++) {
+          detail(row.idsOf(i).type(), Integer.SIZE);
+          detail(row.idsOf(i).element(), Integer.SIZE);
+        }
       }
       default -> {
         out.append(value instanceof Long ? 'i' : value instanceof String ? 't' : 'b');

@@ -50,14 +50,15 @@ final class Unpacker {
       items.add(nullable(element));
     }
     List<Integer> lengths = LongStream.range(0, integer()).mapToObj(_ -> (int) integer()).toList();
+    List<Integer> starts = lengths.stream().map(_ -> (int) integer()).toList();
     for (int level = lengths.size() - 1; level > 0; level--) {
       List<@Nullable Object> rows = new ArrayList<>();
       for (int from = 0; from < items.size(); from += lengths.get(level)) {
-        rows.add(SqlArrays.of(items.subList(from, from + lengths.get(level))));
+        rows.add(SqlArrays.startingAt(starts.get(level), items.subList(from, from + lengths.get(level))));
       }
       items = rows;
     }
-    return SqlArrays.of(items);
+    return starts.isEmpty() ? List.of() : SqlArrays.startingAt(starts.getFirst(), items);
   }
 
   private Object value(SqlType type) {
@@ -96,7 +97,10 @@ final class Unpacker {
       types.add(TypeLabel.parse(until(Packer.END)));
       values.add(nullable(types.getLast()));
     }
-    return new RowValue(types.stream().map(_ -> name()).toList(), types, values.toArray());
+    List<String> names = types.stream().map(_ -> name()).toList();
+    List<RowValue.TypeIds> ids =
+        types.stream().map(_ -> new RowValue.TypeIds(detail(Integer.SIZE), detail(Integer.SIZE))).toList();
+    return new RowValue(names, types, ids, values.toArray());
   }
 
   private Object numeric() {

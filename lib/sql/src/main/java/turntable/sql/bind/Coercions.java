@@ -85,7 +85,9 @@ final class Coercions {
 
   /** Converts an argument, which may keep its own modifier. */
   static Expr argument(Binding binding, Expr value, SqlType type) {
-    return value.type().unmodified().plain().equals(type.plain())
+    return (value.type().isVector() ? value.type() : value.type().unmodified())
+            .plain()
+            .equals(type.plain())
         ? value
         : exact(binding, value, type);
   }

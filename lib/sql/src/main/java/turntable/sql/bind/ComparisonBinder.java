@@ -334,6 +334,9 @@ final class ComparisonBinder {
 
   /** Null where PostgreSQL compares the candidates one by one, each at a type of its own. */
   private static @Nullable Expr list(Expr value, List<Expr> candidates, Scope scope) {
+    if (value.type().isVector()) {
+      return null;
+    }
     Set<SqlType> types = new LinkedHashSet<>(List.of(value.type().unmodified()));
     candidates.forEach(candidate -> types.add(candidate.type().unmodified()));
     if (types.size() > 1 && candidates.stream().anyMatch(scope.block()::readsInput)) {

@@ -45,9 +45,6 @@ final class CompositeBinder {
                     ? array(inner, target, scope)
                     : scope.bind(element))
             .toList();
-    if (target == null && elements.stream().anyMatch(element -> element.type().isVector())) {
-      throw SqlException.unsupported("an array of the catalogs' vectors");
-    }
     boolean nested = elements.stream().anyMatch(element -> element.type().array());
     if (elements.isEmpty()) {
       if (target != null && target.isVector()) {
@@ -85,6 +82,9 @@ final class CompositeBinder {
   static void requireElement(SqlType type) {
     if (type.array() && type.isDomain()) {
       throw SqlException.unsupported("an array of a domain over an array");
+    }
+    if (type.isVector()) {
+      throw SqlException.unsupported("an array of the catalogs' vectors");
     }
   }
 

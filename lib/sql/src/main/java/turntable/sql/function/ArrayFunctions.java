@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -92,12 +91,7 @@ final class ArrayFunctions {
         a -> length(a) == 0 ? null : Long.valueOf(lower(a) + length(a) - 1));
     r.add(
         "array_dims(anyarray): text",
-        a ->
-            a.array(0).isEmpty()
-                ? null
-                : SqlArrays.dimensions(a.array(0)).stream()
-                    .map(length -> "[" + lower(a) + ":" + (lower(a) + length - 1) + "]")
-                    .collect(Collectors.joining()));
+        a -> a.array(0).isEmpty() ? null : SqlArrays.boundsText(a.array(0)));
     r.table(
         "generate_subscripts(anyarray, int4; bool): int4",
         a -> {
@@ -117,7 +111,7 @@ final class ArrayFunctions {
   }
 
   private static long lower(Arguments a) {
-    return SqlArrays.lowerBound(a.array(0));
+    return length(a) == 0 ? 1 : SqlArrays.lowerBounds(a.array(0)).get(a.int4(1) - 1);
   }
 
   /** The length of the dimension that the second argument names, or 0 if there is none. */
@@ -152,7 +146,7 @@ final class ArrayFunctions {
     int to = Math.clamp(a.int8(pair + 1) - SqlArrays.lowerBound(array) + 1, from, array.size());
     List<?> part = array.subList(from, to);
     if (pair + 2 >= a.count()) {
-      return SqlArrays.of(part);
+      return SqlArrays.renumbered(part);
     }
     return SqlArrays.stack(
         part.stream()
@@ -167,9 +161,9 @@ final class ArrayFunctions {
     int depth = SqlArrays.dimensions(left).size() - SqlArrays.dimensions(right).size();
     List<@Nullable Object> joined = new ArrayList<>(depth < 0 ? List.of(left) : left);
     joined.addAll(depth > 0 ? List.of(right) : right);
-    return SqlArrays.isSubArray(joined.getFirst())
-        ? SqlArrays.stack(joined)
-        : SqlArrays.startingAs(left, joined);
+    return SqlArrays.startingAs(
+        depth < 0 ? right : left,
+        SqlArrays.isSubArray(joined.getFirst()) ? SqlArrays.stack(joined) : joined);
   }
 
   /** An array of at most one dimension, with NULL taken as empty. */
@@ -220,7 +214,7 @@ final class ArrayFunctions {
     }
     return IntStream.range(0, array.size())
         .filter(i -> isSought(a, array.get(i)))
-        .mapToObj(i -> i + lower(a))
+        .mapToObj(i -> (long) i + SqlArrays.lowerBound(array))
         .filter(position -> position >= a.int8Or(2, 0))
         .toList();
   }
@@ -265,7 +259,7 @@ final class ArrayFunctions {
         throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
       }
       if (!lowerBounds.stream().allMatch(Long.valueOf(1)::equals)) {
-        throw SqlException.unsupported("an array whose lower bound is not 1");
+        throw SqlArrays.unusualLowerBound();
       }
     }
     Object filled = a.nullable(0);
@@ -285,7 +279,7 @@ final class ArrayFunctions {
           SqlState.ARRAY_SUBSCRIPT_ERROR,
           "number of elements to trim must be between 0 and " + size);
     }
-    return a.array(0).subList(0, size - a.int4(1));
+    return SqlArrays.renumbered(a.array(0).subList(0, size - a.int4(1)));
   }
 
   private static @Nullable String join(Arguments a) {

@@ -42,6 +42,11 @@ final class CommonTypes {
             construct + " could not convert type " + name(type) + " to " + name(chosen));
       }
     }
+    List<SqlType> known =
+        types.stream().filter(type -> !type.equals(SqlType.UNKNOWN)).distinct().toList();
+    if (known.size() == 1 && known.getFirst().isVector()) {
+      return known.getFirst();
+    }
     return types.stream().distinct().count() == 1 && types.getFirst().kind() == chosen.kind()
         ? types.getFirst()
         : chosen;
@@ -76,6 +81,10 @@ final class CommonTypes {
    * The type at which PostgreSQL's comparison operators meet, or null if there is no such operator.
    */
   static @Nullable SqlType forComparison(SqlType left, SqlType right) {
+    if (Stream.of(left, right).anyMatch(SqlType::isVector)
+        && (left.equals(right) || left.equals(SqlType.UNKNOWN) || right.equals(SqlType.UNKNOWN))) {
+      return left.isVector() ? left : right;
+    }
     SqlType common = meet(left.unmodified().plain(), right.unmodified().plain());
     if (common == null || common.kind() == TypeKind.JSON || common.kind() == TypeKind.VOID) {
       return null;

@@ -46,7 +46,9 @@ final class Conversions {
       Conversion each = between(from.element(), to.element(), truncate);
       return (value, environment) ->
           SqlArrays.map(
-              (List<?>) value,
+              to.isVector()
+                  ? SqlArrays.renumbered((List<?>) value)
+                  : from.isVector() ? SqlArrays.startingAt(0, (List<?>) value) : (List<?>) value,
               element -> element == null ? null : each.apply(element, environment));
     }
     if (!to.array() && Casts.isString(to.kind())) {

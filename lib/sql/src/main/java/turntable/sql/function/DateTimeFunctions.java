@@ -282,7 +282,7 @@ final class DateTimeFunctions {
     if (!(Math.abs(micros) < 0x1p63)) {
       throw DateTimes.outOfRange("timestamp");
     }
-    return DateTimes.checkTimestamp((long) micros + origin);
+    return DateTimes.checkTimestamp(DateTimes.add((long) micros, origin));
   }
 
   private static long bin(Arguments a) {

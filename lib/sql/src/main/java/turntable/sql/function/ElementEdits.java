@@ -48,8 +48,9 @@ final class ElementEdits {
     if (!elements.isEmpty() && elements.getFirst() instanceof List) {
       throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
     }
-    if (a.int4(1) < 1 || (elements.isEmpty() && a.int4(1) > 1)) {
-      throw SqlException.unsupported("an array whose lower bound is not 1");
+    if (a.int4(1) < 1
+        || (elements.isEmpty() ? a.int4(1) > 1 : SqlArrays.lowerBound(a.array(0)) != 1)) {
+      throw SqlArrays.unusualLowerBound();
     }
     pad(elements, a.int4(1) - 1, null);
     elements.set(a.int4(1) - 1, a.nullable(2));

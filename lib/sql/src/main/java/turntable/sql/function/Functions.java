@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -24,6 +26,7 @@ import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.function.Signature.Concrete;
 import turntable.sql.type.Environment;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
@@ -79,10 +82,11 @@ public final class Functions {
     }
   }
 
-  private record RowBody(List<String> names, List<SqlType> types) implements ScalarFunction.Body {
+  private record RowBody(List<String> names, List<SqlType> types, List<RowValue.TypeIds> ids)
+      implements ScalarFunction.Body {
     @Override
     public Object apply(@Nullable Object[] arguments, Environment environment) {
-      return new RowValue(names, types, arguments);
+      return new RowValue(names, types, ids, arguments);
     }
   }
 
@@ -201,15 +205,7 @@ public final class Functions {
       return field(result);
     }
     if (name.equals("row") || name.startsWith("row ")) {
-      return row(
-          name.equals("row")
-              ? RowValue.defaultNames(parameters.size())
-              : Stream.of(name.split(" ", -1))
-                  .skip(1)
-                  .map(field -> URLDecoder.decode(field, UTF_8))
-                  .toList(),
-          parameters,
-          result);
+      return rowNamed(name, parameters, result);
     }
     if (name.endsWith(" any") || name.endsWith(" all")) {
       return quantified(
@@ -223,7 +219,8 @@ public final class Functions {
 
   /**
    * The constructor of a record: {@code row}, followed by the fields' names unless they are the
-   * default ones.
+   * default ones. A field that holds a table's rows also has the table's id there, because a plan's
+   * hash and engine B's text leave it out of types.
    */
   public static ScalarFunction row(List<String> names, List<SqlType> types) {
     return row(names, types, SqlType.of(TypeKind.RECORD));
@@ -233,10 +230,16 @@ public final class Functions {
   public static ScalarFunction row(List<String> names, List<SqlType> types, SqlType result) {
     String name =
         names.equals(RowValue.defaultNames(types.size()))
+                && types.stream().noneMatch(type -> type.named() instanceof NamedType.Row)
             ? "row"
-            : names.stream()
-                .map(field -> URLEncoder.encode(field, UTF_8))
+            : IntStream.range(0, names.size())
+                .mapToObj(i ->
+                    URLEncoder.encode(names.get(i), UTF_8)
+                        + (types.get(i).named() instanceof NamedType.Row row
+                            ? ":" + row.entryId()
+                            : ""))
                 .collect(Collectors.joining(" ", "row ", ""));
+    List<SqlType> plain = types.stream().map(SqlType::plain).toList();
     return new ScalarFunction(
         name,
         types,
@@ -244,8 +247,27 @@ public final class Functions {
         Volatility.IMMUTABLE,
         false,
         Intrinsic.NONE,
-        // Similar tables share a plan, so its values must name none of them.
-        new RowBody(names, types.stream().map(SqlType::plain).toList()));
+        new RowBody(
+            names,
+            plain,
+            plain.equals(types) ? List.of() : types.stream().map(RowValue.TypeIds::of).toList()));
+  }
+
+  private static ScalarFunction rowNamed(String name, List<SqlType> parameters, SqlType result) {
+    if (name.equals("row")) {
+      return row(RowValue.defaultNames(parameters.size()), parameters, result);
+    }
+    List<String> names = new ArrayList<>();
+    List<SqlType> types = new ArrayList<>(parameters);
+    String[] fields = name.split(" ", -1);
+    for (int i = 0; i < types.size(); i++) {
+      String[] parts = fields[i + 1].split(":", -1);
+      names.add(URLDecoder.decode(parts[0], UTF_8));
+      if (parts.length > 1) {
+        types.set(i, types.get(i).as(new NamedType.Row(Long.parseLong(parts[1]), "")));
+      }
+    }
+    return row(names, types, result);
   }
 
   /**

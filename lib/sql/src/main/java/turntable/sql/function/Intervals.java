@@ -109,11 +109,7 @@ final class Intervals {
     if (interval.days() != 0) {
       result = moveDate(result, zone, date -> date.plusDays(interval.days()));
     }
-    try {
-      return DateTimes.checkTimestamp(Math.addExact(result, interval.micros()));
-    } catch (ArithmeticException e) {
-      throw DateTimes.outOfRange("timestamp");
-    }
+    return DateTimes.checkTimestamp(DateTimes.add(result, interval.micros()));
   }
 
   private static long moveDate(long timestamp, ZoneId zone, UnaryOperator<LocalDate> move) {

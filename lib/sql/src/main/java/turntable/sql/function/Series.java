@@ -8,6 +8,9 @@ import java.util.Iterator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.DateTimes;
 import turntable.sql.type.NonFinite;
 import turntable.sql.type.TypeCodec;
 
@@ -47,7 +50,17 @@ final class Series {
     return series(
         a,
         Integer.signum(a.codec(2).compare(a.get(2), Intervals.ZERO)),
-        value -> Intervals.addTo((Long) value, a.interval(2), zone));
+        value -> {
+          try {
+            return Intervals.addTo((Long) value, a.interval(2), zone);
+          } catch (SqlException e) {
+            // A step into the years that only PostgreSQL has is past any finite end.
+            if (e.state() == SqlState.FEATURE_NOT_SUPPORTED && DateTimes.isFinite(a.int8(1))) {
+              return null;
+            }
+            throw e;
+          }
+        });
   }
 
   /** {@code next} gives null when the type has no further value. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -20,6 +21,9 @@ import turntable.sql.type.Types;
  * anycompatiblearray}. A last parameter that ends in {@code ...} takes one or more arguments.
  */
 record Signature(String name, List<Slot> parameters, boolean variadic, Slot result) {
+  /** Any other function takes a catalog's vector as an array that starts at 0. */
+  private static final Set<String> KEEP_VECTORS = Set.of("min", "max", "trim_array");
+
   /** A declared type. */
   sealed interface Slot {}
 
@@ -133,6 +137,11 @@ record Signature(String name, List<Slot> parameters, boolean variadic, Slot resu
   }
 
   Concrete instantiate(List<SqlType> arguments) {
+    if (KEEP_VECTORS.contains(name) && arguments.getFirst().isVector()) {
+      SqlType vector = arguments.getFirst();
+      return new Concrete(
+          arguments.size() == 1 ? List.of(vector) : List.of(vector, SqlType.INT4), vector);
+    }
     SqlType element = requireNonNull(elementType(arguments));
     List<SqlType> types = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {
@@ -146,7 +155,9 @@ record Signature(String name, List<Slot> parameters, boolean variadic, Slot resu
       return type;
     }
     if (slot == Polymorphic.ANY) {
-      return argument.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : argument.unmodified();
+      return argument.kind() == TypeKind.UNKNOWN
+          ? SqlType.TEXT
+          : argument.isVector() ? argument : argument.unmodified();
     }
     if (element.kind() == TypeKind.UNKNOWN) {
       throw new SqlException(

@@ -1,11 +1,13 @@
 package turntable.sql.pack;
 
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeBytes;
 import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /**
  * The names by which calls of the pack state a PostgreSQL type, such as {@code numeric(12,2)[]}.
@@ -19,6 +21,9 @@ public final class TypeLabel {
   public static String of(SqlType type) {
     if (type.named() instanceof NamedType.Declared) {
       return DECLARED + Base64.getUrlEncoder().encodeToString(TypeBytes.of(type));
+    }
+    if (type.isVector()) {
+      return Types.catalogName(type);
     }
     String name = type.kind().name().toLowerCase(Locale.ROOT);
     if (type.hasModifier()) {
@@ -38,6 +43,9 @@ public final class TypeLabel {
     }
     if (text.endsWith("[]")) {
       return parse(text.substring(0, text.length() - 2)).asArray();
+    }
+    if (text.endsWith("vector")) {
+      return Types.named(text, List.of());
     }
     int open = text.indexOf('(');
     TypeKind kind =

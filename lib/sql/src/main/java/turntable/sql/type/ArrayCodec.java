@@ -15,7 +15,7 @@ import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
 
 /** Arrays of any type. */
-record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
+record ArrayCodec(SqlType type, TypeCodec element, int elementId) implements TypeCodec {
   @Override
   public int compare(Object left, Object right) {
     List<?> a = SqlArrays.flatten((List<?>) left);
@@ -31,8 +31,10 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
 
   private static int[] shape(int count, Object array) {
     List<Integer> lengths = SqlArrays.dimensions((List<?>) array);
-    return IntStream.concat(
-            IntStream.of(count, lengths.size()), lengths.stream().mapToInt(Integer::intValue))
+    return Stream.of(
+            List.of(count, lengths.size()), lengths, SqlArrays.lowerBounds((List<?>) array))
+        .flatMap(List::stream)
+        .mapToInt(Integer::intValue)
         .toArray();
   }
 
@@ -48,8 +50,8 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
   @Override
   public String toText(Object value, Environment environment) {
     List<?> array = (List<?>) value;
-    boolean plain = type.isVector() || array.isEmpty() || SqlArrays.lowerBound(array) == 1;
-    return (plain ? "" : "[0:" + (array.size() - 1) + "]=") + elements(array, environment);
+    return (SqlArrays.lowerBounds(array).contains(0) ? SqlArrays.boundsText(array) + "=" : "")
+        + elements(array, environment);
   }
 
   private String elements(List<?> array, Environment environment) {
@@ -82,11 +84,10 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
       SqlArrays.expectElements(text.chars().filter(c -> c == ',' || c == ' ').count());
     }
     if (type.isVector()) {
-      return SqlArrays.vector(
-          Stream.of(text.split(" ", -1))
-              .filter(word -> !word.isEmpty())
-              .map(word -> (Long) element.fromText(word, environment))
-              .toList());
+      return Stream.of(text.split(" ", -1))
+          .filter(word -> !word.isEmpty())
+          .map(word -> element.fromText(word, environment))
+          .toList();
     }
     return SqlArrays.map(
         ArrayLiteral.parse(text),
@@ -96,15 +97,16 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
   @Override
   public byte[] toBinary(Object value) {
     List<?> array = (List<?>) value;
-    List<Integer> lengths = SqlArrays.dimensions(array);
+    List<Integer> lengths = type.isVector() ? List.of(array.size()) : SqlArrays.dimensions(array);
+    List<Integer> starts = type.isVector() ? List.of(0) : SqlArrays.lowerBounds(array);
     List<?> items = SqlArrays.flatten(array);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     Wire.writeInt(out, lengths.size());
     Wire.writeInt(out, items.stream().anyMatch(Objects::isNull) ? 1 : 0);
-    Wire.writeInt(out, Types.oid(type.element()));
-    for (int length : lengths) {
-      Wire.writeInt(out, length);
-      Wire.writeInt(out, type.isVector() ? 0 : 1);
+    Wire.writeInt(out, elementId);
+    for (int i = 0; i < lengths.size(); i++) {
+      Wire.writeInt(out, lengths.get(i));
+      Wire.writeInt(out, starts.get(i));
     }
     for (Object item : items) {
       Wire.writeElement(out, item, element);
@@ -124,7 +126,7 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
       throw Wire.badBinary();
     }
     SqlArrays.checkDimensions(count);
-    if (in.getInt() != Types.oid(type.element())) {
+    if (in.getInt() != elementId) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH, "binary data has the wrong array element type");
     }
@@ -135,16 +137,15 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
         throw Wire.badBinary();
       }
       if (in.getInt() != (type.isVector() ? 0 : 1) && lengths[i] > 0) {
-        throw ArrayLiteral.unusualLowerBound();
+        throw SqlArrays.unusualLowerBound();
       }
     }
-    List<?> array =
-        count == 0 || IntStream.of(lengths).anyMatch(length -> length == 0)
-            ? List.of()
-            : readLevel(in, lengths, 0);
-    return type.isVector()
-        ? SqlArrays.vector(array.stream().map(Long.class::cast).toList())
-        : array;
+    if (type.isVector() && (count > 1 || flags != 0)) {
+      throw Wire.badBinary();
+    }
+    return count == 0 || IntStream.of(lengths).anyMatch(length -> length == 0)
+        ? List.of()
+        : readLevel(in, lengths, 0);
   }
 
   private List<?> readLevel(ByteBuffer in, int[] lengths, int level) {

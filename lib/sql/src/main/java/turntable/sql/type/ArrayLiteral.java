@@ -29,17 +29,13 @@ final class ArrayLiteral {
     return array;
   }
 
-  static SqlException unusualLowerBound() {
-    return SqlException.unsupported("an array whose lower bound is not 1");
-  }
-
   private List<Integer> bounds() {
     List<Integer> lengths = new ArrayList<>();
     while (accept('[')) {
       int end = text.indexOf(']', at);
       String bound = end < 0 ? "" : text.substring(at, end);
       if (bound.matches("-?[0-9]+:-?[0-9]+") && !bound.startsWith("1:")) {
-        throw unusualLowerBound();
+        throw SqlArrays.unusualLowerBound();
       }
       if (!bound.matches("(1:)?-?[0-9]{1,9}")) {
         throw malformed();

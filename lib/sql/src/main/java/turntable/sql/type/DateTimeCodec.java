@@ -59,7 +59,7 @@ record DateTimeCodec(SqlType type) implements LongCodec {
       throw DateTimes.outOfRange("time");
     }
     return DateTimes.isFinite(micros)
-        ? DateTimes.fit(DateTimes.checkTimestamp(micros + origin()), type)
+        ? DateTimes.fit(DateTimes.checkTimestamp(DateTimes.add(micros, origin())), type)
         : micros;
   }
 

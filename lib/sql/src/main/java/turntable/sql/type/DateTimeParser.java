@@ -350,7 +350,6 @@ final class DateTimeParser {
     if (kind == TypeKind.DATE) {
       return DateTimes.checkDate(date);
     }
-    DateTimes.refuseLastYears(date);
     long local = DateTimes.midnight(date) + clock;
     return kind == TypeKind.TIMESTAMP
         ? DateTimes.checkTimestamp(local)

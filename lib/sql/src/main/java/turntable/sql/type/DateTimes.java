@@ -48,15 +48,26 @@ public final class DateTimes {
   public static long checkTimestamp(long micros) {
     long days = date(micros);
     if (days < -JULIAN_EPOCH || days > LAST_TIMESTAMP_DATE) {
-      throw outOfRange("timestamp");
+      throw noTimestampOn(days);
     }
     return micros;
   }
 
-  /** Refuses a timestamp that only PostgreSQL has room for. */
-  static void refuseLastYears(long date) {
-    if (date > LAST_TIMESTAMP_DATE && date <= LAST_POSTGRES_TIMESTAMP_DATE) {
-      throw SqlException.unsupported("a timestamp after the year 294246");
+  /** The error for a date beyond the timestamps, which is a refusal if PostgreSQL has room. */
+  public static SqlException noTimestampOn(long date) {
+    return date > LAST_TIMESTAMP_DATE && date <= LAST_POSTGRES_TIMESTAMP_DATE
+        ? SqlException.unsupported("a timestamp after the year 294246")
+        : outOfRange("timestamp");
+  }
+
+  /** Fails only if the sum does not fit a long. */
+  public static long add(long timestamp, long micros) {
+    try {
+      return Math.addExact(timestamp, micros);
+    } catch (ArithmeticException _) {
+      throw micros > 0
+          ? noTimestampOn(Long.divideUnsigned(timestamp + micros, DAY))
+          : outOfRange("timestamp");
     }
   }
 
@@ -81,7 +92,7 @@ public final class DateTimes {
       return date;
     }
     if (date < -JULIAN_EPOCH - 1 || date > LAST_TIMESTAMP_DATE) {
-      throw outOfRange("timestamp");
+      throw noTimestampOn(date);
     }
     return date * DAY;
   }

@@ -83,8 +83,15 @@ record RecordCodec() implements TypeCodec {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     Wire.writeInt(out, row.size());
     for (int i = 0; i < row.size(); i++) {
-      Wire.writeInt(out, Types.oid(row.types().get(i)));
-      Wire.writeElement(out, row.get(i), Types.codec(row.types().get(i)));
+      SqlType type = row.types().get(i);
+      RowValue.TypeIds ids = row.idsOf(i);
+      Wire.writeInt(out, ids.type());
+      Wire.writeElement(
+          out,
+          row.get(i),
+          type.array()
+              ? new ArrayCodec(type, Types.codec(type.element()), ids.element())
+              : Types.codec(type));
       Texts.checkLength(out.size());
     }
     return out.toByteArray();

@@ -7,11 +7,26 @@ import org.jspecify.annotations.Nullable;
 
 /** A record's value. It carries the names and types of its fields, which its SqlType does not. */
 public final class RowValue extends AbstractList<@Nullable Object> {
+  /** The object ids that a field's binary form states: its type's, and an array's elements'. */
+  public record TypeIds(int type, int element) {
+    public static TypeIds of(SqlType type) {
+      return new TypeIds(Types.oid(type), Types.oid(type.element()));
+    }
+  }
+
   private final List<String> names;
   private final List<SqlType> types;
+  private final List<TypeIds> ids;
   private final @Nullable Object[] values;
 
   public RowValue(List<String> names, List<SqlType> types, @Nullable Object[] values) {
+    this(names, types, List.of(), values);
+  }
+
+  /** {@code ids} is empty if the plain types have the right ones. */
+  public RowValue(
+      List<String> names, List<SqlType> types, List<TypeIds> ids, @Nullable Object[] values) {
+    this.ids = ids;
     this.names = names;
     this.types = types;
     this.values = values.clone();
@@ -28,6 +43,14 @@ public final class RowValue extends AbstractList<@Nullable Object> {
 
   public List<SqlType> types() {
     return types;
+  }
+
+  public List<TypeIds> ids() {
+    return ids;
+  }
+
+  public TypeIds idsOf(int field) {
+    return ids.isEmpty() ? TypeIds.of(types.get(field)) : ids.get(field);
   }
 
   @Override

@@ -5,8 +5,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -15,8 +18,8 @@ import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 
 /**
- * Array values. Further dimensions are nested lists, and only a catalog's vectors, and what is made
- * of them, start at 0.
+ * Array values. Further dimensions are nested lists. Only what is made of a catalog's vector starts
+ * at 0: the vector itself is a plain list, which its cast to an array renumbers.
  */
 public final class SqlArrays {
   static final int MAX_DIMENSIONS = 6;
@@ -44,9 +47,12 @@ public final class SqlArrays {
 
   private SqlArrays() {}
 
-  /** The value of an int2vector or an oidvector. */
-  public static List<?> vector(List<Long> elements) {
-    return new ZeroBased(elements);
+  public static List<?> startingAt(int lowerBound, List<?> elements) {
+    return lowerBound == 0 && !elements.isEmpty() ? new ZeroBased(elements) : of(elements);
+  }
+
+  public static SqlException unusualLowerBound() {
+    return SqlException.unsupported("an array whose lower bound is not 1");
   }
 
   public static int lowerBound(List<?> array) {
@@ -55,9 +61,7 @@ public final class SqlArrays {
 
   /** These elements, starting where the other array does. */
   public static List<?> startingAs(List<?> other, List<?> elements) {
-    return other instanceof ZeroBased && !elements.isEmpty() && !isSubArray(elements.getFirst())
-        ? new ZeroBased(elements)
-        : of(elements);
+    return startingAt(lowerBound(other), elements);
   }
 
   /** Call it before making this many elements out of a text. It may wait for memory, or throw. */
@@ -83,6 +87,34 @@ public final class SqlArrays {
       level = list.getFirst();
     }
     return lengths;
+  }
+
+  /** The first subscript of each dimension. */
+  public static List<Integer> lowerBounds(List<?> array) {
+    List<Integer> bounds = new ArrayList<>();
+    Object level = array;
+    while (isSubArray(level) && level instanceof List<?> list && !list.isEmpty()) {
+      bounds.add(lowerBound(list));
+      level = list.getFirst();
+    }
+    return bounds;
+  }
+
+  /** As in {@code [1:2][0:3]}. */
+  public static String boundsText(List<?> array) {
+    List<Integer> lengths = dimensions(array);
+    List<Integer> starts = lowerBounds(array);
+    return IntStream.range(0, lengths.size())
+        .mapToObj(i -> "[" + starts.get(i) + ":" + (starts.get(i) + lengths.get(i) - 1) + "]")
+        .collect(Collectors.joining());
+  }
+
+  /** The same elements, with every dimension starting at 1. */
+  public static List<?> renumbered(List<?> array) {
+    return of(
+        array.isEmpty() || !isSubArray(array.getFirst())
+            ? array
+            : array.stream().map(row -> renumbered((List<?>) row)).toList());
   }
 
   /** Every element, in storage order. */
@@ -119,7 +151,13 @@ public final class SqlArrays {
     for (Object row : rows) {
       shapes.add(row == null ? List.of() : dimensions((List<?>) row));
     }
-    if (shapes.size() > 1) {
+    if (shapes.size() > 1
+        || rows.stream()
+                .filter(Objects::nonNull)
+                .map(row -> lowerBounds((List<?>) row))
+                .distinct()
+                .count()
+            > 1) {
       throw new SqlException(
           SqlState.ARRAY_SUBSCRIPT_ERROR,
           "multidimensional arrays must have array expressions with matching dimensions");

@@ -100,7 +100,7 @@ public final class Types {
 
   public static TypeCodec codec(SqlType type) {
     if (type.array()) {
-      return new ArrayCodec(type, codec(type.element()));
+      return new ArrayCodec(type, codec(type.element()), oid(type.element()));
     }
     return type.hasModifier() || type.kind() == TypeKind.ENUM
         ? newCodec(type.plain())

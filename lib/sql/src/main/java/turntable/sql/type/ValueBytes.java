@@ -9,7 +9,6 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,9 @@ public final class ValueBytes {
     INTERVAL,
     LIST,
     RECORD,
-    SHORT_DECIMAL
+    SHORT_DECIMAL,
+    ZERO_BASED_LIST,
+    RECORD_WITH_IDS
   }
 
   private static final List<Tag> TAGS = List.of(Tag.values());
@@ -69,15 +70,21 @@ public final class ValueBytes {
         out.writeLong(interval.micros());
       }
       case RowValue record -> {
-        tagged(out, Tag.RECORD).writeInt(record.size());
+        tagged(out, record.ids().isEmpty() ? Tag.RECORD : Tag.RECORD_WITH_IDS)
+            .writeInt(record.size());
         for (int i = 0; i < record.size(); i++) {
           writeBytes(out, record.names().get(i).getBytes(UTF_8));
           writeType(out, record.types().get(i));
           write(out, record.get(i));
         }
+        for (RowValue.TypeIds ids : record.ids()) {
+          out.writeInt(ids.type());
+          out.writeInt(ids.element());
+        }
       }
       case List<?> list -> {
-        tagged(out, Tag.LIST).writeInt(list.size());
+        tagged(out, SqlArrays.lowerBound(list) == 0 ? Tag.ZERO_BASED_LIST : Tag.LIST)
+            .writeInt(list.size());
         for (Object element : list) {
           write(out, element);
         }
@@ -99,15 +106,19 @@ public final class ValueBytes {
       case SHORT_DECIMAL -> BigDecimal.valueOf(in.getLong(), in.getInt());
       case UUID -> new UUID(in.getLong(), in.getLong());
       case INTERVAL -> new Interval(in.getInt(), in.getInt(), in.getLong());
-      case RECORD -> readRecord(in);
-      case LIST -> {
-        @Nullable Object[] elements = new Object[in.getInt()];
-        for (int i = 0; i < elements.length; i++) {
-          elements[i] = read(in);
-        }
-        yield Collections.unmodifiableList(Arrays.asList(elements));
-      }
+      case RECORD -> readRecord(in, false);
+      case RECORD_WITH_IDS -> readRecord(in, true);
+      case LIST -> readList(in, 1);
+      case ZERO_BASED_LIST -> readList(in, 0);
     };
+  }
+
+  private static List<?> readList(ByteBuffer in, int lowerBound) {
+    @Nullable Object[] elements = new Object[in.getInt()];
+    for (int i = 0; i < elements.length; i++) {
+      elements[i] = read(in);
+    }
+    return SqlArrays.startingAt(lowerBound, Arrays.asList(elements));
   }
 
   private static void writeType(DataOutput out, SqlType type) throws IOException {
@@ -120,7 +131,7 @@ public final class ValueBytes {
     out.writeBoolean(type.array());
   }
 
-  private static RowValue readRecord(ByteBuffer in) {
+  private static RowValue readRecord(ByteBuffer in, boolean withIds) {
     List<String> names = new ArrayList<>();
     List<SqlType> types = new ArrayList<>();
     @Nullable Object[] values = new Object[in.getInt()];
@@ -133,7 +144,11 @@ public final class ValueBytes {
               : new SqlType(kind, in.getInt(), in.get() != 0));
       values[i] = read(in);
     }
-    return new RowValue(names, types, values);
+    List<RowValue.TypeIds> ids = new ArrayList<>(0);
+    while (withIds && ids.size() < values.length) {
+      ids.add(new RowValue.TypeIds(in.getInt(), in.getInt()));
+    }
+    return new RowValue(names, types, ids, values);
   }
 
   private static DataOutput tagged(DataOutput out, Tag tag) throws IOException {

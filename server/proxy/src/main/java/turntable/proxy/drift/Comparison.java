@@ -1,14 +1,21 @@
 package turntable.proxy.drift;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.engineapi.witness.Answer;
+import turntable.sql.SqlException;
+import turntable.sql.pack.FixedZone;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -20,11 +27,13 @@ import turntable.sql.plan.Ties;
 import turntable.sql.plan.Uniqueness;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /**
  * How far two right answers to a query must agree. SQL leaves open the order of ties, which rows a
- * LIMIT takes among them, and the last digits of a sum of floats.
+ * LIMIT takes among them, the last digits of a sum of floats, and some {@link Spellings}.
  *
  * @param sameRows whether the rows are fixed, in some order
  * @param sameCount whether at least their number is
@@ -32,22 +41,28 @@ import turntable.sql.type.TypeKind;
  *     be avoided
  * @param ordered the columns whose values must come in the same order
  * @param floats the columns that may differ by rounding
+ * @param respelled the columns that may show equal values differently
  */
 record Comparison(
     boolean sameRows,
     boolean sameCount,
     boolean sameErrors,
     List<Integer> ordered,
-    Set<Integer> floats) {
+    Set<Integer> floats,
+    List<SqlType> types,
+    List<Integer> respelled) {
   private static final double FLOAT_TOLERANCE = 1e-9;
   private static final double REAL_TOLERANCE = 1e-4;
   private static final int ROWS_SHOWN = 10;
+
+  private static final Comparison NONE =
+      new Comparison(false, false, false, List.of(), Set.of(), List.of(), List.of());
 
   /** The first rows on which two answers differ. */
   record Difference(List<String> expected, List<String> actual) {}
 
   static Comparison of(Plan query, List<Source> sources) {
-    return of(query, sources, new Ties(sources)::arePickedBy, false);
+    return of(query, sources, new Ties(sources)::arePickedBy, false).inAnySpelling(query);
   }
 
   /** For expected answers that come from {@link OrderedLists#stoppingAtTies}. */
@@ -83,7 +98,7 @@ record Comparison(
             && (open.isEmpty() || open.getFirst().equals(top))
             && (sumsInOrder || onlyPassedOn(sums, parts));
     if (!steady) {
-      return new Comparison(false, false, false, List.of(), floats);
+      return NONE;
     }
     List<Integer> all = IntStream.range(0, query.output().size()).boxed().toList();
     if (!sums.isEmpty()) {
@@ -97,7 +112,25 @@ record Comparison(
         true,
         evaluatesEverything(parts),
         uniqueness.fullyOrdered(query) ? all : sortedColumns(query, outputs),
-        floats);
+        floats,
+        Plans.types(query.output()),
+        List.of());
+  }
+
+  /** For tables on which the query may have to choose among equal values. */
+  Comparison inAnySpelling(Plan query) {
+    Spellings spellings = new Spellings(query);
+    List<Column> output = query.output();
+    List<Integer> open =
+        IntStream.range(0, output.size())
+            .filter(i -> spellings.isOpen(output.get(i)))
+            .boxed()
+            .toList();
+    // A record's text cannot be read back.
+    return spellings.changeValues()
+            || open.stream().anyMatch(i -> output.get(i).type().kind() == TypeKind.RECORD)
+        ? NONE
+        : new Comparison(sameRows, sameCount, sameErrors, ordered, floats, types, open);
   }
 
   /**
@@ -224,11 +257,51 @@ record Comparison(
         IntStream.range(0, expected.rows().isEmpty() ? 0 : expected.rows().getFirst().size())
             .boxed()
             .toList();
-    return firstDifference(expected, actual, ordered, ordered.size() < all.size())
-        .or(() ->
-            sameRows
-                ? firstDifference(sorted(expected, all), sorted(actual, all), all, false)
-                : Optional.empty());
+    // Sort keys that tie may be spelled differently.
+    List<Answer> inOrder = spelledAlike(List.of(expected, actual), ordered);
+    return firstDifference(inOrder.getFirst(), inOrder.getLast(), ordered)
+        .or(() -> {
+          List<Answer> rows = spelledAlike(List.of(expected, actual), respelled);
+          return sameRows
+              ? firstDifference(sorted(rows.getFirst(), all), sorted(rows.getLast(), all), all)
+              : Optional.empty();
+        });
+  }
+
+  /** In these columns, equal values get the text of the first of them. */
+  private List<Answer> spelledAlike(List<Answer> answers, List<Integer> columns) {
+    Map<Integer, UnaryOperator<String>> spellings = new HashMap<>();
+    for (int column : columns) {
+      if (Spellings.vary(types.get(column))) {
+        spellings.put(column, firstSpelling(Types.codec(types.get(column).unmodified())));
+      }
+    }
+    return spellings.isEmpty()
+        ? answers
+        : answers.stream()
+            .map(answer ->
+                Answer.of(answer.rows().stream().map(row -> changed(row, spellings)).toList()))
+            .toList();
+  }
+
+  private static List<String> changed(
+      List<String> row, Map<Integer, UnaryOperator<String>> changes) {
+    List<String> texts = new ArrayList<>(row);
+    changes.forEach((column, change) -> texts.set(column, change.apply(row.get(column))));
+    return texts;
+  }
+
+  private static UnaryOperator<String> firstSpelling(TypeCodec codec) {
+    Map<Object, String> seen = new TreeMap<>(codec::compare);
+    return text -> {
+      try {
+        return text.equals(Answer.NULL)
+            ? text
+            : seen.computeIfAbsent(codec.fromText(text, FixedZone.UTC), _ -> text);
+      } catch (SqlException _) {
+        return text;
+      }
+    };
   }
 
   /** Whether it is rows, or an error that some rows cause and others do not. */
@@ -254,7 +327,7 @@ record Comparison(
   }
 
   private Optional<Difference> firstDifference(
-      Answer expected, Answer actual, List<Integer> columns, boolean tiesMayMix) {
+      Answer expected, Answer actual, List<Integer> columns) {
     int common = Math.min(expected.rows().size(), actual.rows().size());
     int row =
         IntStream.range(0, common)
@@ -264,8 +337,7 @@ record Comparison(
                         !same(
                             expected.rows().get(at).get(column),
                             actual.rows().get(at).get(column),
-                            column,
-                            tiesMayMix)))
+                            column)))
             .findFirst()
             .orElse(common);
     return row == common && expected.rows().size() == actual.rows().size()
@@ -273,9 +345,8 @@ record Comparison(
         : Optional.of(new Difference(show(expected, row), show(actual, row)));
   }
 
-  /** Sort keys that tie may be written differently, as 1.0 and 1.00 are. */
-  private boolean same(String expected, String actual, int column, boolean tiesMayMix) {
-    if (expected.equals(actual) || !(floats.contains(column) || tiesMayMix)) {
+  private boolean same(String expected, String actual, int column) {
+    if (expected.equals(actual) || !floats.contains(column)) {
       return expected.equals(actual);
     }
     try {
@@ -283,9 +354,8 @@ record Comparison(
       double other = Double.parseDouble(actual);
       boolean fitsReal = Float.toString((float) one).length() >= expected.length();
       return one == other
-          || (floats.contains(column)
-              && Math.abs(one - other)
-                  <= (fitsReal ? REAL_TOLERANCE : FLOAT_TOLERANCE) * Math.max(1, Math.abs(one)));
+          || Math.abs(one - other)
+              <= (fitsReal ? REAL_TOLERANCE : FLOAT_TOLERANCE) * Math.max(1, Math.abs(one));
     } catch (NumberFormatException _) {
       return false;
     }

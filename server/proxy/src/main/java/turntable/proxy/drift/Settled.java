@@ -27,7 +27,12 @@ final class Settled {
 
   static BoundStatement in(BoundStatement statement) {
     return statement.with(
-        statement.program().map(query -> settle(MadeUpDraws.in(query))), statement.parameters());
+        statement.program().map(query -> settle(inOneSpelling(MadeUpDraws.in(query)))),
+        statement.parameters());
+  }
+
+  private static Plan inOneSpelling(Plan query) {
+    return new Spellings(query).changeValues() ? SpellingChoices.settled(query) : query;
   }
 
   private static Plan settle(Plan written) {

@@ -106,7 +106,7 @@ final class WitnessRuns {
     List<Comparison> comparisons = compared.apply(trial);
     return onEachBuild
         .apply(new Trial.Request(rewritten, trial))
-        .allMatch(actual -> agree(trial, comparisons, expected, actual));
+        .allMatch(actual -> agree(program.queries(), trial, comparisons, expected, actual));
   }
 
   /** Whether every round failed, was stopped, or answered as if the tables were empty. */
@@ -136,12 +136,23 @@ final class WitnessRuns {
   }
 
   private boolean agree(
-      Trial trial, List<Comparison> comparisons, List<Answer> expected, List<Answer> actual) {
+      List<Plan> queries,
+      Trial trial,
+      List<Comparison> comparisons,
+      List<Answer> expected,
+      List<Answer> actual) {
     for (int i = 0; i < expected.size(); i++) {
+      Plan query = queries.get(i / trial.rounds().size());
+      Trial.Round round = trial.rounds().get(i % trial.rounds().size());
       Optional<Comparison.Difference> difference =
           comparisons.get(i).difference(expected.get(i), actual.get(i));
+      if (difference.isPresent()
+          && choosesSpelling(query, new Trial(List.of(round), trial.zone(), trial.time()))) {
+        inDoubt = true;
+        difference =
+            comparisons.get(i).inAnySpelling(query).difference(expected.get(i), actual.get(i));
+      }
       if (difference.isPresent()) {
-        Trial.Round round = trial.rounds().get(i % trial.rounds().size());
         findings.report(
             watch,
             example,
@@ -154,5 +165,14 @@ final class WitnessRuns {
       inDoubt |= !comparisons.get(i).sameRows() && !expected.get(i).equals(actual.get(i));
     }
     return true;
+  }
+
+  private boolean choosesSpelling(Plan query, Trial round) {
+    return new Spellings(query).areChosen()
+        && !round
+            .run(new Program.Read<>(SpellingChoices.stopping(query)), bound.sources(), zone)
+            .answers()
+            .getFirst()
+            .whole();
   }
 }

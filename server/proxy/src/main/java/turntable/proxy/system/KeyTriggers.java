@@ -13,7 +13,6 @@ import turntable.metadata.Link;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.KeyRules;
 import turntable.sql.schema.StoredObject.KeyEnd;
-import turntable.sql.type.SqlArrays;
 
 /** pg_trigger: the four triggers by which PostgreSQL would enforce each foreign key. */
 final class KeyTriggers {
@@ -90,7 +89,7 @@ final class KeyTriggers {
         .with("tgtype", t -> TYPES.get(t.place()))
         .with("tgenabled", t -> t.own().enforced() ? 'O' : 'D')
         .constant("tgisinternal", true)
-        .constant("tgattr", SqlArrays.vector(List.of()))
+        .constant("tgattr", List.of())
         .constant("tgargs", new byte[0])
         .with("tgconstrrelid", t -> t.other().tableId())
         .with(

@@ -14,7 +14,6 @@ import turntable.metadata.PartitionTree;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
-import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
@@ -46,9 +45,7 @@ final class PartitionCatalogs {
             .with("partnatts", item -> requireNonNull(item.partitioning()).columnIds().size())
             .with(
                 "partattrs",
-                item ->
-                    SqlArrays.vector(
-                        RelationCatalogs.longs(requireNonNull(item.partitioning()).columnIds())))
+                item -> RelationCatalogs.longs(requireNonNull(item.partitioning()).columnIds()))
             .with(
                 "partdefid",
                 (item, directory) ->

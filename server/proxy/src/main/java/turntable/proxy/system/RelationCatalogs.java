@@ -13,7 +13,6 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
-import turntable.sql.type.SqlArrays;
 import turntable.sql.type.Types;
 
 /** The tables and views of pg_catalog that describe schemas, relations and their parts. */
@@ -208,23 +207,21 @@ final class RelationCatalogs {
         .with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
         .with("indisprimary", r -> index(r).kind() == IndexKind.PRIMARY_KEY)
         .constant("indimmediate indisvalid indisready indislive", true)
-        .with("indkey", r -> SqlArrays.vector(longs(r.indexedIds())))
+        .with("indkey", r -> longs(r.indexedIds()))
         .with(
             "indcollation",
             r ->
-                SqlArrays.vector(
-                    r.columns().stream()
-                        .limit(index(r).columnIds().size())
-                        .map(column -> TypeCatalogs.collation(column.type()))
-                        .toList()))
-        .with("indclass", r -> SqlArrays.vector(OperatorClasses.of(r)))
+                r.columns().stream()
+                    .limit(index(r).columnIds().size())
+                    .map(column -> TypeCatalogs.collation(column.type()))
+                    .toList())
+        .with("indclass", r -> OperatorClasses.of(r))
         .with(
             "indoption",
             r ->
-                SqlArrays.vector(
-                    r.shape().keys().stream()
-                        .map(key -> (key.descending() ? 1L : 0L) + (key.nullsFirst() ? 2L : 0L))
-                        .toList()))
+                r.shape().keys().stream()
+                    .map(key -> (key.descending() ? 1L : 0L) + (key.nullsFirst() ? 2L : 0L))
+                    .toList())
         .with("indexprs", (r, directory) -> new IndexText(r, false, directory).expressions())
         .with("indpred", (r, directory) -> new IndexText(r, false, directory).condition());
   }

@@ -19,6 +19,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NonFinite;
+import turntable.sql.type.SqlArrays;
 
 /** Values as bytes that say their own form, so they can be read under any later definition. */
 public final class Values {
@@ -87,6 +88,7 @@ public final class Values {
               .writeInt(span.months())
               .writeInt(span.days())
               .writeLong(span.micros());
+      case List<?> list when SqlArrays.lowerBound(list) != 1 -> throw SqlArrays.unusualLowerBound();
       case List<?> list -> {
         writeSigned(list.size(), out.writeByte(LIST));
         list.forEach(element -> write(element, out));

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import turntable.demo.FaultyEngineB;
@@ -218,6 +219,62 @@ class GuardTest {
     assertThat(outcome).doesNotContain("error");
     assertThat(owner()).isEqualTo("b");
     assertThat(answer("SELECT id FROM @ ORDER BY id").lines()).containsExactly("100001", "100002");
+  }
+
+  /** Engine B is made to read the rows backward, which SQL allows. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT wait, count(*) FROM @ GROUP BY wait",
+        "SELECT wait::text, count(*) FROM @ GROUP BY wait",
+        "SELECT DISTINCT rate FROM @",
+        "SELECT wait FROM @ ORDER BY wait",
+        "SELECT wait, cents FROM @ ORDER BY wait",
+        "SELECT max(wait), min(rate) * 2 FROM @",
+        "SELECT max(wait) OVER () FROM @",
+        "SELECT (SELECT max(rate) FROM @)::text",
+        "SELECT array_agg(wait ORDER BY wait), sum(DISTINCT rate) FROM @",
+        "SELECT wait FROM @ UNION SELECT wait FROM @",
+        "WITH w AS MATERIALIZED (SELECT DISTINCT wait FROM @) SELECT extract(day FROM a.wait) FROM w a, w b",
+        "SELECT DISTINCT ROW(wait), jsonb_build_array(rate) FROM @"
+      })
+  void enginesMayShowEitherOfTwoEqualValues(String query) {
+    addEqualValues();
+    ENGINE_B.plant(
+        "FROM (t[0-9]+) ", "FROM (SELECT * FROM $1 ORDER BY id DESC LIMIT 9999) ", false);
+    assertThat(answer(query)).doesNotContain("error");
+    assertThat(ENGINE_B.edits()).isPositive();
+    verify();
+    assertThat(answer(query)).doesNotContain("error");
+    assertThat(finders()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SELECT wait, max(cents) FROM @ GROUP BY wait; max\\(; min(; false",
+        "SELECT wait, max(cents) FROM @ GROUP BY wait; max\\(; min(; true",
+        "SELECT wait::text, max(cents) FROM @ GROUP BY wait; max\\(; min(; false",
+        "SELECT w::text, c FROM (SELECT wait w, cents + 5 c FROM @ UNION SELECT wait, 0 FROM @) s; cents \\+; cents -; false",
+        "SELECT max(wait) FROM @; max\\(; min(; false",
+        "SELECT max(cents * 1.5)::text FROM @; max\\(; min(; true",
+        "SELECT max(rate * 1.5) FROM @; 1\\.5; 1.50; false"
+      })
+  void equalValuesExcuseNothingElse(String query, String right, String wrong, boolean hidden) {
+    addEqualValues();
+    if (hidden) {
+      verify();
+    }
+    ENGINE_B.plant(right, wrong, hidden);
+    answer(query);
+    assertThat(finders()).isEqualTo(hidden ? "verify" : "witness");
+  }
+
+  private void addEqualValues() {
+    answer("ALTER TABLE @ ADD wait interval, ADD rate numeric");
+    answer("UPDATE @ SET wait = '1 day', rate = 1.0 WHERE id = 1");
+    answer("UPDATE @ SET wait = '24 hours', rate = 1.00 WHERE id = 2");
   }
 
   @Test
