@@ -3,6 +3,8 @@ package turntable.catalog.raft;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +41,14 @@ final class Elections {
   /** An operator's consent to lose data lapses after 30 s. */
   private static final int CONSENT_TICKS = 600;
 
+  /** More elections than the members left out of a forced recovery can have held unseen. */
+  private static final int TERM_LEAP = 1 << 16;
+
+  /** Terms that count seconds from here last until 2083, and then still leave room to go on. */
+  private static final Instant FIRST_DATED_TERM = Instant.parse("2020-01-01T00:00:00Z");
+
+  private static final int LAST_DATED_TERM = 2_000_000_000;
+
   private static final Comparator<Standing> NEWEST_LOG =
       Comparator.comparingInt(Standing::lastTerm)
           .thenComparingLong(Standing::lastIndex)
@@ -58,6 +68,7 @@ final class Elections {
   private int suspectTerm;
   private List<Address> absent = List.of();
   private long consentUntilTick;
+  private int termAfterLoss;
 
   Elections(RaftNodeImpl node, TickClock clock, Suspicion suspicion, RandomGenerator random) {
     this.node = node;
@@ -133,8 +144,15 @@ final class Elections {
     }
   }
 
-  void acceptLoss(List<Address> members) {
+  /**
+   * No one here may know the last term of those left out. Their entries must neither match nor
+   * outrank what is committed from now on, so the term leaps. The date outranks a leap of their
+   * own.
+   */
+  void acceptLoss(List<Address> members, Instant now) {
     absent = members;
+    long dated = FIRST_DATED_TERM.until(now, ChronoUnit.SECONDS);
+    termAfterLoss = Math.max(state.term() + TERM_LEAP, Math.clamp(dated, 0, LAST_DATED_TERM));
     consentUntilTick = ticks + CONSENT_TICKS;
   }
 
@@ -174,7 +192,7 @@ final class Elections {
     } else if (++suspectTicks >= RECOVERY_TICKS
         && mayLead()
         && Collections.max(present, NEWEST_LOG).equals(self)) {
-      node.toFollower(highestTerm(others));
+      node.toFollower(Math.max(highestTerm(others), consented ? termAfterLoss : 0));
       if (self.members().equals(List.of(self.address()))) {
         node.toSingletonLeader();
       } else {

@@ -10,6 +10,7 @@ import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftTerm;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -372,7 +373,8 @@ public final class Replica {
   }
 
   public void acceptLoss(List<Address> absent) {
-    thread.post(() -> elections.acceptLoss(absent));
+    thread.post(() ->
+        elections.acceptLoss(absent, Instant.ofEpochMilli(thread.scheduler().wallClockMillis())));
   }
 
   public CompletableFuture<Reply> changeMembers(Address subject, boolean add) {

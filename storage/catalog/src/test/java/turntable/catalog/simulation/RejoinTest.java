@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.Commits;
 import turntable.catalog.api.Catalog;
@@ -217,6 +219,37 @@ class RejoinTest {
     leader.process().thaw();
     assertThat(read(bystander).tables()).isEmpty();
     assertThat(crashes).singleElement().asString().contains("forced recovery");
+  }
+
+  /** Only the member left out knows that the other two went on, and in which term. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsCommittedAfterAForcedRecoveryOutranksWhatWasGivenUp(boolean allRestart) {
+    leader.process().kill();
+    for (int i = 0; i < 3; i++) {
+      assertThat(write(writer)).isInstanceOf(Committed.class);
+    }
+    other.process().kill();
+    forgetful.replaceDisk(new SimulatedDisk());
+    forgetful.startIfDown();
+    leader.startIfDown();
+    world.runFor(LONG);
+    CatalogClient operator = client(new Address("operator", 1));
+    assertThat(finish(operator.administration().recoverWithout(List.of(other.address), deadline())))
+        .isNotNull();
+    assertThat(write(operator)).isInstanceOf(Committed.class);
+    if (allRestart) {
+      members.forEach(this::restart);
+    } else {
+      other.startIfDown();
+      world.runFor(LONG);
+      while (!other.leads()) {
+        restart(leader.leads() ? leader : forgetful);
+        world.runFor(LONG);
+      }
+    }
+    world.runFor(LONG);
+    assertThat(finish(operator.allTables(deadline())).tables()).containsOnlyKeys(1L, tables);
   }
 
   @Test
