@@ -8,4 +8,4 @@
 
 **Test.** `cases/small-statements.txt`.
 
-Found by: a developer, with PostgreSQL's regression scripts.
+Found by: a developer.

@@ -11,4 +11,4 @@ at the fetch gets the present labels from `NewestLabels`.
 
 **Test.** The last two cases of cursors in `cases/new-labels.txt`.
 
-Found by: a developer, comparing cursors with PostgreSQL's.
+Found by: a developer.

@@ -10,4 +10,4 @@
 
 **Test.** `cases/sequences.txt`.
 
-Found by: a developer, comparing sequences with PostgreSQL's.
+Found by: a developer.

@@ -5,9 +5,13 @@
 **Cause.** A rename followed only what it saw, and neither schemas nor defaults had claims.
 
 **Fix.** A default claims what it names. A definition requires its schemas to keep their names, and a schema's rename requires that nothing under it is newer.
-The later commit gets `40001`, where PostgreSQL commits both; a statement on its own is run again. Objects that were stranded before are not mended.
+The later commit gets `40001`, where PostgreSQL commits both; a statement on its own is run again.
 
 **Test.** `RenameRacesTest`.
+
+**What was stranded before** is mended by a proxy that starts (`StrandedNames`). Views, partitions and types have ids, so they are exact. A default has only a name: one that
+means nothing gets the table's own sequence of that name, or, if its schema has gone, the only such sequence. One whose sequence was itself renamed gives `42P01` until it is set again, and one
+whose name has been given to another sequence cannot be told from one that means it. Test: `StoredTextsTest`.
 
 **An independent try** held: 20 races in both orders stranded nothing.
 

@@ -12,6 +12,7 @@ import turntable.net.Deadline;
 import turntable.proxy.ddl.BareNames;
 import turntable.proxy.ddl.Indexes;
 import turntable.proxy.ddl.MissingIndexes;
+import turntable.proxy.ddl.StrandedNames;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.session.Services;
@@ -22,8 +23,8 @@ import turntable.sql.schema.StoredObject;
 
 /**
  * Gives definitions of older formats what they lack: the list of indexes, the schemas of names in
- * strings, and partitions' names for indexes. A proxy does this before it takes clients, so that no
- * transaction sees a definition change. Proxies may race to do it.
+ * strings, renames that they missed, and partitions' names for indexes. A proxy does this before it
+ * takes clients, so that no transaction sees a definition change. Proxies may race to do it.
  */
 final class OldDefinitions {
   private static final int TABLES_PER_COMMIT = 200;
@@ -44,6 +45,9 @@ final class OldDefinitions {
               .toList();
       if (changes.isEmpty()) {
         changes = missingIndexes(entries, services, deadline);
+      }
+      if (changes.isEmpty()) {
+        changes = StrandedNames.ofType(entries);
       }
       if (changes.isEmpty()) {
         return;
@@ -86,15 +90,11 @@ final class OldDefinitions {
   }
 
   private static @Nullable EntryChange change(Item item, Entries entries, Services services) {
-    StoredObject.Rel rel = new BareNames(item, entries, services.system()).tied();
+    StoredObject.Rel rel =
+        StrandedNames.mended(item, new BareNames(item, entries, services.system()).tied(), entries);
     if (rel.definition() instanceof Definition.Table table && table.indexes().isEmpty()) {
       rel = rel.with(table.withIndexes(Indexes.declared(item, entries)));
     }
-    Entry old = item.entry();
-    return rel.equals(item.rel())
-        ? null
-        : new EntryChange.Replace(
-            new Entry(old.name(), old.id(), old.kind(), old.definedAt(), rel.toBytes()),
-            old.definedAt());
+    return rel.equals(item.rel()) ? null : StrandedNames.replacing(item, rel);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -100,6 +101,12 @@ final class ChangedRows {
 
   /** PostgreSQL tests constraints in the order of their names, and before it computes indexes. */
   @Nullable Plan violations() {
+    for (Definition.Key key : target.table().uniqueKeys()) {
+      SqlException refusal = RowExpression.refusalOf(key.index(), target.table());
+      if (refusal != null) {
+        throw refusal.with('H', "Drop the index \"" + key.name() + "\", which has this in it.");
+      }
+    }
     if (target.table().checks().isEmpty()) {
       return null;
     }

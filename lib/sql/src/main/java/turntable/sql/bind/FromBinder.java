@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.SessionFunction;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Column;
@@ -151,6 +153,12 @@ final class FromBinder {
       }
       case Definition.View view -> {
         Plan plan = viewQuery(relation, binding);
+        if (view.partition() == null && plan.output().size() != view.columns().size()) {
+          throw new SqlException(
+                  SqlState.INVALID_OBJECT_DEFINITION,
+                  "the query of view \"" + relation.name() + "\" no longer has the view's columns")
+              .with('H', "Drop the view, and make it again.");
+        }
         if (view.partition() != null) {
           noteKey(
               WriteTarget.definition(WriteTarget.tableOf(relation, binding)),

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
@@ -41,6 +42,23 @@ public record RowExpression(
   /** Binds stored text. Each column that it reads has its place in the table as its id. */
   public static Expr overPlaces(String text, boolean condition, Definition.Table table) {
     return overPlaces(Parser.parseExpression(text), condition, new Relation(0, "", "", table));
+  }
+
+  /** Why a stored index's texts cannot be bound, or null if they can. */
+  public static @Nullable SqlException refusalOf(Definition.Index index, Definition.Table table) {
+    try {
+      index.parts().stream()
+          .flatMap(part -> Stream.ofNullable(part.expression()))
+          .forEach(text -> overPlaces(text, false, table));
+      Stream.ofNullable(index.where()).forEach(text -> overPlaces(text, true, table));
+      return null;
+    } catch (SqlException refusal) {
+      if (!refusal.state().code().matches("(0A|42).*")) {
+        // It may bind at the next try.
+        throw refusal;
+      }
+      return refusal;
+    }
   }
 
   static Expr overPlaces(Expression written, boolean condition, Relation table) {

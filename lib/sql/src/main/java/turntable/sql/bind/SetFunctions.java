@@ -129,7 +129,9 @@ final class SetFunctions {
     String function = SelectList.label(item.calls().getFirst());
     FromItem.Alias alias =
         item.alias() != null ? item.alias() : new FromItem.Alias(function, List.of());
-    if (plan.output().stream().map(Column::type).anyMatch(CompositeBinder::isRecord)) {
+    // An older view was made with one column for each record, and must keep its columns.
+    if (plan.output().stream().map(Column::type).anyMatch(CompositeBinder::isRecord)
+        && !binding.slots().inOlderView()) {
       return spread(plan, alias, scope);
     }
     List<Field> fields = Field.of(plan.output());

@@ -191,6 +191,13 @@ final class Slots {
     return !openViews.isEmpty();
   }
 
+  /** Whether the text at hand is that of a stored view from before needs were recorded. */
+  boolean inOlderView() {
+    return inView()
+        && openViews.getLast().id() != 0
+        && seenByView().stream().anyMatch(read -> read.needs() == null);
+  }
+
   /** The relation that the statement reads, and whose row type this is. */
   @Nullable Relation relationOf(SqlType type) {
     return type.named() instanceof NamedType.Row row ? dependencies.get(row.entryId()) : null;

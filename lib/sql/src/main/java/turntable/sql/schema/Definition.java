@@ -112,7 +112,7 @@ public sealed interface Definition {
       String presentSchema,
       String presentName,
       @Since(4) @Nullable Needs needs) {
-    public Dependency with(Needs found) {
+    public Dependency with(@Nullable Needs found) {
       return new Dependency(id, schema, name, columns, presentSchema, presentName, found);
     }
 

@@ -177,7 +177,12 @@ public final class BareNames {
           listing(view, Stream.concat(view.dependencies().stream(), candidates.stream()).toList());
       return candidates.isEmpty()
           ? view
-          : listing(view, ViewNeeds.of(new Relation(item.id(), home, item.name(), all), names));
+          : listing(
+              view,
+              ViewNeeds.of(new Relation(item.id(), home, item.name(), all), names).stream()
+                  // Without needs, it is still known for an older view.
+                  .map(read -> read.with(null))
+                  .toList());
     } catch (SqlException _) {
       return view;
     }

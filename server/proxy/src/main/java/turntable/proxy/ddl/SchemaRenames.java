@@ -1,6 +1,5 @@
 package turntable.proxy.ddl;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -9,7 +8,6 @@ import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.sql.parse.Identifiers;
-import turntable.sql.parse.RelationLiterals;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 
@@ -24,59 +22,23 @@ public record SchemaRenames(Map<String, String> names) {
     if (names.isEmpty() || !(object instanceof StoredObject.Rel rel)) {
       return object;
     }
-    StoredObject.Rel changed = rel;
-    if (rel.definition() instanceof Definition.Table table) {
-      changed =
-          rel.with(
-              new Definition.Table(
-                  inDefaults(table.columns()),
-                  table.primaryKey(),
-                  table.uniqueKeys(),
-                  table.checks().stream()
-                      .map(check -> check.withExpression(inText(check.expression())))
-                      .toList(),
-                  table.nextColumnId(),
-                  table.indexes()));
-    }
-    Definition.View view = rel.view();
-    return view == null
-        ? changed
-        : changed.withView(
-            new Definition.View(
-                view.query(),
-                view.searchPath(),
-                inDefaults(view.columns()),
-                view.dependencies().stream()
-                    .map(read -> read.movedTo(of(read.presentSchema()), read.presentName()))
-                    .toList(),
-                view.partition(),
-                view.keys()));
+    return new Renames(
+            read -> read.movedTo(of(read.presentSchema()), read.presentName()), this::inLiteral)
+        .applyTo(rel);
   }
 
   private String of(String schema) {
     return names.getOrDefault(schema, schema);
   }
 
-  private List<Definition.TableColumn> inDefaults(List<Definition.TableColumn> columns) {
-    return columns.stream()
-        .map(column ->
-            column.defaultExpression() == null
-                ? column
-                : column.withDefault(inText(column.defaultExpression()), column.identity()))
-        .toList();
-  }
-
-  private String inText(String text) {
-    Map<String, String> moved = new HashMap<>();
-    for (String literal : RelationLiterals.in(text)) {
-      names.forEach((from, to) -> {
-        String prefix = Identifiers.quote(from) + '.';
-        if (literal.startsWith(prefix)) {
-          moved.put(literal, Identifiers.quote(to) + '.' + literal.substring(prefix.length()));
-        }
-      });
+  private String inLiteral(String name) {
+    for (Map.Entry<String, String> each : names.entrySet()) {
+      String prefix = Identifiers.quote(each.getKey()) + '.';
+      if (name.startsWith(prefix)) {
+        return Identifiers.quote(each.getValue()) + '.' + name.substring(prefix.length());
+      }
     }
-    return moved.isEmpty() ? text : RelationLiterals.replace(text, moved);
+    return name;
   }
 
   /** Whether it is a type, or has a copy of one that is in the schema. */

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.sql.bind.TypeMentions;
@@ -17,7 +15,6 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.Types;
 
 /**
  * Keeps the copies of an enum or a domain in step with it, in the tables, views and domains that
@@ -104,87 +101,21 @@ final class TypeUsers {
 
   /** Stores the newer form of a type, under its name, and in all that use it. */
   void redefine(Item type, NamedType.Declared newer) {
-    Change change = new Change(asWritten(), newer);
+    TypeChange change = new TypeChange(asWritten(), newer);
     editor.replace(
         type,
         Editor.relationName(
             requireNonNull(editor.entries().schema(newer.schema())).id(), newer.name()),
         type.rel().with(new Definition.Type(newer.type())));
     for (Item listed : of(type)) {
+      for (Item index : Indexes.of(listed, editor)) {
+        StoredObject followed = change.of(index.object());
+        if (listed.partition() == null && !followed.equals(index.object())) {
+          editor.replace(index, followed);
+        }
+      }
       Item user = editor.get(listed.id());
-      switch (user.rel().definition()) {
-        case Definition.Table _ -> follow(user, change);
-        case Definition.View view -> editor.replace(user, user.rel().with(change.of(view)));
-        default ->
-            editor.replace(user, user.rel().with(new Definition.Type(change.of(user.type()))));
-      }
-    }
-  }
-
-  private void follow(Item table, Change change) {
-    for (Item item : Indexes.of(table, editor)) {
-      StoredObject.Index index = Indexes.index(item);
-      String text = change.of(index.text(), Parser::parseIndexShape);
-      if (!text.equals(index.text())) {
-        editor.replace(item, index.withText(text));
-      }
-    }
-    TableDraft draft = TableDraft.of(editor, table);
-    table.table().columns().forEach(column -> draft.put(change.of(column)));
-    for (Definition.Check check : table.table().checks()) {
-      draft.removeConstraint(check.name());
-      draft.addCheck(change.of(check));
-    }
-    Item saved = draft.save();
-    if (table.view() instanceof Definition.View source) {
-      editor.replace(saved, saved.rel().withView(change.of(source)));
-    }
-  }
-
-  private record Change(Map<List<String>, SqlType> before, NamedType.Declared newer) {
-    String of(String text, Function<String, Object> parser) {
-      return TypeMentions.follow(text, parser.apply(text), before, newer);
-    }
-
-    @Nullable String ofDefault(@Nullable String text) {
-      return text == null ? null : of(text, Parser::parseExpression);
-    }
-
-    Definition.Check of(Definition.Check check) {
-      return check.withExpression(of(check.expression(), Parser::parseExpression));
-    }
-
-    SqlType of(SqlType type) {
-      if (!(type.named() instanceof NamedType.Domain domain)
-          || domain.entryId() == newer.entryId()) {
-        return type.with(newer);
-      }
-      return type.as(
-          domain
-              .withBase(of(domain.base()))
-              .withDefault(ofDefault(domain.defaultExpression()))
-              .withChecks(domain.checks().stream().map(this::of).toList()));
-    }
-
-    Definition.TableColumn of(Definition.TableColumn column) {
-      SqlType type = of(column.type());
-      byte[] missing = column.missingValue();
-      return column
-          .withType(
-              type,
-              missing == null
-                  ? null
-                  : Types.codec(type).toBinary(Types.codec(column.type()).fromBinary(missing)))
-          .withDefault(ofDefault(column.defaultExpression()), column.identity());
-    }
-
-    Definition.View of(Definition.View view) {
-      return new Definition.View(
-          of(view.query(), Parser::parseStatement),
-          view.searchPath(),
-          view.columns().stream().map(this::of).toList(),
-          view.dependencies(),
-          view.partition());
+      editor.replace(user, change.of(user.object()));
     }
   }
 

@@ -9,7 +9,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Link;
+import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
+import turntable.sql.memory.Effort;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
@@ -124,10 +126,16 @@ record ConstraintInfo(
       return columnIds;
     }
 
-    return Binder.checkConstraint(
-            Parser.parseExpression(body), table.asRelation(), directory.session().namespace())
-        .stream()
-        .map(Definition.TableColumn::id)
-        .toList();
+    try {
+      return Binder.checkConstraint(
+              Parser.parseExpression(body), table.asRelation(), directory.session().namespace())
+          .stream()
+          .map(Definition.TableColumn::id)
+          .toList();
+    } catch (SqlException error) {
+      // An older check may no longer bind, and must not take the catalogs with it.
+      Effort.rethrowIfStopped(error);
+      return List.of();
+    }
   }
 }

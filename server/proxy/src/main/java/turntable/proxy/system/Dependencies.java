@@ -7,7 +7,9 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import turntable.metadata.Link;
+import turntable.sql.SqlException;
 import turntable.sql.bind.ViewNeeds;
+import turntable.sql.memory.Effort;
 import turntable.sql.parse.RelationLiterals;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
@@ -272,9 +274,21 @@ final class Dependencies {
                       relation.id(),
                       0,
                       'i')),
-              ViewNeeds.of(relation.asView(), directory.session().namespace()).stream()
+              needsOf(relation, directory).stream()
                   .flatMap(read -> ofRule(relation, read, directory)));
     };
+  }
+
+  /** An older view that no longer binds rests on all that it lists, so that a dump has it. */
+  private static List<Definition.Dependency> needsOf(RelationInfo view, Directory directory) {
+    try {
+      return ViewNeeds.of(view.asView(), directory.session().namespace());
+    } catch (SqlException error) {
+      Effort.rethrowIfStopped(error);
+      return requireNonNull(view.view()).dependencies().stream()
+          .map(read -> read.with(new Definition.Needs(List.of(), false)))
+          .toList();
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -41,9 +42,10 @@ public final class TableIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(TableIndexes.class);
 
   /**
-   * Disowns the files of earlier releases, which could hold the wrong columns for such an index.
+   * Disowns the files of earlier releases, in which some functions had other values, and an index
+   * over a domain could hold the wrong columns.
    */
-  private static final String OVER_DOMAIN = "domain";
+  private static final String RECOMPUTED = "domain";
 
   private final List<TableIndex> all = new ArrayList<>();
 
@@ -66,7 +68,7 @@ public final class TableIndexes {
                   !other.included().isEmpty() && other.including(List.of()).equals(key.index()))
               .findFirst()
               .orElse(key.index());
-      byUniqueKey.put(identity(key), add(index, true, table, primaryKey));
+      byUniqueKey.put(identity(key), addUnique(index, table, primaryKey));
     }
     for (Definition.Index index : table.indexes()) {
       try {
@@ -83,6 +85,26 @@ public final class TableIndexes {
 
   private Column column(int field) {
     return new Column(field, "", fields.get(field).type());
+  }
+
+  /**
+   * An older key whose text is now refused holds no row, so that its table can be read and the key
+   * dropped. The binder lets no row be stored meanwhile.
+   */
+  private TableIndex addUnique(
+      Definition.Index index, Definition.Table table, List<Column> primaryKey) {
+    if (RowExpression.refusalOf(index, table) == null) {
+      return add(index, true, table, primaryKey);
+    }
+    Definition.IndexPart nothing = new Definition.IndexPart(0, "true", false, false);
+    TableIndex empty =
+        add(
+            new Definition.Index(Collections.nCopies(index.parts().size(), nothing), "false"),
+            true,
+            table,
+            primaryKey);
+    serving.remove(empty);
+    return empty;
   }
 
   private TableIndex add(
@@ -187,7 +209,10 @@ public final class TableIndexes {
     return (text == null ? "" : text.length() + ":" + text)
         + describe(Exprs.freeColumns(value))
         + ranksIn(value)
-        + (Exprs.freeColumns(value).stream().allMatch(this::hasStoredType) ? "" : OVER_DOMAIN);
+        + (Exprs.freeColumns(value).stream().allMatch(this::hasStoredType)
+                && !Exprs.any(value, Expr.Call.class::isInstance)
+            ? ""
+            : RECOMPUTED);
   }
 
   private boolean hasStoredType(Column column) {
