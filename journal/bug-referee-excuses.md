@@ -15,7 +15,11 @@ An independent check found two places that compare less than before. A reader an
 a crash has freed goes on where it may, since PostgreSQL's side has been rolled back by then. The check confirmed that this (`mayGoOnAsReader`) covers only what the contract allows, and that the
 old referee allowed the same answers even with no fault. Later statements of such a play go unjudged; `EarlierReadsTest` has that sequence. It ended 2 of 2,500 plays.
 
+**While a statement computes.** The theme `computing` holds a write between its snapshot and its first row lock, on both servers, at a sequence that another session is altering (`Gate`). The others go on meanwhile, with flips and crashes.
+
+**Races.** The rule that cancelled the later of two waiters on one table went too far: PostgreSQL keeps the queues of tables and advisory locks in order, and waiters for different keys do not meet. It now holds only for two that may want one row,
+for a lone write beside a reader of its table, and for a name that passes to another table, where PostgreSQL lets go of the old one first. Whether reordering a queue ends a deadlock was guessed from the tables, and is now read from `pg_locks`; `40P01` is then wrong.
+
 **Run.** 7,000 new seeds of the 20,000 wanted, from 1,000,000 on: 6,903 were compared to the end, and none differed.
 
-**Left.** Two holders are still excused in the second after a crash, and two different errors of a statement that takes several locks. The themes have no
-session that acts while another computes; `OneSnapshotTest` does that by hand. Calm simulated runs still avoid clean-up and joining engines.
+**Left.** Two holders are still excused in the second after a crash, and two different errors of a statement that takes several locks. Calm simulated runs still avoid clean-up and joining engines.

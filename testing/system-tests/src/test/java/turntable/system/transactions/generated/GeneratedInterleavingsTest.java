@@ -22,8 +22,16 @@ class GeneratedInterleavingsTest {
 
   @Test
   void sessionsSeeWhatTheyWouldInPostgres(@TempDir Path root) throws IOException {
+    play(root, Integer.getInteger("interleavings.count", 300), false);
+  }
+
+  @Test
+  void soTheyDoWhileAStatementIsStillComputing(@TempDir Path root) throws IOException {
+    play(root, Integer.getInteger("interleavings.count", 72), true);
+  }
+
+  private static void play(Path root, int count, boolean computing) throws IOException {
     long first = Long.getLong("interleavings.first", 0);
-    int count = Integer.getInteger("interleavings.count", 300);
     String cluster = System.getProperty("interleavings.cluster");
     // The play ends deadlocks itself, and one that it abandons must end with its connections.
     try (Postgres oracle =
@@ -38,7 +46,7 @@ class GeneratedInterleavingsTest {
           new Campaign(subject.endpoint(), oracle.endpoint(), subject.crashEngines(), AT_ONCE);
       Tally tally = new Tally();
       List<Campaign.Failure> failures =
-          campaign.run(LongStream.range(first, first + count), scripts(), tally);
+          campaign.run(LongStream.range(first, first + count), scripts(computing), tally);
       System.out.println(tally);
       campaign.shrink(failures.stream().limit(SHRUNK).toList());
 
@@ -47,7 +55,7 @@ class GeneratedInterleavingsTest {
     }
   }
 
-  private static LongFunction<Script> scripts() throws IOException {
+  private static LongFunction<Script> scripts(boolean computing) throws IOException {
     String file = System.getProperty("interleavings.script");
     if (file != null) {
       List<Script> scripts = new ArrayList<>();
@@ -58,12 +66,13 @@ class GeneratedInterleavingsTest {
       }
       return seed -> scripts.get((int) (seed % scripts.size()));
     }
-    List<String> themes = list("themes", String.join(",", Generator.THEMES.keySet()));
+    List<String> themes = new ArrayList<>(list("themes", String.join(",", Generator.THEMES.keySet())));
+    themes.remove(Generator.COMPUTING);
     List<Generator.Upset> upsets =
         list("upsets", "none,flip,flip,flip,flip,force,force,crash").stream()
             .map(name -> Generator.Upset.valueOf(name.toUpperCase(Locale.ROOT)))
             .toList();
-    return seed -> Generator.script(seed, themes, upsets);
+    return seed -> Generator.script(seed, themes, upsets, computing);
   }
 
   private static List<String> list(String property, String all) {

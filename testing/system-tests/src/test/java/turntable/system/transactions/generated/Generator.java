@@ -1,5 +1,6 @@
 package turntable.system.transactions.generated;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 /** Makes the script of one seed. */
 final class Generator {
   static final Map<String, List<String>> THEMES = Sections.of("themes.txt");
+
+  /** The theme whose statements stop at the {@link Gate}. It joins the others only on request. */
+  static final String COMPUTING = "computing";
 
   /** What comes between the steps of a script. */
   enum Upset {
@@ -56,9 +60,23 @@ final class Generator {
     }
   }
 
-  static Script script(long seed, List<String> themes, List<Upset> upsets) {
+  static Script script(long seed, List<String> themes, List<Upset> upsets, boolean computing) {
     Generator generator = new Generator(seed, themes);
+    if (computing) {
+      // Few lines at a time, or those of the other themes would hardly be drawn.
+      List<String> related =
+          requireNonNull(THEMES.get(COMPUTING)).stream()
+              .filter(line -> generator.lines.stream().anyMatch(other -> shareTable(line, other)))
+              .toList();
+      for (int i = related.isEmpty() ? 0 : generator.lines.size() / 2; i > 0; i--) {
+        generator.lines.add(generator.any(related));
+      }
+    }
     return generator.upset(generator.interleaved(), generator.any(upsets));
+  }
+
+  private static boolean shareTable(String line, String other) {
+    return !Collections.disjoint(new Statement(0, line).tables(), new Statement(0, other).tables());
   }
 
   private Script interleaved() {
@@ -73,8 +91,15 @@ final class Generator {
       sessions.add(statements);
     }
     List<Step> steps = new ArrayList<>();
+    int untilGoOn = -1;
     while (!sessions.isEmpty()) {
-      steps.add(any(sessions).remove());
+      Statement next = any(sessions).remove();
+      steps.add(next);
+      if (next.gate() != null) {
+        untilGoOn = random.nextInt(2, 10);
+      } else if (--untilGoOn == 0) {
+        steps.add(new Step.GoOn());
+      }
       sessions.removeIf(Deque::isEmpty);
     }
     return new Script(steps);
@@ -93,7 +118,8 @@ final class Generator {
     return body;
   }
 
-  private List<String> expand(String line) {
+  private List<String> expand(String written) {
+    String line = written.contains("{gate}") ? written.replace("{gate}", gate()) : written;
     boolean first = random.nextInt(5) > 0;
     Map<String, String> values =
         Map.of(
@@ -114,6 +140,12 @@ final class Generator {
                         .matcher(part)
                         .replaceAll(name -> requireNonNull(values.get(name.group(1))))))
         .toList();
+  }
+
+  /** A write that has taken long is saved at its proxy, and locks its rows in a second request. */
+  private String gate() {
+    return "(SELECT nextval('%s{n}') > 0%s)"
+        .formatted(Gate.NAME, random.nextInt(3) == 0 ? " FROM pg_sleep(0.25)" : "");
   }
 
   private String key() {

@@ -16,18 +16,18 @@ final class LockWaits implements AutoCloseable {
     link = new Link(endpoint);
   }
 
-  /** The number of transactions waiting in a schema, at some moment during this call. */
-  int count(String schema) {
+  /** The number of transactions waiting in a schema, at some moment during this call, for a relation whose name starts so. */
+  int count(String schema, String name) {
     long askedAt = System.nanoTime();
     synchronized (this) {
       if (queriedAt - askedAt < 0) {
         LockSupport.parkNanos(BETWEEN_QUERIES.toNanos());
         queriedAt = System.nanoTime();
         waiters =
-            link.run("SELECT DISTINCT table_schema, transaction_id FROM turntable.lock_waits")
+            link.run("SELECT table_schema, min(table_name) FROM turntable.lock_waits GROUP BY table_schema, transaction_id")
                 .text();
       }
-      return waiters.split("\\(" + schema + "\\|", -1).length - 1;
+      return waiters.split("\\(" + schema + "\\|" + name, -1).length - 1;
     }
   }
 

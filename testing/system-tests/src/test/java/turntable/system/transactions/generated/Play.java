@@ -1,5 +1,6 @@
 package turntable.system.transactions.generated;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -15,7 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import turntable.net.Deadline;
@@ -37,19 +38,34 @@ final class Play {
   private static final Duration BEFORE_ASKING_TURNTABLE = Duration.ofMillis(25);
   private static final Duration BEFORE_ASKING_POSTGRES = Duration.ofMillis(2);
 
+  /** False for a blocker that is only ahead in the queue of a relation or an advisory lock. */
+  private static final String HOLDS_IT =
+      """
+      NOT EXISTS (
+        SELECT FROM pg_locks w WHERE pid = waiter AND NOT granted AND locktype IN ('relation', 'advisory') AND NOT EXISTS (
+          SELECT FROM pg_locks h, (VALUES
+              ('AccessShare', '^AccessEx'), ('RowShare', '^(Access)?Ex'), ('RowExclusive', '^(ShareLock|ShareRow|(Access)?Ex)'),
+              ('ShareUpdateExclusive', '^(Share|(Access)?Ex)'), ('Share', 'Exclusive'), ('ShareRowExclusive', '^Share|Exclusive'),
+              ('Exclusive', '^(?!AccessShare)'), ('AccessExclusive', '')) c (wanted, held)
+          WHERE h.pid = blocker AND h.granted AND w.mode = wanted || 'Lock' AND h.mode ~ held
+            AND (h.relation, h.tuple, h.classid, h.objid) IS NOT DISTINCT FROM (w.relation, w.tuple, w.classid, w.objid)))
+      """;
+
   private final Script script;
   private final Session watcher;
+  private final Gate gate;
   private final List<Session> sessions;
-  private final IntSupplier listedWaiters;
+  private final ToIntFunction<String> listedWaiters;
   private final Crashes crashes;
   private final Tally tally;
   private final Referee referee;
   private final List<Step> remaining;
 
-  Play(Script script, List<Session> all, IntSupplier listedWaiters, Crashes crashes, Tally tally) {
+  Play(Script script, List<Session> all, ToIntFunction<String> listedWaiters, Crashes crashes, Tally tally) {
     this.script = script;
     this.watcher = all.getFirst();
-    this.sessions = all.subList(1, all.size());
+    this.sessions = all.subList(2, all.size());
+    this.gate = new Gate(all.get(1));
     this.listedWaiters = listedWaiters;
     this.crashes = crashes;
     this.tally = tally;
@@ -63,11 +79,17 @@ final class Play {
   Verdict run() {
     try {
       while (!remaining.isEmpty()) {
-        Step step = remaining.stream().filter(this::isDue).findFirst().orElseThrow();
+        Step step = remaining.stream().filter(this::isDue).findFirst().orElse(null);
+        if (step == null) {
+          requireNonNull(gate.held(), "every session waits");
+          goOn();
+          continue;
+        }
         remaining.remove(step);
         switch (step) {
           case Statement statement -> send(statement);
           case Step.Flip flip -> flip(flip);
+          case Step.GoOn _ -> goOn();
           case Step.Crash _ -> {
             referee.note(step);
             crashes.awaitNext();
@@ -78,6 +100,7 @@ final class Play {
           }
         }
       }
+      goOn();
       script.finalReads().forEach(this::compareFinal);
       return new Verdict.Agreed();
     } catch (Referee.Stop stop) {
@@ -104,14 +127,17 @@ final class Play {
 
   private void send(Statement statement) {
     Session session = sessionOf(statement);
-    List<Session> rivals =
-        busy(other -> !Collections.disjoint(other.statement().targets(), statement.targets()));
-    // Which of its locks a waiting statement holds so far depends on the plan.
-    if (rivals.stream().anyMatch(rival -> rival.statement().takesSeveralLocks())
+    if (statement.gate() != null) {
+      goOn();
+    }
+    if (!holdingUnknownLocks(statement).isEmpty()
         || (statement.contains("at the end") && !session.tested.inTransaction())) {
       return;
     }
     referee.note(statement);
+    if (statement.gate() != null) {
+      gate.closeFor(session, statement);
+    }
     boolean hadSnapshot = session.transaction.keepsSnapshot();
     session.send(statement);
     session.mayNotKnowOfCrash = crashes.fleetIsUnsettled();
@@ -127,12 +153,84 @@ final class Play {
     }
     settle();
     if (session.isBusy()) {
-      tally.add("waits");
-      referee.note("#   " + statement.session() + " waits");
-      if (!busy(other -> other != session && other.statement().mayRace(statement)).isEmpty()) {
-        cancel(session);
+      noteWait(session);
+    }
+    if (busy(gate::holds).stream().anyMatch(held -> held != session)) {
+      tally.add("statements beside one that computes");
+    }
+  }
+
+  /** Which of its locks a waiting statement holds so far depends on the plan. */
+  private List<Session> holdingUnknownLocks(Statement statement) {
+    return busy(other ->
+        !gate.holds(other)
+            && other.statement().takesSeveralLocks()
+            && !Collections.disjoint(other.statement().targets(), statement.targets()));
+  }
+
+  private void noteWait(Session session) {
+    if (isAtGate(session, awaitPostgres())) {
+      referee.note("#   " + session.statement().session() + " computes");
+      return;
+    }
+    tally.add("waits");
+    referee.note("#   " + session.statement().session() + " waits");
+    if (!busy(other -> other != session && mayRace(session, other)).isEmpty()) {
+      cancel(session);
+    }
+  }
+
+  /** Whether PostgreSQL leaves it to chance what two waiting statements do once they wake. */
+  private boolean mayRace(Session one, Session other) {
+    if (isAtGate(other, awaitPostgres())) {
+      return false;
+    }
+    // One that will stop at the gate locks no row when it wakes.
+    boolean stops = gate.holds(one) || gate.holds(other);
+    return (!stops && one.statement().mayWantRowOf(other.statement()))
+        || one.mayCommitUnder(other)
+        || other.mayCommitUnder(one)
+        || script.statements().anyMatch(each -> each.sendsOn(one.statement(), other.statement()));
+  }
+
+  private boolean isAtGate(Session session, Map<Session, Set<Session>> blockers) {
+    return blockers.getOrDefault(session, Set.of()).contains(gate.keeper);
+  }
+
+  private void goOn() {
+    Session held = gate.held();
+    if (held == null) {
+      return;
+    }
+    referee.note(new Step.GoOn());
+    while (gate.holds(held) && !holdingUnknownLocks(held.statement()).isEmpty()) {
+      cancel(holdingUnknownLocks(held.statement()).getFirst());
+    }
+    boolean waits = gate.holds(held);
+    openGate();
+    settle();
+    if (waits && held.isBusy()) {
+      noteWait(held);
+    }
+  }
+
+  private void openGate() {
+    gate.open();
+    Deadline deadline = Deadline.after(UNLISTED);
+    while (listedWaiters.applyAsInt(Gate.NAME) > 0 && !deadline.passed()) {
+      // Its wait there would pass for a wait for a row.
+    }
+  }
+
+  /** False if Turntable needs no value from the gate, as when no row matches. */
+  private boolean reachesGate(Session session) {
+    Deadline deadline = Deadline.after(UNLISTED);
+    while (!session.actual().isDone() && !deadline.passed()) {
+      if (listedWaiters.applyAsInt(Gate.NAME) > 0) {
+        return true;
       }
     }
+    return false;
   }
 
   private void readAtSnapshot(Session session) {
@@ -145,7 +243,7 @@ final class Play {
     }
   }
 
-  /** Two that wait on one table would race when they wake, even in PostgreSQL. */
+  /** For one that would race with another when they wake, even in PostgreSQL. */
   private void cancel(Session session) {
     tally.add("waits cancelled");
     referee.note("#   " + session.statement().session() + " is cancelled");
@@ -212,10 +310,21 @@ final class Play {
     }
     Map<Session, Set<Session>> blockers = awaitPostgres();
     for (Session session : busy(each -> each.hasAskedOracle() && !blockers.containsKey(each))) {
+      if (gate.holds(session)) {
+        openGate();
+      }
       if (!answers(session)) {
+        // PostgreSQL's own failure in the statement ahead is what freed this one there.
+        busy(Session::brokeOracle).forEach(referee::bothAnswered);
         throw referee.stillWaits(session);
       }
       referee.bothAnswered(session);
+      return true;
+    }
+    for (Session session : busy(each -> isAtGate(each, blockers) && !reachesGate(each))) {
+      tally.add("statements that Turntable did not bring to the gate");
+      referee.note("#   " + session.statement().session() + " does not come to the gate");
+      openGate();
       return true;
     }
     List<Session> cycle = busy(each -> waitsForItself(each, blockers));
@@ -224,7 +333,7 @@ final class Play {
     }
     awaitTurntable();
     for (Session session : busy(each -> each.actual().isDone())) {
-      if (session.hasAskedOracle()) {
+      if (session.hasAskedOracle() && !isAtGate(session, blockers)) {
         referee.didNotWait(session, requireNonNull(blockers.get(session)));
       }
       return true;
@@ -238,7 +347,7 @@ final class Play {
       if (ends(session.actual(), Duration.ofSeconds(1))) {
         return true;
       } else if (session.expected().join().isError()
-          && listedWaiters.getAsInt() >= busy(each -> !each.actual().isDone()).size()) {
+          && listedWaiters.applyAsInt("") >= busy(each -> !each.actual().isDone()).size()) {
         referee.waitsRatherThanFail(session);
       }
     }
@@ -250,10 +359,9 @@ final class Play {
     if (cycle.stream().anyMatch(session -> session.transaction.mayHaveLostLocks())) {
       throw referee.parted("a deadlock ran through a lock that may be lost");
     }
-    if (cycle.stream().map(session -> session.statement().targets()).distinct().count() == 2
-        && cycle.size() == 3) {
-      throw referee.parted("a deadlock that reordering a queue could end");
-    }
+    Map<Session, Set<Session>> holders = new HashMap<>();
+    cycle.forEach(session -> holders.put(session, blockersOf(session, HOLDS_IT)));
+    boolean reorders = cycle.stream().noneMatch(session -> waitsForItself(session, holders));
     if (!ends(any(cycle, Session::actual), NEVER)) {
       throw referee.wrong(cycle.getFirst(), "error " + Answer.DEADLOCK);
     }
@@ -263,6 +371,11 @@ final class Play {
             .filter(session -> ends(session.actual(), Duration.ofSeconds(1)))
             .filter(session -> session.actual().join().isError(Answer.DEADLOCK))
             .findFirst();
+    if (reorders) {
+      throw victim.isPresent()
+          ? referee.wrong(victim.get(), "a change to the order of a queue")
+          : referee.parted("a deadlock ended with a change to the order of a queue");
+    }
     victim.ifPresent(session -> {
       session.cancelOnOracle();
       referee.accept(session);
@@ -295,7 +408,7 @@ final class Play {
         tally.add("waits missing from turntable.lock_waits");
         return;
       } else if (!ends(any(running, Session::actual), BEFORE_ASKING_TURNTABLE)
-          && listedWaiters.getAsInt() >= running.size()) {
+          && listedWaiters.applyAsInt("") >= running.size()) {
         return;
       }
     }
@@ -313,17 +426,19 @@ final class Play {
         continue;
       }
       Map<Session, Set<Session>> blockers = new HashMap<>();
-      running.forEach(session -> blockers.put(session, blockersOf(session)));
+      running.forEach(session -> blockers.put(session, blockersOf(session, "true")));
       if (blockers.values().stream().noneMatch(Set::isEmpty)) {
         return blockers;
       }
     }
   }
 
-  private Set<Session> blockersOf(Session session) {
+  private Set<Session> blockersOf(Session session, String condition) {
     String ids =
-        watcher.oracle.must("SELECT unnest(pg_blocking_pids(" + session.oracle.processId() + "))");
-    return sessions.stream()
+        watcher.oracle.must(
+            "SELECT blocker FROM (VALUES (%d)) w (waiter), unnest(pg_blocking_pids(waiter)) blocker WHERE %s"
+                .formatted(session.oracle.processId(), condition));
+    return Stream.concat(sessions.stream(), Stream.of(gate.keeper))
         .filter(other -> ids.contains("(" + other.oracle.processId() + ")"))
         .collect(Collectors.toSet());
   }

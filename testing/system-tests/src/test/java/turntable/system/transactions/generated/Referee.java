@@ -339,6 +339,9 @@ final class Referee {
 
   Stop wrong(Session session, String expected) {
     Answer actual = session.actual().getNow(null);
+    sessions.stream()
+        .filter(other -> other != session && other.isBusy())
+        .forEach(other -> note("#   " + other.progress()));
     return wrong(session.statement().toString(), actual == null ? "waits" : "" + actual, expected);
   }
 

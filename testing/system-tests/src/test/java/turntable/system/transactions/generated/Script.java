@@ -38,7 +38,11 @@ record Script(List<Step> steps) {
   }
 
   Stream<String> setUp() {
-    return definitions().flatMap(lines -> lines.stream().limit(lines.size() - 1));
+    return Stream.concat(
+        definitions().flatMap(lines -> lines.stream().limit(lines.size() - 1)),
+        statements()
+            .flatMap(statement -> Stream.ofNullable(statement.gate()))
+            .map(gate -> "CREATE SEQUENCE " + gate));
   }
 
   Stream<String> finalReads() {

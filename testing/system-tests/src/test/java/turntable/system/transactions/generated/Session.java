@@ -1,5 +1,6 @@
 package turntable.system.transactions.generated;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,18 @@ final class Session {
 
   private static String soFar(@Nullable CompletableFuture<Answer> answer) {
     return answer == null ? "was not asked" : answer.isDone() ? "" + answer.join() : "waits";
+  }
+
+  /** The other's snapshot could come before or after this commit. */
+  boolean mayCommitUnder(Session other) {
+    return transaction.statements.size() == 1
+        && statement().changesRows()
+        && !Collections.disjoint(statement().targets(), other.statement().sources());
+  }
+
+  /** Whether Turntable has answered, and PostgreSQL has had an internal error. */
+  boolean brokeOracle() {
+    return actual().isDone() && hasAskedOracle() && expected().isDone() && expected().join().isError("XX000");
   }
 
   long sentAt() {

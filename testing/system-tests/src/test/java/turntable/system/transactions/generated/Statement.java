@@ -1,5 +1,6 @@
 package turntable.system.transactions.generated;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -9,6 +10,9 @@ import java.util.stream.Stream;
 record Statement(int session, String sql) implements Step {
   private static final Pattern TABLE =
       Pattern.compile("\\b(front|" + String.join("|", Script.TABLES.keySet()) + ")(?:_id_seq)?\\b");
+
+  private static final Pattern GATE = Pattern.compile("\\(SELECT nextval\\('(gate\\d+)'");
+  private static final Pattern KEY = Pattern.compile("WHERE id = (\\d+)");
 
   /** A foreign key joins these, so a write to one may lock rows of both. */
   static final List<String> FAMILY = List.of("owner", "pet");
@@ -54,11 +58,37 @@ record Statement(int session, String sql) implements Step {
             .toList();
   }
 
-  /** Whether the two could race on one table if they woke together. */
-  boolean mayRace(Statement other) {
-    return !Collections.disjoint(targets(), other.targets())
-        || !Collections.disjoint(sources(), other.targets())
-        || !Collections.disjoint(targets(), other.sources());
+  /** The sequence of its {@link Gate}. */
+  @Nullable String gate() {
+    return GATE.matcher(sql).results().map(match -> match.group(1)).findAny().orElse(null);
+  }
+
+  /**
+   * Whether the two may want one row or key. PostgreSQL keeps its queues for tables and advisory
+   * locks in order, but not those for a row that changes.
+   */
+  boolean mayWantRowOf(Statement other) {
+    return locksRows()
+        && other.locksRows()
+        && !Collections.disjoint(targets(), other.targets())
+        && (onlyKey() == null || other.onlyKey() == null || onlyKey().equals(other.onlyKey()));
+  }
+
+  /** Whether it gives a name that both use to another table. Its waiters then queue anew there. */
+  boolean sendsOn(Statement one, Statement other) {
+    return contains("RENAME TO")
+        && tables().stream().anyMatch(name -> one.tables().contains(name) && other.tables().contains(name));
+  }
+
+  private boolean locksRows() {
+    return !locksTable() && !contains("_advisory_");
+  }
+
+  /** The primary key of the one row that it locks, if that is plain to see. */
+  private @Nullable String onlyKey() {
+    return dependsOnOtherRows() || targets().equals(FAMILY)
+        ? null
+        : KEY.matcher(sql).results().map(match -> match.group(1)).findAny().orElse(null);
   }
 
   private boolean replacesView() {
@@ -122,7 +152,10 @@ record Statement(int session, String sql) implements Step {
 
   /** Whether it reads rows beside the one with a given key. */
   boolean dependsOnOtherRows() {
-    return takesSeveralLocks() || tables().size() > 1 || contains("(SELECT", "MERGE", "u = ");
+    return takesSeveralLocks()
+        || tables().size() > 1
+        || contains("MERGE", "u = ")
+        || GATE.matcher(sql).replaceAll("").contains("(SELECT");
   }
 
   boolean neverWaits() {
