@@ -1,11 +1,16 @@
-# A write's locking subquery decides its ties before the wait (open)
+# A write's locking subquery decided its ties before the wait
 
 **Seen.** `DELETE ... WHERE id IN (SELECT ... ORDER BY v FETCH FIRST 1 ROW WITH TIES FOR UPDATE)` waited for the next row, whose holder made it a tie. PostgreSQL deletes both, and here only the first went.
 
-**Cause.** PostgreSQL keeps each row's place in the order, and compares its newest value. The writer runs the limit on the snapshot, and afterwards can only drop rows.
+**Cause.** PostgreSQL keeps each row's place in the order, and compares its newest value. The writer ran the limit on the snapshot, and afterwards could only drop rows.
 
-**Tried.** [`PassedRows`](bug-claim-offset.md) locks and waits for the right rows, but a search against PostgreSQL still showed this difference. Running the limit again over the newest rows would sort them anew, which is wrong too.
+**Failed tries.** [`PassedRows`](bug-claim-offset.md) alone locks the right rows, but does not pick them. Running the limit again over the newest rows would sort them anew.
 
-**Left to try.** A plain read gets this right [row by row](bug-ties-lock-next.md). The subquery could run that way, and feed its keys to the write.
+**Fix.** Such a write first only locks (`LateClaim`). Its rows carry their sort keys and the two counts, and the writer compares them one by one. If the ties go on past those of the snapshot,
+it asks for the next rows. The changes are computed last, for the rows that were picked. A write that draws from a sequence goes the same way, so it no longer draws for rows that it skips.
 
-**Test.** The open case of `cases/row-by-row.txt`.
+**Cost.** One more query, and one for each further group of ties. A write's plan has one more field.
+
+**Test.** `cases/claims.txt`. Six of its eight cases failed before.
+
+Found by: a developer, with a search against PostgreSQL.

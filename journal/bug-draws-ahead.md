@@ -14,6 +14,6 @@ windows then read no row ahead. No sort or hint passes a call with an effect. A 
 **What still differs.** PostgreSQL's count depends on its plan where it has a choice, such as a join's build side. It also draws one unused value at the end
 of a set-returning function and after `WITH TIES`, which Turntable does not.
 
-**Independent try.** In 38 other forms every row was right. Two still leave a gap: a cursor, and a window that needs its whole partition, which is [open](bug-draws-by-step.md).
+**Independent try.** In 38 other forms every row was right. Two still left a gap: a cursor, and [a window](bug-draws-by-step.md).
 
 **Test.** `cases/rewrites.txt`, "a query that stops early" and "a subquery draws in the order of its own rows". `GeneratedDrawsTest` has such forms.

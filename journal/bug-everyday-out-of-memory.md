@@ -11,4 +11,7 @@
 **An independent try** got `53200` from a join's own condition, and from a window function's argument and filter, each making 128 kB for a row. These now halve their batches too (`InParts`).
 `SpillingTest.joinsAndWindowsNeedNoRoomForAWholeBatchOfTexts` failed before.
 
-**Not done.** A volatile expression in those places, or in an aggregate, cannot be computed twice, and still takes whole batches.
+**Volatile expressions** still failed there, and also in a select list and a `WHERE`, since they were never computed twice. `random()` and its kin now are. What a call with an effect gave for the failed batch is kept
+and given again (`Tape`), so no row draws twice. A correlated subquery with an effect goes row by row. It costs nothing until a batch fails. The case about values that do not fit, in `cases/draws.txt`, got `53200` in all six forms before.
+
+Found by: the tester of SQL.

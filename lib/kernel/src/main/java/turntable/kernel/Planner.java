@@ -32,20 +32,24 @@ public final class Planner {
    */
   public static PreparedQuery prepare(
       Plan plan, List<Source> sources, IntToLongFunction estimatedRows, Resources resources) {
-    return prepare(plan, sources, estimatedRows, _ -> IndexOffer.NONE, resources);
+    return prepare(plan, sources, estimatedRows, _ -> IndexOffer.NONE, false, resources);
   }
 
-  /** Plans a query for sources that make just these offers, by slot. */
+  /**
+   * Plans a query for sources that make just these offers, by slot. With {@code readSingly}, no
+   * call with an effect runs before its row is asked for.
+   */
   public static PreparedQuery prepare(
       Plan plan,
       List<Source> sources,
       IntToLongFunction estimatedRows,
       IntFunction<IndexOffer> offers,
+      boolean readSingly,
       Resources resources) {
     Scope scope = new Scope();
     Operator root;
     try {
-      root = NodePlanner.plan(plan, sources, estimatedRows, offers, scope);
+      root = NodePlanner.plan(plan, sources, estimatedRows, offers, readSingly, scope);
     } catch (StackOverflowError _) {
       throw tooDeep();
     }

@@ -8,17 +8,14 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.ColumnValue;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
-import turntable.kernel.eval.InParts;
+import turntable.kernel.eval.Halving;
 import turntable.kernel.eval.Piece;
 import turntable.kernel.eval.Selection;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.sort.Ordering;
 import turntable.kernel.vector.Vector;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
-import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.SortKey;
@@ -29,7 +26,6 @@ import turntable.sql.type.SqlType;
  *
  * @param arrangement with DISTINCT or ORDER BY: the order of rows made of the group number, the
  *     arguments and the sort keys
- * @param repeatable whether its expressions may be computed twice for a row
  */
 public record Aggregation(
     AggregateFunction function,
@@ -39,7 +35,7 @@ public record Aggregation(
     List<Evaluator> sortKeys,
     Ordering arrangement,
     List<SqlType> groupAndArgumentTypes,
-    boolean repeatable) {
+    Halving halving) {
   public static Aggregation compile(AggregateCall call, Compiler compiler) {
     List<SqlType> types = new ArrayList<>(List.of(SqlType.INT8));
     call.arguments().forEach(argument -> types.add(argument.type()));
@@ -61,12 +57,13 @@ public record Aggregation(
         sortKeys,
         new Ordering(keys),
         types,
-        Stream.of(
-                call.arguments().stream(),
-                call.order().stream().map(SortKey::value),
-                Stream.ofNullable(filter))
-            .flatMap(each -> each)
-            .allMatch(InParts::isRepeatable));
+        Halving.of(
+            Stream.of(
+                    call.arguments().stream(),
+                    call.order().stream().map(SortKey::value),
+                    Stream.ofNullable(filter))
+                .flatMap(each -> each)
+                .toList()));
   }
 
   States newStates(Run run) {
@@ -79,27 +76,18 @@ public record Aggregation(
   }
 
   void add(States states, Rows rows, int[] groups, int groupCount, Run run) {
-    Runnable addition;
-    long mark = WorkMemory.mark();
-    try {
-      addition = prepare(states, rows, groups, groupCount, run);
-    } catch (SqlException e) {
-      if (e.state() != SqlState.OUT_OF_MEMORY || rows.size() == 1 || !repeatable) {
-        throw e;
-      }
-      // The values on the way may fit for fewer rows at a time.
-      WorkMemory.forgetValuesSince(mark);
-      int half = rows.size() / 2;
-      add(states, rows.slice(0, half), Arrays.copyOf(groups, half), groupCount, run);
-      add(
-          states,
-          rows.slice(half, rows.size() - half),
-          Arrays.copyOfRange(groups, half, rows.size()),
-          groupCount,
-          run);
-      return;
-    }
-    addition.run();
+    halving.forEach(
+        rows.size(),
+        (start, count) ->
+            count == rows.size()
+                ? prepare(states, rows, groups, groupCount, run)
+                : prepare(
+                    states,
+                    rows.slice(start, count),
+                    Arrays.copyOfRange(groups, start, start + count),
+                    groupCount,
+                    run),
+        Runnable::run);
   }
 
   /** Computes the arguments, and leaves the states as they are until the result is run. */

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.hash.Dictionary;
 import turntable.kernel.hash.KeyTable;
+import turntable.kernel.operator.Pace;
 import turntable.kernel.runtime.Reservation;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
@@ -60,7 +61,17 @@ final class BoxedCall implements Evaluator {
 
   @Override
   public Vector evaluate(Rows rows, Run run) {
-    return apply(Evaluator.evaluateAll(arguments, rows, run), rows.size(), run);
+    Vector[] vectors = Evaluator.evaluateAll(arguments, rows, run);
+    if (!Pace.hasEffect(function, arguments.size())) {
+      return apply(vectors, rows.size(), run);
+    }
+    return Tape.through(
+        this,
+        rows.size(),
+        first -> {
+          Batch rest = Batches.slice(new Batch(vectors, rows.size()), first, rows.size() - first);
+          return apply(rest.columns(), rest.size(), run);
+        });
   }
 
   Vector apply(Vector[] vectors, int size, Run run) {

@@ -4,18 +4,22 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.eval.Compiler;
+import turntable.kernel.eval.Tape;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 
 /**
  * How a filter or a projection must go through its rows for its calls to behave as they would row
@@ -24,7 +28,7 @@ import turntable.sql.plan.Exprs;
 public enum Pace {
   /** Any number of batches at once. */
   FREE,
-  /** One batch at a time and once only, since a call has an effect or needs the session. */
+  /** One batch at a time, since a call has an effect or needs the session. */
   SERIAL,
   /** One row at a time, since effects must interleave, or end when the reader stops. */
   ROW_BY_ROW;
@@ -40,6 +44,7 @@ public enum Pace {
       return FREE;
     }
     return calls.stream().anyMatch(Pace::isMark)
+            || exprs.stream().anyMatch(Pace::hasEffectInSubquery)
             || interfere(calls.stream().filter(Pace::hasEffect).toList())
         ? ROW_BY_ROW
         : SERIAL;
@@ -69,10 +74,24 @@ public enum Pace {
 
   /** A call without arguments, such as random(), names nothing that another call could change. */
   public static boolean hasEffect(Expr node) {
-    return node instanceof Expr.Call call
-        && Compiler.isVolatile(call)
-        && (!call.arguments().isEmpty()
-            || call.function().volatility() == ScalarFunction.Volatility.SESSION);
+    return node instanceof Expr.Call call && hasEffect(call.function(), call.arguments().size());
+  }
+
+  public static boolean hasEffect(ScalarFunction function, int arguments) {
+    return function.runsEveryTime()
+        && (arguments > 0 || function.volatility() == ScalarFunction.Volatility.SESSION);
+  }
+
+  /** Whether a subquery has an effect for each row. No {@link Tape} could take that back. */
+  public static boolean hasEffectInSubquery(Expr expr) {
+    return Exprs.any(
+        expr,
+        node -> {
+          Plan query = Exprs.subquery(node);
+          return query != null
+              && Plans.anyExpression(query, Pace::hasEffect)
+              && !Plans.freeColumns(query).isEmpty();
+        });
   }
 
   /** Whether the order of these effects matters. That of draws from separate sequences does not. */
@@ -112,13 +131,17 @@ public enum Pace {
 
   RowStream apply(RowStream input, UnaryOperator<Rows> step) {
     return switch (this) {
-      case FREE -> new Replaying(input, step);
-      case SERIAL -> input.map(step);
+      case FREE -> new Replaying(input, step, SqlState::isAboutData);
+      case SERIAL -> {
+        Tape tape = new Tape();
+        yield new Replaying(
+            input, rows -> tape.attempt(() -> step.apply(rows)), SqlState.OUT_OF_MEMORY::equals);
+      }
       case ROW_BY_ROW -> input.flatMap(Pace::singly).map(step);
     };
   }
 
-  private static RowStream singly(Rows rows) {
+  public static RowStream singly(Rows rows) {
     Iterator<Integer> rest = IntStream.range(0, rows.size()).iterator();
     return () -> rest.hasNext() ? rows.slice(rest.next(), 1) : null;
   }
@@ -130,9 +153,11 @@ public enum Pace {
   private static final class Replaying implements RowStream {
     private final RowStream input;
     private final UnaryOperator<Rows> step;
+    private final Predicate<SqlState> repeats;
     private RowStream replay = EMPTY;
 
-    Replaying(RowStream input, UnaryOperator<Rows> step) {
+    Replaying(RowStream input, UnaryOperator<Rows> step, Predicate<SqlState> repeats) {
+      this.repeats = repeats;
       this.input = input;
       this.step = step;
     }
@@ -155,7 +180,7 @@ public enum Pace {
             return result;
           }
         } catch (SqlException e) {
-          if (rows.size() == 1 || !e.state().isAboutData()) {
+          if (rows.size() == 1 || !repeats.test(e.state())) {
             throw e;
           }
           WorkMemory.forgetValuesSince(mark);

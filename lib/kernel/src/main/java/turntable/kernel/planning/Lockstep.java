@@ -1,9 +1,13 @@
 package turntable.kernel.planning;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import turntable.kernel.operator.Pace;
+import turntable.sql.function.Functions;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
@@ -14,7 +18,7 @@ import turntable.sql.plan.Plans;
  * PostgreSQL makes each row when it is asked for, so a reader that stops early, or that has effects
  * of its own, would notice a batch.
  */
-final class Lockstep {
+public final class Lockstep {
   /** What the nodes above do with each row before they ask for the next. */
   private record Readers(boolean mayStop, List<Expr.Call> effects) {
     static final Readers PATIENT = new Readers(false, List.of());
@@ -38,9 +42,24 @@ final class Lockstep {
 
   private Lockstep() {}
 
-  static Plan marked(Plan query) {
+  /** Whether two of these queries draw from the same sequence. */
+  public static boolean shareDraws(List<Plan> queries) {
+    Set<Expr> drawn = new HashSet<>();
+    for (Plan query : queries) {
+      List<Expr.Call> own = Pace.effects(List.of(new Expr.Exists(query)));
+      own = own.stream().filter(call -> call.function().equals(Functions.nextValue())).toList();
+      if (!Collections.disjoint(drawn, own)) {
+        return true;
+      }
+      drawn.addAll(own);
+    }
+    return false;
+  }
+
+  /** With {@code readSingly}, the query's own reader has effects between its rows. */
+  static Plan marked(Plan query, boolean readSingly) {
     return Plans.anyExpression(query, Pace::hasEffect)
-        ? new Lockstep().mark(query, Readers.PATIENT)
+        ? new Lockstep().mark(query, readSingly ? Readers.STOPPING : Readers.PATIENT)
         : query;
   }
 

@@ -54,9 +54,10 @@ public final class NodePlanner {
       List<Source> sources,
       IntToLongFunction estimatedRows,
       IntFunction<IndexOffer> offers,
+      boolean readSingly,
       Scope scope) {
     Normalizer normalizer = new Normalizer(query);
-    Plan marked = Lockstep.marked(normalizer.whole(query));
+    Plan marked = Lockstep.marked(normalizer.whole(query), readSingly);
     Catalogue catalogue =
         new Catalogue(
             sources,

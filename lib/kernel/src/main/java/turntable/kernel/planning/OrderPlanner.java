@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.operator.Limit;
+import turntable.kernel.operator.Pace;
 import turntable.kernel.operator.Unique;
 import turntable.kernel.runtime.Operator;
 import turntable.kernel.runtime.Run;
@@ -19,12 +20,14 @@ import turntable.kernel.sort.ReversedScan;
 import turntable.kernel.sort.Sort;
 import turntable.kernel.sort.Sorter;
 import turntable.kernel.vector.Vectors;
+import turntable.kernel.window.LazyWindow;
 import turntable.kernel.window.Window;
 import turntable.kernel.window.WindowFunction;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
@@ -224,12 +227,17 @@ final class OrderPlanner {
     Compiler compiler = planner.compiler(sorted.layout());
     List<WindowFunction> functions =
         window.calls().stream().map(call -> new WindowFunction(call, compiler)).toList();
-    Operator operator =
+    Window whole =
         new Window(
             sorted.operator(),
             ordering(ascending(window.partition()), 0),
             ordering(window.order(), window.partition().size()),
             functions);
+    boolean lazy =
+        Plans.anyExpression(window.input(), Pace::isMark)
+            && Plans.expressions(window).stream()
+                .noneMatch(expr -> Exprs.any(expr, Compiler::isVolatile));
+    Operator operator = lazy ? new LazyWindow(whole) : whole;
     List<Column> layout =
         Terms.concat(sorted.layout(), window.calls().stream().map(WindowCall::output).toList());
     return planner.filter(

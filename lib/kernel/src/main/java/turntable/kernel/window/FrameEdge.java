@@ -54,6 +54,15 @@ record FrameEdge(
     return positions;
   }
 
+  /** Whether a count of rows from this one leads to the chunk's last. */
+  boolean isAtLastRow(Chunk chunk, int row) {
+    long after = chunk.size() - 1L - row;
+    return unit == Unit.ROWS
+        && (edge == Edge.FOLLOWING
+            ? checked(requireNonNull(offset).value(chunk.run())).equals(after)
+            : edge == Edge.CURRENT_ROW && after == 0);
+  }
+
   private IntUnaryOperator byOffset(Chunk chunk) {
     Object distance = checked(requireNonNull(offset).value(chunk.run()));
     if (unit == Unit.RANGE) {

@@ -49,11 +49,50 @@ public final class WindowFunction {
     return Reach.of(call);
   }
 
+  private Frames frames(Chunk chunk) {
+    return new Frames(
+        start.positions(chunk), end.positions(chunk), call.frame().exclusion(), chunk.peers());
+  }
+
+  /**
+   * Whether PostgreSQL would give a row's result without reading past a chunk, which is the start
+   * of one partition. It finds the end of an aggregate's frame by reading the row after it.
+   */
+  boolean isSettled(Chunk chunk, int row) {
+    // It finds the end of a frame that goes by the order for any function.
+    if (end.unit() != WindowCall.Unit.ROWS
+        && end.edge() != WindowCall.Edge.UNBOUNDED_FOLLOWING
+        && !chunk.order().keys().isEmpty()
+        && !endsWithin(chunk, row)) {
+      return false;
+    }
+    return switch (call.kind()) {
+      case ROW_NUMBER, RANK, DENSE_RANK -> true;
+      case PERCENT_RANK, CUME_DIST, NTILE -> false;
+      case LAG -> row - count(chunk, row) < chunk.size();
+      case LEAD -> row + count(chunk, row) < chunk.size();
+      case FIRST_VALUE, NTH_VALUE ->
+          frames(chunk).nth(row, Math.max(0, count(chunk, row) - 1)) >= 0 || endsWithin(chunk, row);
+      case LAST_VALUE -> end.isAtLastRow(chunk, row) || endsWithin(chunk, row);
+      case AGGREGATE -> endsWithin(chunk, row);
+    };
+  }
+
+  private boolean endsWithin(Chunk chunk, int row) {
+    return end.positions(chunk).intAt(row) < chunk.size();
+  }
+
+  /** The second argument, which counts rows. */
+  private long count(Chunk chunk, int row) {
+    return arguments.size() < 2
+        ? 1
+        : arguments.get(1).over(chunk).apply(row) instanceof Long rows ? rows : 0;
+  }
+
   Computed compute(Chunk chunk, Progress before) {
     Spans partitions = chunk.partitions();
     Spans peers = chunk.peers();
-    Frames frames =
-        new Frames(start.positions(chunk), end.positions(chunk), call.frame().exclusion(), peers);
+    Frames frames = frames(chunk);
     AggregateFunction function = call.aggregate();
     List<IntFunction<@Nullable Object>> values =
         function == null ? arguments.stream().map(it -> it.over(chunk)).toList() : List.of();

@@ -38,6 +38,8 @@ final class Claim {
   /** Queries that have a second test of their own. */
   private final Map<Plan, Plan> retests = new HashMap<>();
 
+  private @Nullable Integer lateTies;
+
   private Claim(Query query, WriteTarget target) {
     this.query = query;
     this.target = target;
@@ -53,6 +55,15 @@ final class Claim {
 
   boolean hasSettledTerms() {
     return !settled.isEmpty();
+  }
+
+  /** As {@link Program.Write#lateTies}. */
+  @Nullable Integer lateTies() {
+    return lateTies;
+  }
+
+  void pickFirst(int ties) {
+    lateTies = ties;
   }
 
   void retestAs(Plan rows, Plan secondTest) {

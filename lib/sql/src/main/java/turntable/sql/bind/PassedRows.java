@@ -2,6 +2,8 @@ package turntable.sql.bind;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
@@ -10,13 +12,15 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.SortKey;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
 
 /**
  * The rows that a {@link Claim} goes through. PostgreSQL locks them in the subquery's order, and
  * also those that OFFSET steps over and the one that ends a tie. So they come first among the
- * write's changes, as rows that it only locks.
+ * write's changes, as rows that it only locks. If their newest values decide ties, or the write
+ * draws from a sequence, they are its only changes until the writer has picked among them.
  */
 record PassedRows(Claim claim, Scope outer) {
   private static final Expr NONE = new Expr.Constant(0L, SqlType.INT8);
@@ -26,7 +30,8 @@ record PassedRows(Claim claim, Scope outer) {
     boolean more = query.offset() != null || query.withTies();
     boolean inOrder =
         !query.order().isEmpty() && LockBinder.command(query) != Program.Command.LOCK_SKIP_LOCKED;
-    if (!more && !inOrder && !claim.hasSettledTerms()) {
+    boolean late = query.withTies() || Plans.anyExpression(changes, PassedRows::isDraw);
+    if (!more && !inOrder && !late && !claim.hasSettledTerms()) {
       return changes;
     }
     Binding binding = outer.binding();
@@ -38,12 +43,14 @@ record PassedRows(Claim claim, Scope outer) {
             WriteTarget.action(Program.Action.LOCK), row, Exprs.references(row.columns()));
     Plan rows = bind(tables, row, lock);
     List<Column> found = rows.output();
-    Plan locks =
-        padded(
-            more ? widened(rows, count(tables)) : rows,
-            found.subList(found.size() - lock.size(), found.size()),
-            changes.output());
-    locks = tables.around(SetOperations.converted(locks, Plans.types(changes.output()), binding));
+    List<Column> terms = new ArrayList<>();
+    Plan passed = late ? withTerms(rows, terms) : rows;
+    List<Field> fields =
+        fields(found.subList(found.size() - lock.size(), found.size()), changes.output());
+    fields.addAll(Field.of(terms));
+    List<Column> shape = Stream.concat(changes.output().stream(), terms.stream()).toList();
+    Plan locks = binding.project(more ? widened(passed, count(tables)) : passed, fields);
+    locks = tables.around(SetOperations.converted(locks, Plans.types(shape), binding));
     SecondTest.Queries pairs =
         claim.hasSettledTerms() ? JoinedPairs.of(locks, target, target.slot()) : null;
     if (pairs != null) {
@@ -51,21 +58,53 @@ record PassedRows(Claim claim, Scope outer) {
       locks = pairs.changes();
       claim.retestAs(locks, padded(pairs.recheck(), own, locks.output()));
     }
+    Plan writes = padded(changes, changes.output(), locks.output());
     return new Plan.SetOperation(
         Plan.SetKind.UNION,
         true,
         locks,
-        padded(changes, changes.output(), locks.output()),
+        // The second test has no limits.
+        late ? new Plan.Limit(writes, NONE, null, List.of()) : writes,
         binding.copies(locks.output()));
   }
 
   /** These columns of the rows, and NULL for the further ones of {@code shape}. */
   private Plan padded(Plan rows, List<Column> first, List<Column> shape) {
+    return outer.binding().project(rows, fields(first, shape));
+  }
+
+  private static List<Field> fields(List<Column> first, List<Column> shape) {
     List<Field> fields = new ArrayList<>(Field.of(first));
     for (Column extra : shape.subList(first.size(), shape.size())) {
       fields.add(new Field(extra.name(), Coercions.nullOf(extra.type())));
     }
-    return outer.binding().project(rows, fields);
+    return fields;
+  }
+
+  private static boolean isDraw(Expr expr) {
+    return expr instanceof Expr.Call call && call.function().equals(Functions.nextValue());
+  }
+
+  /** Has each row also carry the keys of WITH TIES, the limit and the offset, as {@code terms}. */
+  private Plan withTerms(Plan rows, List<Column> terms) {
+    if (rows instanceof Plan.Project project) {
+      Plan input = withTerms(project.input(), terms);
+      return new Plan.Project(
+          input,
+          Stream.concat(project.assignments().stream(), Plans.passOn(terms).stream()).toList());
+    }
+    Plan.Limit limit =
+        rows instanceof Plan.Limit it ? it : new Plan.Limit(rows, null, null, List.of());
+    claim.pickFirst(limit.ties().size());
+    List<Expr> values = new ArrayList<>(limit.ties().stream().map(SortKey::value).toList());
+    values.add(Objects.requireNonNullElse(limit.count(), Coercions.nullOf(SqlType.INT8)));
+    values.add(Objects.requireNonNullElse(limit.offset(), NONE));
+    List<Plan.Assignment> all = Plans.passOn(rows.output());
+    for (Expr value : values) {
+      all.add(outer.binding().assignment("_term" + terms.size(), value));
+      terms.add(all.getLast().column());
+    }
+    return new Plan.Project(rows, all);
   }
 
   private Plan bind(CommonTables tables, WriteTarget.OldRow row, List<Field> carried) {
@@ -105,12 +144,12 @@ record PassedRows(Claim claim, Scope outer) {
             ? NONE
             : new Expr.Coalesce(List.of(limit.offset(), NONE), SqlType.INT8);
     Expr past = new Expr.Constant(limit.ties().isEmpty() ? 0L : 1L, SqlType.INT8);
-    // The subquery itself raises the error for a negative count.
+    // Counting what the subquery gives raises the error for a negative count.
     Expr reached =
         new Expr.Case(
             List.of(
                 new Expr.When(
-                    new Expr.Or(List.of(apply("<=", count, NONE), apply("<", skipped, NONE))),
+                    new Expr.And(List.of(apply("=", count, NONE), apply(">=", skipped, NONE))),
                     NONE)),
             apply("+", skipped, apply("+", given, past)),
             SqlType.INT8);

@@ -238,6 +238,7 @@ public record RowSteps(
           binding.project(all, changes),
           List.of(),
           null,
+          null,
           table.strength(),
           false);
     }

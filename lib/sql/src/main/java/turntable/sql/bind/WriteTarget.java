@@ -408,6 +408,7 @@ final class WriteTarget {
         pairs != null ? pairs.recheck() : claim == null ? null : claim.withoutLimit(rows, slot),
         List.of(),
         claim == null ? null : LockBinder.command(claim.query()),
+        claim == null ? null : claim.lateTies(),
         claim == null ? strength : LockBinder.strength(claim.query()),
         false);
   }

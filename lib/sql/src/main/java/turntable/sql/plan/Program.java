@@ -3,6 +3,7 @@ package turntable.sql.plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public sealed interface Program<Q> {
               var recheck,
               var saved,
               var claim,
+              var lateTies,
               var strength,
               var enclosed) ->
           new Write<R>(
@@ -46,6 +48,7 @@ public sealed interface Program<Q> {
               mapIfPresent(recheck, convert),
               saved.stream().map(convert).toList(),
               claim,
+              lateTies,
               strength,
               enclosed);
     };
@@ -101,6 +104,10 @@ public sealed interface Program<Q> {
    *     the pair's number in their place.
    * @param saved the queries that fill the SAVED slots, which are the last ones
    * @param claim for an UPDATE or DELETE whose rows a locking subquery picks, the kind of that lock
+   * @param lateTies null unless the rows of that subquery are locked before any change is computed.
+   *     Then {@code changes} only locks, and {@code recheck} changes the rows that are picked.
+   *     Before any joined values, each row ends with so many keys of WITH TIES, the limit and the
+   *     offset.
    * @param strength of the locking clause, if there is one
    * @param enclosed whether the write is in the WITH clause of a query, which is then {@code
    *     returning} and runs even if no row changed
@@ -115,6 +122,7 @@ public sealed interface Program<Q> {
       @Nullable Q recheck,
       List<Q> saved,
       @Nullable Command claim,
+      @Nullable Integer lateTies,
       Strength strength,
       boolean enclosed)
       implements Program<Q> {
@@ -129,8 +137,19 @@ public sealed interface Program<Q> {
           recheck,
           saved,
           claim,
+          lateTies,
           strength,
           inQuery);
+    }
+
+    /** The queries that a written row goes through, in order. The first gives the rows. */
+    public List<Q> forEachRow() {
+      return Stream.<@Nullable Q>of(
+              lateTies == null ? changes : recheck,
+              onConflict == null ? null : onConflict.update(),
+              returning)
+          .flatMap(Stream::ofNullable)
+          .toList();
     }
   }
 

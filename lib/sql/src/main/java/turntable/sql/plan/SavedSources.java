@@ -83,6 +83,7 @@ public final class SavedSources {
             recheck,
             List.copyOf(splitter.saved),
             write.claim(),
+            write.lateTies(),
             write.strength(),
             write.enclosed()),
         List.copyOf(splitter.sources),

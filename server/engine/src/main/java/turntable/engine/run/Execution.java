@@ -238,13 +238,19 @@ public final class Execution {
   }
 
   public BatchStream open(PlannedQuery query, Map<Source.Role, DataSource> given) {
-    return open(
-        query,
-        slot -> {
-          DataSource rows = given.get(statement.sources().get(slot).role());
-          return rows != null ? rows : rowsIn(slot);
-        },
-        given.containsKey(Source.Role.TARGET));
+    return open(query, with(given), given.containsKey(Source.Role.TARGET));
+  }
+
+  /** For rows that no query has computed yet, so that it is no re-check. */
+  public BatchStream openFirst(PlannedQuery query, Map<Source.Role, DataSource> given) {
+    return open(query, with(given), false);
+  }
+
+  private IntFunction<DataSource> with(Map<Source.Role, DataSource> given) {
+    return slot -> {
+      DataSource rows = given.get(statement.sources().get(slot).role());
+      return rows != null ? rows : rowsIn(slot);
+    };
   }
 
   public BatchStream open(PlannedQuery query, Source.Role role, List<@Nullable Object[]> rows) {

@@ -16,4 +16,12 @@ public interface PlannedQuery extends PreparedQuery {
 
   /** Whether one source row may give several rows. It is always safe to say so. */
   boolean joins();
+
+  /**
+   * For the query that gives a write's rows: whether a later query draws from a sequence that it or
+   * another draws from. It then makes each row only when asked, and each must go through them all.
+   */
+  default boolean isReadSingly() {
+    return false;
+  }
 }

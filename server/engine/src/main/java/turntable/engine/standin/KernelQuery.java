@@ -16,6 +16,7 @@ import turntable.kernel.IndexOffer;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
+import turntable.kernel.planning.Lockstep;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
@@ -43,10 +44,13 @@ final class KernelQuery implements PlannedQuery {
   private final List<SqlType> types;
   private final int[] scannedSlots;
   private final boolean joins;
+  private final boolean readSingly;
   private final Map<Long, PreparedQuery> bySizes = new ConcurrentHashMap<>(2);
 
-  private KernelQuery(Plan plan, List<Source> sources, Resources resources, Spelling spelling) {
+  private KernelQuery(
+      Plan plan, boolean readSingly, List<Source> sources, Resources resources, Spelling spelling) {
     this.plan = plan;
+    this.readSingly = readSingly;
     this.spelling = spelling;
     this.sources = sources;
     this.resources = resources;
@@ -64,8 +68,19 @@ final class KernelQuery implements PlannedQuery {
 
   static Compiled compile(
       Program<Plan> program, List<Source> sources, Resources resources, Spelling spelling) {
+    Plan singly =
+        program instanceof Program.Write<Plan> write && Lockstep.shareDraws(write.forEachRow())
+            ? write.forEachRow().getFirst()
+            : null;
     return new Compiled(
-        program.map(query -> new KernelQuery(query, sources, resources, spelling)), sources);
+        program.map(
+            query -> new KernelQuery(query, query.equals(singly), sources, resources, spelling)),
+        sources);
+  }
+
+  @Override
+  public boolean isReadSingly() {
+    return readSingly;
   }
 
   @Override
@@ -106,6 +121,7 @@ final class KernelQuery implements PlannedQuery {
               slot ->
                   offers.computeIfAbsent(
                       slot, _ -> spelling.of(sources.get(slot), data.apply(slot).indexes())),
+              readSingly,
               resources);
       if (bySizes.size() >= MAX_PLANS) {
         bySizes.clear();

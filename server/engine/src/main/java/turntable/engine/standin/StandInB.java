@@ -56,6 +56,11 @@ public record StandInB(Resources resources) implements QueryEngine {
     }
 
     @Override
+    public boolean isReadSingly() {
+      return query.isReadSingly();
+    }
+
+    @Override
     public BatchStream open(
         IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
       try {

@@ -42,11 +42,11 @@ final class ProposalLocks {
   /** By id, the locked state of each row that is not as it was read. Null for one that is gone. */
   private final Map<Long, @Nullable Row> stale = new HashMap<>();
 
-  ProposalLocks(WriteRun run, LockedRows rows) {
+  ProposalLocks(WriteRun run, LockedRows rows, Program.Command command) {
     this.run = run;
     this.layout = run.layout();
     this.rows = rows;
-    this.command = run.program().command();
+    this.command = command;
   }
 
   /** Returns the proposals as they are to be applied. */
@@ -54,9 +54,25 @@ final class ProposalLocks {
     if (run.locksOnly()) {
       return lockPicked(atReadPoint);
     }
-    List<Proposal> proposals = run.program().claim() == null ? atReadPoint : claim(atReadPoint);
+    boolean claims = run.program().claim() != null && run.program().lateTies() == null;
+    return WrittenOrder.ifNeeded(
+        lockAndRevise(claims ? claim(atReadPoint) : atReadPoint), run, rows);
+  }
+
+  List<Proposal> lockAndRevise(List<Proposal> proposals) {
     lockEach(proposals);
-    return WrittenOrder.ifNeeded(revise(proposals), run, rows);
+    return revise(proposals);
+  }
+
+  /**
+   * The row that a write finds for one that its subquery has locked. Null if that has a new key,
+   * which the snapshot lacks.
+   */
+  @Nullable Row foundAs(Proposal locked) {
+    if (moved.contains(locked.id())) {
+      return null;
+    }
+    return isStale(locked) ? stale.get(locked.id()) : locked.oldKey().findIn(run.view().own());
   }
 
   /** The subquery takes its own locks first. The write then waits for those that it needs. */
@@ -238,7 +254,7 @@ final class ProposalLocks {
    * Under LIMIT, a row that drops out lets another in. So the whole query runs again without such
    * rows. The others keep the places that they had at the read point.
    */
-  private List<Proposal> lockPicked(List<Proposal> atReadPoint) {
+  List<Proposal> lockPicked(List<Proposal> atReadPoint) {
     boolean skips = command == Program.Command.LOCK_SKIP_LOCKED;
     Snapshot table = run.view().own();
     for (List<Proposal> proposals = atReadPoint; ; proposals = run.changesOver(table)) {

@@ -71,9 +71,13 @@ public final class RowWrite {
   }
 
   private List<Proposal> lock(List<Proposal> atReadPoint) {
-    ProposalLocks locks = new ProposalLocks(run, rows);
+    ProposalLocks locks = new ProposalLocks(run, rows, run.program().command());
     Request.Page page = run.request().page();
     return page == null ? locks.lock(atReadPoint) : locks.lockPage(atReadPoint, page.wanted());
+  }
+
+  public List<@Nullable Object[]> changed() {
+    return changed;
   }
 
   int count() {

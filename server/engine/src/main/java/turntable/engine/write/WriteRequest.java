@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
@@ -119,7 +120,10 @@ final class WriteRequest {
       run.execution().restoreSaved(resume.saved());
     }
     return switch (draft) {
-      case null -> compute(BulkDraft.suits(run.program()) && !run.keyLog().watches());
+      case null ->
+          run.program().changes().isReadSingly()
+              ? applySingly()
+              : compute(BulkDraft.suits(run.program()) && !run.keyLog().watches());
       case Draft.Proposals proposals -> {
         List<@Nullable Object[]> rows = Values.decodeRows(proposals.rows());
         memory.require(rows.size(), proposals.rows().length);
@@ -289,24 +293,48 @@ final class WriteRequest {
     }
     LockedRows rows = new LockedRows(run, locking);
     RowWrite write = new RowWrite(run, rows);
-    List<@Nullable Object[]> changed;
-    Reply.Rows returned;
-    try {
-      changed = write.apply(run.toProposals(proposals));
-      returned = run.answer(run.returned(changed));
-    } catch (SqlException error) {
-      // Even an error may tell of a change that is not committed.
-      if (locking != null) {
-        locking.releaseStep();
-        rows.sight().awaitCommitted();
-      }
-      throw error;
+    Reply.Rows returned = rows.unlessFailing(() -> run.answer(change(proposals, rows, write)));
+    return end(rows, write, returned, write.count() == proposals.size());
+  }
+
+  /** Returns what the client gets. */
+  private List<Batch> change(List<@Nullable Object[]> computed, LockedRows rows, RowWrite write) {
+    List<Proposal> proposals = run.toProposals(computed);
+    if (run.program().lateTies() == null) {
+      return run.returned(write.apply(proposals));
     }
+    Predicate<Proposal> writes = each -> each.action() != Program.Action.LOCK;
+    try (BatchStream picked = new LateClaim(run, rows).pick(proposals)) {
+      return requireNonNull(run.program().recheck()).isReadSingly()
+          ? new SingleRows(run, picked, memory).applyTo(write, writes, false)
+          : run.returned(write.apply(run.proposals(picked).stream().filter(writes).toList()));
+    }
+  }
+
+  private CompletableFuture<Reply> applySingly() {
+    if (locking != null) {
+      EagerThreads.hurry();
+    }
+    LockedRows rows = new LockedRows(run, locking);
+    RowWrite write = new RowWrite(run, rows);
+    try (BatchStream changes = run.open()) {
+      SingleRows each = new SingleRows(run, changes, memory);
+      boolean mayChunk = ChunkedWrite.suits(run.program());
+      List<Batch> returned = rows.unlessFailing(() -> each.applyTo(write, _ -> true, mayChunk));
+      return each.hasEnded()
+          ? end(rows, write, rows.unlessFailing(() -> run.answer(returned)), false)
+          : now(new ChunkedWrite(run, locking, memory).goOn(rows, write, returned, each));
+    }
+  }
+
+  /** {@code asProposed} says that it changed as many rows as it would have at the read point. */
+  private CompletableFuture<Reply> end(
+      LockedRows rows, RowWrite write, Reply.Rows returned, boolean asProposed) {
     LockedRows.Effect effect = rows.effect();
     boolean small = Changes.isSmall(effect.rows());
     Request.Early early = run.request().early();
     // Only a lock or the commit's check shows that the writer's state of a row is the newest.
-    if (early != null && (changed.isEmpty() || changed.size() != proposals.size() || !small)) {
+    if (early != null && (write.count() == 0 || !asProposed || !small)) {
       throw AgainException.overtaken();
     }
     Change change = run.changes().of(effect.rows(), run.position());
@@ -332,7 +360,8 @@ final class WriteRequest {
     }
     // A count that was the same at the read point tells nothing of later commits.
     boolean telling =
-        changed.size() != proposals.size()
+        !asProposed
+            || run.program().lateTies() != null
             || run.program().returning() != null
             || run.program().onConflict() != null;
     StagedPart part = stage(locking, rows, change, effect, telling && rows.sawNewer());

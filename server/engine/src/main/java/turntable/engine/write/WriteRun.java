@@ -131,6 +131,17 @@ public record WriteRun(
     return proposals(execution.open(program.changes(), Source.Role.TARGET, target));
   }
 
+  /** For {@link LateClaim}: the changes to these rows, among some that only lock them. */
+  BatchStream changesTo(List<Row> picked) {
+    return execution.openFirst(
+        requireNonNull(program.recheck()),
+        Map.of(
+            Source.Role.TARGET,
+            changes.only(picked),
+            Source.Role.JOINED,
+            new MemorySource(List.of())));
+  }
+
   /**
    * What becomes of each of these proposals, given the newest states of their rows. Null for one
    * that no longer applies.
@@ -190,7 +201,7 @@ public record WriteRun(
     return updates.isEmpty() ? null : updates.getFirst();
   }
 
-  private List<Proposal> proposals(BatchStream stream) {
+  List<Proposal> proposals(BatchStream stream) {
     try (stream) {
       return toProposals(Batches.rows(stream));
     }

@@ -96,7 +96,12 @@ class SpillingTest {
       strings = {
         "SELECT count(*) FROM generate_series(1, 3000) a LEFT JOIN generate_series(1, 300) b ON a % 300 = b AND length(repeat('x', 20 * (a + b))) > 18000",
         "SELECT sum(n) FROM (SELECT lag(length(repeat('x', 20 * g))) OVER () AS n FROM generate_series(1, 3000) g) w",
-        "SELECT sum(n) FROM (SELECT max(length(repeat('x', 20 * g))) FILTER (WHERE length(repeat('y', 20 * g)) > 9) OVER () AS n FROM generate_series(1, 3000) g) w"
+        "SELECT sum(n) FROM (SELECT max(length(repeat('x', 20 * g))) FILTER (WHERE length(repeat('y', 20 * g)) > 9) OVER () AS n FROM generate_series(1, 3000) g) w",
+        "SELECT count(*) FROM generate_series(1, 3000) a LEFT JOIN generate_series(1, 300) b ON a % 300 = b AND length(repeat('x', 20 * (a + b) + (random() / 9)::int)) > 18000",
+        "SELECT sum(n) FROM (SELECT max(length(repeat('x', 20 * g + (random() / 9)::int))) OVER () AS n FROM generate_series(1, 3000) g) w",
+        "SELECT sum(length(repeat('x', 20 * g) || gen_random_uuid())) FROM generate_series(1, 3000) g",
+        "SELECT length(repeat('x', 20 * g) || gen_random_uuid()) FROM generate_series(1, 3000) g",
+        "SELECT count(*) FROM generate_series(1, 3000) g WHERE length(repeat('x', 20 * g) || gen_random_uuid()) > 99"
       })
   void joinsAndWindowsNeedNoRoomForAWholeBatchOfTexts(String sql, @TempDir Path spill)
       throws SQLException {

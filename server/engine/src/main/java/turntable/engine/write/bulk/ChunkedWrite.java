@@ -12,6 +12,7 @@ import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.Proposal;
 import turntable.engine.write.RowMemory;
 import turntable.engine.write.RowWrite;
+import turntable.engine.write.SingleRows;
 import turntable.engine.write.TableWriter;
 import turntable.engine.write.WriteRun;
 import turntable.engine.write.chain.Version;
@@ -28,7 +29,6 @@ import turntable.engineapi.StagedPart;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
-import turntable.sql.SqlException;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Program;
 import turntable.table.Change;
@@ -122,6 +122,30 @@ public final class ChunkedWrite {
     }
   }
 
+  public static boolean isFull(int rows, long bytes) {
+    return rows >= CHUNK_ROWS || bytes >= CHUNK_BYTES;
+  }
+
+  /** Takes what a write has applied and answered so far as its first chunk. */
+  public Reply goOn(LockedRows first, RowWrite write, List<Batch> answer, SingleRows rest) {
+    try {
+      finish(first, write, answer, false);
+      while (!rest.hasEnded()) {
+        WriteRun chunk = run.against(table);
+        LockedRows rows = new LockedRows(chunk, locking);
+        RowWrite next = new RowWrite(chunk, rows);
+        List<Batch> more =
+            rows.unlessFailing(() -> rest.applyTo(next, this::isFirstForItsRow, true));
+        finish(rows, next, more, rest.hasEnded());
+      }
+      return written();
+    } finally {
+      if (met != null) {
+        met.release();
+      }
+    }
+  }
+
   private boolean canResume() {
     return run.request().draft() instanceof Draft.Spooled;
   }
@@ -172,8 +196,14 @@ public final class ChunkedWrite {
     List<Proposal> proposals =
         run.toProposals(waiting).stream().filter(this::isFirstForItsRow).toList();
     waiting.clear();
-    List<@Nullable Object[]> changed = lockAndChange(chunk, rows, proposals);
-    List<Batch> answer = run.returned(changed);
+    RowWrite write = new RowWrite(chunk, rows);
+    finish(rows, write, run.returned(rows.unlessFailing(() -> write.apply(proposals))), last);
+  }
+
+  private void finish(LockedRows rows, RowWrite write, List<Batch> answer, boolean last) {
+    if (met != null) {
+      write.done().forEach(met::add);
+    }
     answer.forEach(batch -> memory.require(0, Batches.bytes(batch)));
     LockedRows.Effect effect = rows.effect();
     List<Change> changes = List.of(change, new Change.Rows(effect.rows()));
@@ -184,33 +214,13 @@ public final class ChunkedWrite {
 
     // Only now is the chunk sure to count.
     rowDelta += effect.rowDelta();
-    count += changed.size();
+    count += write.changed().size();
     returned.addAll(answer);
     run.keyLog().reportOnlyThese();
     batches += waitingBatches;
     waitingBatches = 0;
     waitingBytes = 0;
     table = run.view().own().with(change);
-  }
-
-  private List<@Nullable Object[]> lockAndChange(
-      WriteRun chunk, LockedRows rows, List<Proposal> proposals) {
-    try {
-
-      RowWrite write = new RowWrite(chunk, rows);
-      List<@Nullable Object[]> changed = write.apply(proposals);
-      if (met != null) {
-        write.done().forEach(met::add);
-      }
-      return changed;
-    } catch (SqlException error) {
-      // Even an error may tell of a change that is not committed.
-      if (locking != null) {
-        locking.releaseStep();
-        rows.sight().awaitCommitted();
-      }
-      throw error;
-    }
   }
 
   /** With {@code passesOn}, the next writer will take the locks over. */

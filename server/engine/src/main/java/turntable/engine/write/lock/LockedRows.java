@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.Constraints;
@@ -23,6 +24,7 @@ import turntable.engine.write.chain.Version;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Request;
+import turntable.sql.SqlException;
 import turntable.table.Row;
 import turntable.table.Snapshot;
 
@@ -91,6 +93,19 @@ public final class LockedRows {
 
   public Head.Sight sight() {
     return newest.sight();
+  }
+
+  /** Runs work on these rows. Even its error may tell of a change that is not committed. */
+  public <T> T unlessFailing(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (SqlException error) {
+      if (locking != null) {
+        locking.releaseStep();
+        sight().awaitCommitted();
+      }
+      throw error;
+    }
   }
 
   public Slot take(RowKey key, LockMode mode) {

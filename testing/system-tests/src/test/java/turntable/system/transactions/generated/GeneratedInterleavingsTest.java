@@ -66,7 +66,8 @@ class GeneratedInterleavingsTest {
       }
       return seed -> scripts.get((int) (seed % scripts.size()));
     }
-    List<String> themes = new ArrayList<>(list("themes", String.join(",", Generator.THEMES.keySet())));
+    List<String> themes =
+        new ArrayList<>(list("themes", String.join(",", Generator.THEMES.keySet())));
     themes.remove(Generator.COMPUTING);
     List<Generator.Upset> upsets =
         list("upsets", "none,flip,flip,flip,flip,force,force,crash").stream()

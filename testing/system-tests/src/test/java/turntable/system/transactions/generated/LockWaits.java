@@ -16,7 +16,10 @@ final class LockWaits implements AutoCloseable {
     link = new Link(endpoint);
   }
 
-  /** The number of transactions waiting in a schema, at some moment during this call, for a relation whose name starts so. */
+  /**
+   * The number of transactions waiting in a schema, at some moment during this call, for a relation
+   * whose name starts so.
+   */
   int count(String schema, String name) {
     long askedAt = System.nanoTime();
     synchronized (this) {
@@ -24,7 +27,8 @@ final class LockWaits implements AutoCloseable {
         LockSupport.parkNanos(BETWEEN_QUERIES.toNanos());
         queriedAt = System.nanoTime();
         waiters =
-            link.run("SELECT table_schema, min(table_name) FROM turntable.lock_waits GROUP BY table_schema, transaction_id")
+            link.run(
+                    "SELECT table_schema, min(table_name) FROM turntable.lock_waits GROUP BY table_schema, transaction_id")
                 .text();
       }
       return waiters.split("\\(" + schema + "\\|" + name, -1).length - 1;

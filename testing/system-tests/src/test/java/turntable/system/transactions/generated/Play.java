@@ -1,6 +1,5 @@
 package turntable.system.transactions.generated;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -16,9 +15,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import turntable.net.Deadline;
 import turntable.system.transactions.generated.Transaction.Overtaken;
 
@@ -61,7 +61,12 @@ final class Play {
   private final Referee referee;
   private final List<Step> remaining;
 
-  Play(Script script, List<Session> all, ToIntFunction<String> listedWaiters, Crashes crashes, Tally tally) {
+  Play(
+      Script script,
+      List<Session> all,
+      ToIntFunction<String> listedWaiters,
+      Crashes crashes,
+      Tally tally) {
     this.script = script;
     this.watcher = all.getFirst();
     this.sessions = all.subList(2, all.size());

@@ -1,8 +1,8 @@
 package turntable.system.transactions.generated;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,10 @@ final class Session {
 
   /** Whether Turntable has answered, and PostgreSQL has had an internal error. */
   boolean brokeOracle() {
-    return actual().isDone() && hasAskedOracle() && expected().isDone() && expected().join().isError("XX000");
+    return actual().isDone()
+        && hasAskedOracle()
+        && expected().isDone()
+        && expected().join().isError("XX000");
   }
 
   long sentAt() {

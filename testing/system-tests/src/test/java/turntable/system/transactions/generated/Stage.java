@@ -16,7 +16,10 @@ final class Stage implements AutoCloseable {
   private final Stalls stalls;
   private final Crashes crashes;
 
-  /** The first sets up, flips and watches, and the second keeps the gate. The others are the script's. */
+  /**
+   * The first sets up, flips and watches, and the second keeps the gate. The others are the
+   * script's.
+   */
   private List<Session> sessions;
 
   Stage(Endpoint tested, Endpoint oracle, LockWaits waits, Stalls stalls, Crashes crashes) {
@@ -61,7 +64,8 @@ final class Stage implements AutoCloseable {
       link.must("CREATE SCHEMA " + schema);
       script.setUp().forEach(link::must);
     }
-    Verdict verdict = new Play(script, sessions, table -> waits.count(schema, table), crashes, tally).run();
+    Verdict verdict =
+        new Play(script, sessions, table -> waits.count(schema, table), crashes, tally).run();
     if (verdict instanceof Verdict.Agreed) {
       sessions.forEach(session -> session.transaction = new Transaction());
     } else {

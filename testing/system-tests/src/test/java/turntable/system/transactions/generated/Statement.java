@@ -1,10 +1,10 @@
 package turntable.system.transactions.generated;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a session, numbered from 1, sends next. Its traits are read off the themes' few forms. */
 record Statement(int session, String sql) implements Step {
@@ -77,7 +77,8 @@ record Statement(int session, String sql) implements Step {
   /** Whether it gives a name that both use to another table. Its waiters then queue anew there. */
   boolean sendsOn(Statement one, Statement other) {
     return contains("RENAME TO")
-        && tables().stream().anyMatch(name -> one.tables().contains(name) && other.tables().contains(name));
+        && tables().stream()
+            .anyMatch(name -> one.tables().contains(name) && other.tables().contains(name));
   }
 
   private boolean locksRows() {
