@@ -345,7 +345,7 @@ final class WriteRequest {
     Reply.Written answer = new Reply.Written(write.count(), returned, null);
     CommitId commitId = run.request().commitId();
     CommitId own =
-        small && !effect.rows().isEmpty() && commitId != null
+        small && commitId != null && !effect.rows().isEmpty() && effect.shows(write.count())
             ? run.job().startCommit(commitId)
             : null;
     if (own != null) {

@@ -381,7 +381,15 @@ public final class LockedRows {
       Expectations expectations,
       long rowDelta,
       Map<RowKey, LockMode> locks,
-      boolean beyondRows) {}
+      boolean beyondRows) {
+    /**
+     * Whether a lost count could be read back from its rows. They lack a deleted row whose key has
+     * passed to another.
+     */
+    public boolean shows(int count) {
+      return rows.stream().mapToLong(Row::id).distinct().count() == count;
+    }
+  }
 
   public Effect effect() {
     List<Row> rows = new ArrayList<>();

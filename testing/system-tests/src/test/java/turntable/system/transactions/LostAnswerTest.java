@@ -1,0 +1,32 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import turntable.engineapi.Reply;
+
+/** The writer dies with the answer to a write, which may have committed. */
+class LostAnswerTest extends TappedCluster {
+  private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
+
+  @Test
+  void aMergeCountsTheRowWhoseKeyItFilledAgain() {
+    List<Tap.Trap> answers =
+        ENGINE_A.stream()
+            .map(node -> tap(node).holdReply(Reply.Written.class::isInstance))
+            .toList();
+    CompletableFuture<String> merge =
+        one.start(
+            """
+            MERGE INTO t USING (VALUES (2), (99)) s (i) ON id = i
+            WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (2, 7)\
+            """);
+    CompletableFuture.anyOf(answers.getFirst().sprung(), answers.getLast().sprung(), merge).join();
+    ENGINE_A.forEach(cluster::stop);
+    ENGINE_A.forEach(cluster::start);
+    assertThat(merge.join()).isEqualTo("2 rows");
+    assertThat(two.must("SELECT * FROM t ORDER BY id")).isEqualTo("1|0, 2|7");
+  }
+}
