@@ -19,6 +19,7 @@ final class Pulse {
 
   private final Scheduler scheduler;
   private final Lag.Meter travel = new Lag.Meter();
+  private final Lag.Meter travelOnAnyWay = new Lag.Meter();
   private final Lag.Meter stalls = new Lag.Meter();
   private final Lag.Meter queueing = new Lag.Meter();
 
@@ -67,6 +68,7 @@ final class Pulse {
   void ended(boolean answered) {
     long nanos = scheduler.nanoTime() - sentAt;
     travel.add(nanos);
+    travelOnAnyWay.add(nanos);
     if (answered) {
       quickestOfRun = Math.min(quickestOfRun, nanos);
       quickest = Math.min(quickest, nanos);
@@ -82,8 +84,13 @@ final class Pulse {
     due = scheduler.after(pause);
   }
 
+  /**
+   * An earlier way counts only if the present one is slow too. Then this node's own link is the
+   * likely cause, and one that loses packets changes its way too often for any to give a verdict.
+   */
   Lag travel() {
-    return travel.read();
+    Lag present = travel.read();
+    return present.worstMillis() < Lag.NOTICEABLE_MILLIS ? present : travelOnAnyWay.read();
   }
 
   Lag queueing() {

@@ -119,11 +119,16 @@ final class LimpingNodes {
       return List.of();
     }
     Map<String, Integer> travel = new HashMap<>();
-    reports.stream()
-        .collect(Collectors.groupingBy(Report::via))
-        .forEach((via, callers) ->
-            travel.put(via, median(callers, beat -> beat.travel().worstMillis())));
+    Map<String, List<Report>> byWay = reports.stream().collect(Collectors.groupingBy(Report::via));
+    byWay.forEach(
+        (via, callers) -> travel.put(via, median(callers, beat -> beat.travel().worstMillis())));
     for (Report report : reports) {
+      Member callee = report.beat().member();
+      // One that has turned to a member is alone there, and is compared with the leader's callers.
+      if (callee.role() == Member.Role.CATALOG
+          && byWay.getOrDefault(callee.name(), List.of()).size() == 1) {
+        travel.merge(callee.name(), travel.getOrDefault("", Integer.MAX_VALUE), Math::min);
+      }
       travel.computeIfPresent(
           report.beat().member().name(),
           (_, usual) -> Math.max(usual, report.beat().travel().worstMillis()));

@@ -102,6 +102,26 @@ class LimpingNodesTest {
   }
 
   @Test
+  void aNodeThatIsAloneBehindAMemberIsComparedWithTheLeadersCallers() {
+    Member follower = new Member("c", Member.Role.CATALOG, new Address("host", 99), "zone", 1);
+    Lag quick = new Lag(1, 5);
+    limping.judge(
+        1,
+        member(LEADER).address(),
+        List.of(
+            report(follower, quick, ""),
+            report(member(1), quick, ""),
+            report(member(0), new Lag(200, 400), "c")));
+
+    assertThat(limping.names()).containsExactly("n0");
+  }
+
+  private static LimpingNodes.Report report(Member member, Lag travel, String via) {
+    return new LimpingNodes.Report(
+        new Request.Beat(member, 0, travel, Lag.NONE, Lag.NONE, List.of(), Fleet.WHOLE_SHARE), via);
+  }
+
+  @Test
   void halfOfARoleKeepsItsWork() {
     assertThat(after(1, Set.of(0, 1, 2))).hasSize(2);
   }

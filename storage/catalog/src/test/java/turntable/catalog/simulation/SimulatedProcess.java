@@ -6,14 +6,14 @@ import java.util.Deque;
 import turntable.catalog.host.Scheduler;
 
 /** One run of a program: it can be frozen and killed, and its timers run fast or slow. */
-final class SimulatedProcess implements Scheduler {
+public final class SimulatedProcess implements Scheduler {
   private final World world;
   private final double timerRate;
   private final Deque<Runnable> held = new ArrayDeque<>();
   private boolean frozen;
   private boolean dead;
 
-  SimulatedProcess(World world) {
+  public SimulatedProcess(World world) {
     this.world = world;
     timerRate = world.oneIn(4) ? world.random.nextDouble(0.3, 1.5) : 1;
   }
