@@ -20,4 +20,13 @@ This part has had no independent try. A limping node with over 256 such tables i
 
 **An independent try** with 20 seeds found late stalls of 250 to 860 ms in three drills. An engine node that is cut off from the followers finds that out only with a read point, which it seldom needs, so a statement
 could pay for it long after. It now takes one each second. That drill's late stall fell from 806 to 43 ms on the same seeds, and was at most 31 ms on 40 seeds of later code.
-The other two were on lossy links, where a rare run of lost packets may be the cause: 483 ms for an engine node and 857 ms for a relay, which had 401 ms on older code. On other commits they gave 81 and 36 ms. They were not traced.
+
+**Lossy links.** The other two gave 480 to 1,800 ms in about one seed of ten. The node was found to limp only after 8 to 10 s. It changes its way to the leader every second or two, and each change
+threw its heartbeats' times away. They now count as long as the present way is slow too.
+
+That left one seed of 60. A node that had turned to a catalog member was the only caller there, and so was compared with itself. It is now compared with the leader's callers.
+
+The late stall is now at most 32 ms for a relay in 80 seeds, and 53 ms for the other four victims in 20. Losses are random, so a rare seed may still be slow to show them.
+`PulseTest` and `LimpingNodesTest` have the two causes.
+
+Found by: a developer, with the drills.

@@ -52,6 +52,7 @@ final class Exchange {
   private final Member node;
   private final Nodes.Health health;
   private final long id;
+  private final long owner;
   private final boolean mayCommit;
   private final boolean limpedAtStart;
   private final long started = System.nanoTime();
@@ -83,7 +84,9 @@ final class Exchange {
   private volatile long commitPosition;
   private volatile boolean leavesCommit;
 
-  private <Q> Exchange(Links links, Member node, long id, Method<Q, Reply> method, Q request) {
+  private <Q> Exchange(
+      Links links, Member node, long id, long owner, Method<Q, Reply> method, Q request) {
+    this.owner = owner;
     this.links = links;
     this.node = node;
     this.id = id;
@@ -109,7 +112,8 @@ final class Exchange {
   }
 
   static Exchange start(Links links, Member node, Request request) {
-    Exchange exchange = new Exchange(links, node, request.id(), EngineProtocol.RUN, request);
+    Exchange exchange =
+        new Exchange(links, node, request.id(), request.owner(), EngineProtocol.RUN, request);
     if (request.terms().traced()) {
       var _ =
           exchange.reply.whenComplete((reply, failure) ->
@@ -129,7 +133,8 @@ final class Exchange {
   /** Asks for the next rows of this request's answer. */
   Exchange fetch() {
     return fetching
-        .apply(() -> new Exchange(links, node, id, EngineProtocol.FETCH, new EngineProtocol.Id(id)))
+        .apply(() ->
+            new Exchange(links, node, id, owner, EngineProtocol.FETCH, new EngineProtocol.Id(id)))
         .telling(draws);
   }
 
@@ -367,7 +372,9 @@ final class Exchange {
       if (mayCommit && taken instanceof Reply.Written written && written.staged() == null) {
         Effect.noteMade();
       }
-      return taken;
+      return taken instanceof Reply.Failed failed && failed.state() == SqlState.SNAPSHOT_TOO_OLD
+          ? MissingFile.explain(links, failed, owner, budget)
+          : taken;
     } catch (RpcException failure) {
       budget.noteAttempt(workedNanos(progress.queued(), isQueued()), 0, false);
       if (failure.reason() == RpcException.Reason.TIMED_OUT) {

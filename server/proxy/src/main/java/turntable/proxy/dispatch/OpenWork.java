@@ -76,6 +76,11 @@ final class OpenWork {
     }
   }
 
+  long positionOf(long owner) {
+    Open work = open.get(owner);
+    return work == null ? Long.MAX_VALUE : work.position();
+  }
+
   long oldestPosition() {
     return open.values().stream().mapToLong(Open::position).min().orElse(Long.MAX_VALUE);
   }

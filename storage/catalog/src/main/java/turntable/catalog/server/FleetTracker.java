@@ -60,7 +60,7 @@ final class FleetTracker {
   private static final int MIN_HEARTBEAT_TICKS = 2;
   private static final int MAX_HEARTBEAT_TICKS = 8;
 
-  /** How long a silent node still holds clean-up back, since it may only be paused: 30 s. */
+  /** How long a lost node still holds clean-up back, since it may be paused or cut off: 30 s. */
   private static final int READER_TICKS = 600;
 
   /** However many nodes are joining, their shares change the fleet only this often. */
@@ -103,8 +103,9 @@ final class FleetTracker {
       boolean relayed =
           known.members().stream().anyMatch(member -> member.role() == Member.Role.RELAY);
       for (Member member : known.members()) {
+        long open = member.role() == Member.Role.PROXY ? 0 : Long.MAX_VALUE;
         if (!silent.containsKey(member.name())
-            && alive.putIfAbsent(member.name(), new Heard(member, ticks, 0, relayed, null))
+            && alive.putIfAbsent(member.name(), new Heard(member, ticks, open, relayed, null))
                 == null) {
           published = null;
           noteShare(member, known.shareOf(member));
@@ -177,7 +178,7 @@ final class FleetTracker {
     for (Heard heard : List.copyOf(alive.values())) {
       long quiet = ticks - heard.tick();
       if (quiet >= (heard.relayed() ? RELAYED_SILENCE_TICKS : SILENCE_TICKS)) {
-        evict(heard, heard, "is silent");
+        evict(heard, "is silent");
       } else if (isPingDue(heard, quiet - heartbeatTicks())) {
         ping(heard);
       }
@@ -225,10 +226,7 @@ final class FleetTracker {
               if (failure != null
                   && Protocol.isGone(failure)
                   && !(heard.relayed() && scheduler.passed(refusedBy))) {
-                evict(
-                    heard,
-                    new Heard(heard.member(), heard.tick(), Long.MAX_VALUE, heard.relayed(), null),
-                    "is not listening");
+                evict(heard, "is not listening");
               }
             });
   }
@@ -240,10 +238,10 @@ final class FleetTracker {
   }
 
   /** Does nothing if the node has been heard from since. */
-  private synchronized void evict(Heard last, Heard remembered, String why) {
+  private synchronized void evict(Heard last, String why) {
     if (alive.remove(last.member().name(), last)) {
       LOG.info("{} {}, and leaves the fleet", last.member().name(), why);
-      silent.put(last.member().name(), remembered);
+      silent.put(last.member().name(), last);
       shares.remove(last.member().name());
       published = null;
     }

@@ -48,6 +48,7 @@ public final class TableCleanUp {
   private final BlobStore blobs;
   private final TableHistory history;
   private final AbsentMembers absent;
+  private final AbsentProxies proxies = new AbsentProxies();
 
   // Both are forgotten at a restart, which only delays clean-up.
   private final Deque<Sample> samples = new ArrayDeque<>();
@@ -67,11 +68,12 @@ public final class TableCleanUp {
    */
   public Optional<Swept> sweepOlderThan(Duration retention, Instant now) {
     samples.add(new Sample(now, history.position()));
+    boolean held = proxies.areAwaited(history.catalog().fleet(), now);
     Sample due = null;
     while (!samples.isEmpty() && !samples.getFirst().time().plus(retention).isAfter(now)) {
       due = samples.remove();
     }
-    return Optional.ofNullable(due).map(sample -> sweep(sample.position()));
+    return Optional.ofNullable(due).map(sample -> sweep(held ? 0 : sample.position()));
   }
 
   /**

@@ -27,7 +27,11 @@ final class Client {
 
     Failure(SQLException cause) {
       super(cause.getMessage(), cause);
-      state = String.valueOf(cause.getSQLState());
+      // The checks allow this refusal no more often than the error that it stands for.
+      state =
+          String.valueOf(cause.getMessage()).contains("clean-up has passed the snapshot")
+              ? Attempt.SNAPSHOT_TOO_OLD
+              : String.valueOf(cause.getSQLState());
     }
   }
 

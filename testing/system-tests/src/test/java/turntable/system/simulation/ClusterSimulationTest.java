@@ -140,6 +140,12 @@ class ClusterSimulationTest {
             "advisory lock: 57014, rival gets f");
   }
 
+  @Test
+  void cleanUpAwaitsAProxyThatIsOutOfTouch() throws Exception {
+    assertThat(simulate(HeldSnapshots.class, 0, 1))
+        .containsExactly("resets: sum 0", "new leader: sum 0", "for long: 40001");
+  }
+
   private List<String> simulate(Class<?> main, long first, long count)
       throws IOException, InterruptedException {
     return simulate(main, first, count, System.getProperty("simulation.only", ".*"));
