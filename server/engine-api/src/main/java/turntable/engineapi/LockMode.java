@@ -10,7 +10,6 @@ public enum LockMode {
   /** ACCESS SHARE for one who has had it already, and so passes the queue. */
   READ,
 
-  /** The only lock that outlasts a new definition of its table. */
   ACCESS_SHARE,
   ROW_SHARE,
   ROW_EXCLUSIVE,
@@ -18,12 +17,6 @@ public enum LockMode {
   SHARE,
   SHARE_ROW_EXCLUSIVE,
   EXCLUSIVE,
-
-  /**
-   * For a new definition that PostgreSQL makes beside readers, such as an index. Every lock that is
-   * tied to the old definition must go, so it agrees only with ACCESS SHARE.
-   */
-  DEFINE,
 
   ACCESS_EXCLUSIVE,
 
@@ -68,7 +61,7 @@ public enum LockMode {
       case SHARE -> range(ROW_EXCLUSIVE, ACCESS_EXCLUSIVE) & ~bit();
       case SHARE_ROW_EXCLUSIVE -> range(ROW_EXCLUSIVE, ACCESS_EXCLUSIVE);
       case EXCLUSIVE -> range(ROW_SHARE, ACCESS_EXCLUSIVE);
-      case DEFINE -> range(ROW_SHARE, ACCESS_EXCLUSIVE);
+
       case ACCESS_EXCLUSIVE -> range(READ, ACCESS_EXCLUSIVE);
       case FOR_KEY_SHARE -> bits(FOR_UPDATE, CHANGE_KEY);
       case FOR_SHARE -> range(FOR_NO_KEY_UPDATE, SEAL);
@@ -115,6 +108,11 @@ public enum LockMode {
 
   public boolean onlyReads() {
     return this == READ || this == ACCESS_SHARE;
+  }
+
+  /** Whether another may add an index or a foreign key to a table that is held so. */
+  public boolean outlastsDefinition() {
+    return !blocks(SHARE);
   }
 
   /** The weakest mode of a key that covers both. */

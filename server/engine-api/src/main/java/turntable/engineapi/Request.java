@@ -74,6 +74,7 @@ public record Request(
    * @param step counts the owner's attempts, from one; locks are freed by step
    * @param commitId set if the writer may commit the change itself
    * @param draft what an earlier attempt computed at the call's position
+   * @param committed the table's definition, if the plan's has other indexes
    */
   public record Write(
       Call call,
@@ -89,7 +90,8 @@ public record Request(
       List<KeyWatch> watches,
       @Nullable Resume resume,
       @Nullable PartitionBounds partitions,
-      @Nullable Page page)
+      @Nullable Page page,
+      Definition.@Nullable Table committed)
       implements Work {}
 
   /**

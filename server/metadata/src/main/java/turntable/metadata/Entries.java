@@ -320,6 +320,7 @@ public final class Entries {
           EntryChange.RequireName _,
           EntryChange.RequireUnchangedUnder _,
           EntryChange.BeyondRoom _,
+          EntryChange.SameRows _,
           EntryChange.KeepSequence _ ->
           false;
     };
@@ -353,6 +354,7 @@ public final class Entries {
                 EntryChange.RequireName _,
                 EntryChange.RequireUnchangedUnder _,
                 EntryChange.BeyondRoom _,
+                EntryChange.SameRows _,
                 EntryChange.KeepSequence _ ->
                 result;
           };

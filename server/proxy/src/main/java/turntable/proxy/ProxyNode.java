@@ -78,13 +78,15 @@ public final class ProxyNode implements AutoCloseable {
       Transport transport, EventLoopGroup loops, Catalog catalog, ProxySettings settings) {
     SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
     IdSource ids = new IdSource(catalog);
-    Dispatcher dispatcher = new FleetDispatcher(transport, catalog, ids, settings.self().address());
+    Mirror mirror = new Mirror(catalog);
+    Dispatcher dispatcher =
+        new FleetDispatcher(transport, catalog, mirror, ids, settings.self().address());
     ScheduledThreadPoolExecutor timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("statement-timeouts").daemon().factory());
     timer.setRemoveOnCancelPolicy(true);
     SystemViews system = new SystemViews(catalog, dispatcher);
-    Mirror mirror = new Mirror(catalog);
+
     RecordWriter records = new RecordWriter(catalog, ids);
     Quarantines quarantines = new Quarantines(mirror, records);
     MigrationProcedures migrations = new MigrationProcedures(catalog, records);

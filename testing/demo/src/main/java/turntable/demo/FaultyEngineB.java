@@ -101,7 +101,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
                   write.watches(),
                   write.resume(),
                   write.partitions(),
-                  write.page()));
+                  write.page(),
+                  write.committed()));
       default -> message;
     };
   }

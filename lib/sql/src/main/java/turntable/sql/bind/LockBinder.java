@@ -67,9 +67,11 @@ final class LockBinder {
               + unmatched.iterator().next()
               + "\" in FOR UPDATE clause not found in FROM clause");
     }
-    // PostgreSQL locks a row's tables as the clauses name them, and those of views last.
+    // PostgreSQL locks a row's tables as the clauses name them, then those of views, and those
+    // of divided tables last.
     locked.sort(
-        Comparator.comparing((Locked table) -> table.target().isView())
+        Comparator.comparing((Locked table) -> table.target().isDivided())
+            .thenComparing(table -> table.target().isView())
             .thenComparingInt(Locked::turn));
     this.select = new SelectBinder(query, body, from, scope);
   }

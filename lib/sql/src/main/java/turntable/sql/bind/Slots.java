@@ -59,6 +59,10 @@ final class Slots {
     this.namespace = namespace;
   }
 
+  boolean isDivided(Relation partition) {
+    return namespace.isDivided(partition);
+  }
+
   Relation find(QualifiedName name) {
     for (String schema : name.schema() != null ? List.of(name.schema()) : searchPath()) {
       Relation relation =

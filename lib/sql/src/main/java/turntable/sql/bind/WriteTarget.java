@@ -81,6 +81,12 @@ final class WriteTarget {
     return through != null && !through.equals(through.partition());
   }
 
+  /** Whether PostgreSQL would find its rows in several partitions. */
+  boolean isDivided() {
+    ViewRows partition = through == null ? null : through.partition();
+    return partition == null ? table.isPartitioned() : binding.slots().isDivided(partition.view());
+  }
+
   /** The places of the first columns, as an INSERT without a list of them fills them. */
   List<Integer> firstPlaces(int count) {
     return places.keySet().stream()

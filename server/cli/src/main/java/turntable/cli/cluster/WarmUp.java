@@ -20,6 +20,7 @@ import turntable.catalog.api.Member;
 import turntable.catalog.state.Limits;
 import turntable.engine.EngineNode;
 import turntable.engine.run.QueryEngine;
+import turntable.metadata.Mirror;
 import turntable.net.Address;
 import turntable.net.Cores;
 import turntable.net.Deadline;
@@ -101,7 +102,8 @@ final class WarmUp {
             new EngineNode(
                 transport, catalog, tables, queries, EngineNode.Settings.defaults(self))) {
       Dispatcher dispatcher =
-          new FleetDispatcher(transport, catalog, new IdSource(catalog), self.address());
+          new FleetDispatcher(
+              transport, catalog, new Mirror(catalog), new IdSource(catalog), self.address());
       schema
           .run(
               dispatcher,

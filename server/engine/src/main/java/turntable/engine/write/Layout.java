@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.lock.PackedValues;
 import turntable.engine.write.lock.RowKey;
@@ -188,6 +189,26 @@ public final class Layout {
     PackedValues packed = PackedValues.of(values);
     WorkMemory.keptValue(packed.bytes().length - RowMemory.ROW_OVERHEAD_BYTES);
     return packed;
+  }
+
+  boolean hasPlainUniqueKey() {
+    return IntStream.range(1, constraints()).anyMatch(constraint -> computed[constraint] == null);
+  }
+
+  /** Whether they agree in each column of a key that a foreign key could refer to. */
+  public boolean haveSameKeyColumns(Row one, Row other) {
+    for (int constraint = 0; constraint < constraints(); constraint++) {
+      for (int i = 0; computed[constraint] == null && i < keyColumns[constraint].length; i++) {
+        Object a = one.values()[keyColumns[constraint][i]];
+        Object b = other.values()[keyColumns[constraint][i]];
+        if ((a == null || b == null)
+            ? (a != null || b != null)
+            : keyCodecs[constraint][i].compare(a, b) != 0) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   public List<RowKey> keys(Row row) {

@@ -58,7 +58,8 @@ final class Merging {
     }
     Locks locks = locking.writer().locks();
     locking.acquire(key, LockMode.TURN, true);
-    Increment increment = new Increment(key, amounts, locks.nextTurn(locking.holder(), key));
+    Increment increment =
+        new Increment(key, amounts, locks.turns().nextTurn(locking.holder(), key));
     // In this order, an increment that commits meanwhile is counted twice and not missed.
     Map<Integer, Headroom.Reach> reach = locking.reserve(increment);
     Version base = locking.writer().head().versionWith(key);
@@ -89,7 +90,7 @@ final class Merging {
             false,
             false);
     // Its answer tells only that the row is there.
-    long foundAt = locks.noteFound(key, row.id(), base.position());
+    long foundAt = locks.turns().noteFound(key, row.id(), base.position());
     return run.request().early() == null
         ? kept
         : kept.with(requireNonNull(kept.grant()).afterScanAt(foundAt));
@@ -99,7 +100,7 @@ final class Merging {
     Locks locks = locking.writer().locks();
     return (merge.sharing() != Request.Sharing.IN_TURN_IF_BUSY
             || locks.isBusy(locking.holder(), key))
-        && !locks.keepsIncrementsOff(locking.holder(), key)
+        && !locks.turns().keepsIncrementsOff(locking.holder(), key)
         && !run.hasWritten(key);
   }
 

@@ -49,6 +49,9 @@ final class Predecessors {
   /** The tables whose locks each limping node still has. No other table waits for its answer. */
   private final Map<Address, Set<Long>> leftBehind = new ConcurrentHashMap<>();
 
+  /** The tables that each node has taken over while it seemed to limp, which may be old news. */
+  private final Map<Address, Set<Long>> takenBack = new ConcurrentHashMap<>();
+
   /**
    * For each node that owes an answer, when it counts as failed. A silence is waited out once,
    * however many tables are asked about meanwhile. Holders then reclaim their locks.
@@ -100,11 +103,14 @@ final class Predecessors {
 
   /**
    * A node that only stands in asks none, or two that both do would pass the locks to and fro.
-   * During waves it cannot tell, as a proxy may have heard of the next one first.
+   * During waves, or while it limps, it cannot tell, as a proxy may have heard of the next one, or
+   * of its recovery, first.
    */
   private List<Member> peers(Fleet fleet, long tableId) {
     List<Member> peers = new ArrayList<>(PEERS_ASKED + 1);
+    boolean limps = fleet.limpsAt(self);
     if (!isFor(fleet, tableId)
+        && !limps
         && !fleet.isSharingOut(services.engine())
         && memberAt(self) != null) {
       return peers;
@@ -121,13 +127,17 @@ final class Predecessors {
         peers.add(next);
       }
     }
-    peers.removeIf(peer -> !mayHaveLocks(fleet, peer, tableId));
+    peers.removeIf(peer -> !limps && !mayHaveLocks(fleet, peer, tableId));
     return peers;
   }
 
   private boolean mayHaveLocks(Fleet fleet, Member peer, long tableId) {
     if (!fleet.limps(peer)) {
       leftBehind.remove(peer.address());
+      takenBack.remove(peer.address());
+    }
+    if (takenBack.getOrDefault(peer.address(), Set.of()).contains(tableId)) {
+      return true;
     }
     Set<Long> tables = leftBehind.get(peer.address());
     Long clearedIn = cleared.get(peer.address());
@@ -147,12 +157,19 @@ final class Predecessors {
         .orElse(null);
   }
 
+  void noteTakenBy(Address peer, long tableId) {
+    if (services.catalog().fleet().limpsAt(peer)) {
+      takenBack.computeIfAbsent(peer, _ -> ConcurrentHashMap.newKeySet()).add(tableId);
+    }
+  }
+
   /** Those of this node's tables that may belong to the asker, or null if they cannot be listed. */
   @Nullable List<Long> standsInFor(Address asker, Set<Long> tableIds) {
     Fleet fleet = services.catalog().fleet();
     List<Long> tables =
         tableIds.stream().filter(id -> !isFor(fleet, id)).limit(MAX_LISTED + 1).toList();
     return memberAt(asker) == null
+            || fleet.limpsAt(asker)
             || fleet.isSharingOut(services.engine())
             || tables.size() > MAX_LISTED
         ? null

@@ -220,8 +220,15 @@ final class ProposalLocks {
     return switch (command.locksOnly() ? Program.Action.LOCK : proposal.action()) {
       case LOCK -> run.strength();
       case INSERT, DELETE -> LockMode.CHANGE_KEY;
-      case UPDATE -> proposal.keepsKey(layout) ? LockMode.CHANGE : LockMode.CHANGE_KEY;
+      case UPDATE -> keepsKeys(proposal) ? LockMode.CHANGE : LockMode.CHANGE_KEY;
     };
+  }
+
+  /** As in PostgreSQL, the row as it was read decides, so no weaker lock is held during a wait. */
+  private boolean keepsKeys(Proposal update) {
+    Row read = layout.hasPlainUniqueKey() ? update.oldKey().findIn(run.view().own()) : null;
+    return update.keepsKey(layout)
+        && (read == null || layout.haveSameKeyColumns(read, update.toRow(read.id(), 0, layout)));
   }
 
   /** The lock that stays on a row which was tested again and then left as it is. */
@@ -247,7 +254,7 @@ final class ProposalLocks {
         proposal.action() == Program.Action.LOCK
             ? proposal.toRow(row.id(), 0, layout)
             : proposal.oldKey().findIn(run.view().own());
-    return read != null && layout.keys(row).equals(layout.keys(read));
+    return read != null && layout.haveSameKeyColumns(row, read);
   }
 
   /**

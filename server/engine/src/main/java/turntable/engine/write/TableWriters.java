@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +24,7 @@ import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Regrant;
 import turntable.engine.write.lock.Waiting;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.net.Address;
@@ -33,7 +35,8 @@ import turntable.sql.schema.Definition;
 
 /**
  * This node's writer of each table. A new writer first takes over the locks of the one before it,
- * so neither a flip nor a node that joins loses any. Readers' locks pass to a new definition too.
+ * so neither a flip nor a node that joins loses any. Those that allow a new definition pass on to
+ * it too.
  */
 final class TableWriters {
   private static final Logger LOG = LoggerFactory.getLogger(TableWriters.class);
@@ -188,12 +191,9 @@ final class TableWriters {
       writer.locks().retire();
     } else if (locks != null && locks.epoch() >= table.route().trustedSince()) {
       boolean redefined = locks.definedAt() != table.definedAt();
-      boolean whole = !redefined;
+      boolean whole = true;
       for (EngineProtocol.Holding holding : locks.holdings()) {
-        List<StagedPart> parts =
-            holding.parts().stream()
-                .filter(part -> !redefined || requireNonNull(part.grant()).table().onlyReads())
-                .toList();
+        List<StagedPart> parts = redefined ? outlasting(holding) : holding.parts();
         whole &= parts.isEmpty() || regrant(writer, holding, parts, target.position());
       }
       writer
@@ -208,10 +208,18 @@ final class TableWriters {
           catchUp(writer);
         }
         writer.locks().continueTenure(locks.tenure());
-        return locks.lockedUntil();
+        return redefined ? target.position() : locks.lockedUntil();
       }
     }
     return target.position();
+  }
+
+  /** One who holds more has made the new definition, or can no longer commit. */
+  private static List<StagedPart> outlasting(EngineProtocol.Holding holding) {
+    Function<StagedPart, LockMode> mode = part -> requireNonNull(part.grant()).table();
+    return holding.parts().stream().map(mode).allMatch(LockMode::outlastsDefinition)
+        ? holding.parts()
+        : holding.parts().stream().filter(part -> mode.apply(part).onlyReads()).toList();
   }
 
   private static EngineProtocol.@Nullable TableLocks newest(
@@ -246,7 +254,7 @@ final class TableWriters {
       Holder holder = transaction.holderIn(writer);
       holder.noteKeptFor(holding.keptNanos());
       if (holding.passedTurns()) {
-        writer.locks().passTurns(holder);
+        writer.locks().turns().passTurns(holder);
       }
       return new Regrant(writer, holder, parts).grant(Waiting.NEVER, true);
     } catch (AgainException _) {
@@ -272,6 +280,7 @@ final class TableWriters {
       } else {
         current.remove(id);
         if (peer) {
+          predecessors.noteTakenBy(successor.address(), id);
           givenAway.put(
               id,
               new GivenAway(

@@ -111,7 +111,7 @@ public final class Transactions {
   public void passTurns(long owner) {
     OpenTransaction transaction = open.get(owner);
     if (transaction != null) {
-      transaction.holders().forEach((writer, holder) -> writer.locks().passTurns(holder));
+      transaction.holders().forEach((writer, holder) -> writer.locks().turns().passTurns(holder));
     }
   }
 

@@ -1,5 +1,7 @@
 package turntable.engine.write;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +79,9 @@ public final class Writer {
     }
     TableWriter writer =
         early == null
-            ? transactions.writers().of(request.target(), definition)
+            ? transactions
+                .writers()
+                .of(request.target(), requireNonNullElse(request.committed(), definition))
             : transactions.writers().ifOpen(request.target());
     Locking locking = locking(job, request.step(), tableMode, writer);
     boolean keepLocks = false;
@@ -281,9 +285,11 @@ public final class Writer {
     writer.head().drain();
     ReadPoint point = readPointWithLocks(writer);
     TableHead table = point.tables().get(writer.tableId());
-    if (table == null
-        || table.definedAt() != writer.definedAt()
-        || regrant.metRival(request.held(), request.version(), point)) {
+    if (table != null && table.definedAt() != writer.definedAt()) {
+      writer.follow(point);
+      throw AgainException.overtaken();
+    }
+    if (table == null || regrant.metRival(request.held(), request.version(), point)) {
       return new Reply.Again(Reply.Why.LOCK_LOST);
     }
     writer.follow(point);

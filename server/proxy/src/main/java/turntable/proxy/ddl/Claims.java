@@ -107,9 +107,10 @@ public final class Claims {
   /** Whether nothing that rests on the relation can mind the change, seen or not. */
   static boolean isHarmless(Item old, Entry.Name name, StoredObject changed) {
     return old.kind() == Entry.Kind.TABLE
-        && old.partitioning() == null
         && name.equals(old.entry().name())
         && changed instanceof StoredObject.Rel rel
+        && (old.partitioning() == null
+            || (!rel.equals(old.rel()) && TableChanges.onlyAnnotates(old.rel(), rel)))
         && rel.definition() instanceof Definition.Table table
         && table.columns().equals(old.table().columns())
         && table.indexes().containsAll(old.table().indexes())

@@ -19,7 +19,8 @@ import turntable.sql.type.NamedType;
 
 /**
  * A lock that makes a change to the entries wait where it would in PostgreSQL. There an object's
- * comment, its own row and a role's memberships are locked apart. Tables have locks of their own.
+ * comment, its own row and a role's memberships are locked apart. A table as a whole has a lock of
+ * its own.
  *
  * @param key an entry's id, or a negative number for one part of it or for a name
  * @param id the entry that it guards, or 0
@@ -71,11 +72,10 @@ public record DefinitionLock(long key, LockMode mode, long id, Entry.@Nullable N
     }
 
     void toDrop(@Nullable Item item) {
-      if (item != null
-          && item.kind() != Entry.Kind.TABLE
-          && !goesWithTable(item)
-          && isShared(item)) {
-        whole(item, LockMode.ACCESS_EXCLUSIVE);
+      if (item != null && !goesWithTable(item) && isShared(item)) {
+        if (item.kind() != Entry.Kind.TABLE) {
+          whole(item, LockMode.ACCESS_EXCLUSIVE);
+        }
         if (item.kind() != Entry.Kind.INDEX) {
           part(item, "row");
         }
@@ -95,8 +95,15 @@ public record DefinitionLock(long key, LockMode mode, long id, Entry.@Nullable N
       gained(RoleUse.holders(old), RoleUse.holders(now)).forEach(id -> toUse(id, Entry.Kind.ROLE));
 
       gained(types(old), types(now)).forEach(id -> toUse(id, Entry.Kind.TYPE));
-      if (old != null && old.kind() != Entry.Kind.TABLE && isShared(old)) {
+      if (old == null || !isShared(old)) {
+        return;
+      }
+      if (old.kind() != Entry.Kind.TABLE) {
         toReplace(old, now, placed);
+      } else if (placed
+          || !now.access().equals(old.access())
+          || now.table().nextColumnId() != old.table().nextColumnId()) {
+        part(old, "row");
       }
     }
 

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.engineapi.LockMode;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -333,17 +334,26 @@ public final class Editor {
     return replace(item, item.entry().name(), object);
   }
 
-  /**
-   * The staged entry keeps the position of the committed one, which later changes must name too.
-   */
   Item replace(Item item, Entry.Name name, StoredObject object) {
-    if (item.kind() == Entry.Kind.TABLE
-        && object instanceof StoredObject.Rel rel
-        && rel.partitioning() != null) {
-      noteRepartitioned(item);
-    }
     if (item.kind() == Entry.Kind.TABLE) {
       workspace.lock(item);
+    }
+    return replaceUnlocked(item, name, object);
+  }
+
+  /**
+   * Takes no lock but what a table's rows need. The staged entry keeps the position of the
+   * committed one, which later changes must name too.
+   */
+  Item replaceUnlocked(Item item, Entry.Name name, StoredObject object) {
+    if (item.kind() == Entry.Kind.TABLE && object instanceof StoredObject.Rel rel) {
+      LockMode needed = TableChanges.needs(item.table(), (Definition.Table) rel.definition());
+      if (needed != null) {
+        workspace.lock(item, needed, false);
+      }
+      if (rel.partitioning() != null) {
+        noteRepartitioned(item);
+      }
     }
     if (!Claims.isHarmless(item, name, object)) {
       Claims.settle(item, entries()).forEach(workspace::stage);

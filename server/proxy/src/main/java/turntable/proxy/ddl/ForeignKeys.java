@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
 import turntable.metadata.PartitionTree;
@@ -84,7 +85,7 @@ final class ForeignKeys {
     }
     ForeignKey key =
         new ForeignKey(name, from, to, written.rules(), cleared, empty || !written.notValid());
-    redefineTables(key);
+    redefineTables(key, LockMode.SHARE_ROW_EXCLUSIVE);
     long id = editor.workspace().newId();
     Item item =
         editor.create(
@@ -208,7 +209,9 @@ final class ForeignKeys {
    */
   void requireParents(Item table, Item partition) {
     for (Item key : editor.entries().foreignKeysFrom(table.id()).toList()) {
-      requireParents(Link.of(key, editor.entries()), editor.entries().sqlName(partition));
+      Link link = Link.of(key, editor.entries());
+      editor.workspace().lock(link.parent().table(), LockMode.SHARE_ROW_EXCLUSIVE, false);
+      requireParents(link, editor.entries().sqlName(partition));
     }
   }
 
@@ -259,7 +262,7 @@ final class ForeignKeys {
   private void requireParents(Link link, String children) {
     Workspace workspace = editor.workspace();
     workspace.lock(link.child().table());
-    workspace.lock(link.parent().table());
+    workspace.lock(link.parent().table(), LockMode.ROW_SHARE, false);
     List<String> columns = link.child().quoted("c.");
     String select =
         "SELECT concat_ws(', ', " + String.join(", ", columns) + ") FROM " + children + " c WHERE ";
@@ -299,7 +302,7 @@ final class ForeignKeys {
       if (Stream.of(item.foreignKey().child(), item.foreignKey().parent())
           .anyMatch(end ->
               end.tableId() == tableId && !Collections.disjoint(end.columnIds(), columnIds))) {
-        redefineTables(item.foreignKey());
+        redefineTables(item.foreignKey(), LockMode.ACCESS_EXCLUSIVE);
         check(item, item.foreignKey().valid());
       }
     }
@@ -315,7 +318,8 @@ final class ForeignKeys {
 
   void validate(Item item) {
     if (!item.foreignKey().valid()) {
-      check(replace(item, item.foreignKey().validated()), true);
+      // Writes have kept the key since it was added, so they may go on.
+      check(editor.replace(item, item.foreignKey().validated()), true);
     }
   }
 
@@ -341,7 +345,8 @@ final class ForeignKeys {
     for (Item item : editor.entries().foreignKeys(table.id()).toList()) {
       editor.rights().requireAdministrator("enable or disable the triggers of a foreign key");
       ForeignKey key = item.foreignKey();
-      replace(
+      redefine(table.id(), LockMode.SHARE_ROW_EXCLUSIVE);
+      editor.replace(
           item,
           new ForeignKey(
               key.name(),
@@ -354,12 +359,12 @@ final class ForeignKeys {
   }
 
   Item replace(Item item, ForeignKey changed) {
-    redefineTables(changed);
+    redefineTables(changed, LockMode.SHARE_ROW_EXCLUSIVE);
     return editor.replace(item, changed);
   }
 
   void drop(Item item) {
-    redefineTables(item.foreignKey());
+    redefineTables(item.foreignKey(), LockMode.ACCESS_EXCLUSIVE);
     editor.drop(item);
   }
 
@@ -398,11 +403,16 @@ final class ForeignKeys {
   }
 
   /** Locks both tables, and makes every plan for them stale. */
-  private void redefineTables(ForeignKey key) {
+  private void redefineTables(ForeignKey key, LockMode mode) {
     LongStream.of(key.child().tableId(), key.parent().tableId())
         .distinct()
-        .mapToObj(editor::get)
-        .forEach(table -> editor.replace(table, table.object()));
+        .forEach(id -> redefine(id, mode));
+  }
+
+  private void redefine(long tableId, LockMode mode) {
+    Item table = editor.get(tableId);
+    editor.workspace().lock(table, mode, false);
+    editor.replaceUnlocked(table, table.entry().name(), table.object());
   }
 
   /**

@@ -45,15 +45,13 @@ final class Grants {
 
   /** For a new owner, which is the only way to take the old one's rights. */
   static void setAccess(Item item, Access access, Editor editor) {
-    RoomExemption.around(editor.workspace()::stage, () -> replace(item, access, editor));
+    RoomExemption.around(editor.workspace()::stage, () -> editor.replace(item, with(item, access)));
   }
 
-  private static void replace(Item item, Access access, Editor editor) {
-    editor.replace(
-        item,
-        item.object() instanceof StoredObject.Schema schema
-            ? new StoredObject.Schema(access, schema.comment())
-            : item.rel().with(access));
+  private static StoredObject with(Item item, Access access) {
+    return item.object() instanceof StoredObject.Schema schema
+        ? new StoredObject.Schema(access, schema.comment())
+        : item.rel().with(access);
   }
 
   void apply(AccessChange.Grant grant) {
@@ -89,7 +87,7 @@ final class Grants {
       }
       Access changed = new Access(item.access().owner(), List.copyOf(grants));
       if (!changed.equals(item.access())) {
-        replace(item, changed, editor);
+        editor.replaceUnlocked(item, item.entry().name(), with(item, changed));
       }
     }
   }

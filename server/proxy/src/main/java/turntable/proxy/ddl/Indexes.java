@@ -99,6 +99,9 @@ public final class Indexes {
     }
     Item table = Editor.ofKind(named, Entry.Kind.TABLE);
     editor.rights().requireOwner(table);
+    if (!create.concurrently()) {
+      editor.workspace().lock(table);
+    }
     requireIdle(table, create);
     editor.rights().require(editor.get(table.parent()), Access.Privilege.CREATE);
     IndexMethods.check(create.shape(), create.unique());

@@ -14,7 +14,9 @@ import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition.Table;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.StoredObject.ForeignKey;
 import turntable.sql.schema.StoredObject.Rel;
 import turntable.sql.schema.StoredObject.Role;
 import turntable.sql.schema.StoredObject.Schema;
@@ -94,7 +96,8 @@ public final class Rebase {
         case EntryChange.Drop(long id, long expected) when isOvertaken(id, expected) ->
             new EntryChange.Drop(id, definedAtIfAlike(id));
         case EntryChange.Require(long id, long expected) when isOvertaken(id, expected) ->
-            new EntryChange.Require(id, definedAtIfAlike(id));
+            new EntryChange.Require(
+                id, isOnlyIndexed(id) ? get(now, id).entry().definedAt() : definedAtIfAlike(id));
         case EntryChange.RequireName required
             when renamed(required) != null && renames.names().containsKey(required.name().name()) ->
             new EntryChange.RequireName(required.id(), get(now, required.id()).entry().name());
@@ -127,8 +130,21 @@ public final class Rebase {
     }
     Item base = get(then, own.id());
     Item theirs = get(now, own.id());
-    // A table's rows are staged under its definition.
-    require(own.kind() != Entry.Kind.TABLE && hasNoNewDependent(own.id()));
+    StoredObject original = renames.applyTo(base.object());
+    StoredObject mine = objectOf(own);
+    StoredObject other = theirs.object();
+    boolean slight =
+        own.kind() == Entry.Kind.TABLE
+            && own.name().equals(base.entry().name())
+            && TableChanges.onlyIndexes((Rel) original, (Rel) mine);
+    require(slight || hasNoNewDependent(own.id()));
+    if (slight && TableChanges.onlyIndexes((Rel) original, (Rel) other)) {
+      Table both = TableChanges.withIndexesOfBoth(tableOf(original), tableOf(mine), tableOf(other));
+      if (!tableOf(mine).equals(tableOf(original)) && !tableOf(other).equals(tableOf(original))) {
+        mine = ((Rel) mine).with(both);
+        other = ((Rel) other).with(both);
+      }
+    }
     long definedAt = theirs.entry().definedAt();
     return new EntryChange.Replace(
         with(
@@ -136,8 +152,22 @@ public final class Rebase {
             new Versions<>(base.entry().name(), own.name(), theirs.entry().name())
                 .merge(name -> name),
             definedAt,
-            merge(renames.applyTo(base.object()), objectOf(own), theirs.object())),
+            merge(original, mine, other)),
         definedAt);
+  }
+
+  private static Table tableOf(StoredObject table) {
+    return (Table) ((Rel) table).definition();
+  }
+
+  /** What rests on a table does not mind new indexes. */
+  private boolean isOnlyIndexed(long id) {
+    Item before = get(then, id);
+    Item after = get(now, id);
+    return before.kind() == Entry.Kind.TABLE
+        && before.entry().name().equals(after.entry().name())
+        && TableChanges.onlyIndexes(before.rel(), after.rel())
+        && after.table().uniqueKeys().containsAll(before.table().uniqueKeys());
   }
 
   /** The entry may differ only in what nothing rests on. */
@@ -171,6 +201,7 @@ public final class Rebase {
   private static StoredObject merge(StoredObject base, StoredObject own, StoredObject theirs) {
     return switch (own) {
       case Role role -> mergeRole(new Versions<>((Role) base, role, (Role) theirs));
+      case ForeignKey key -> mergeKey(new Versions<>((ForeignKey) base, key, (ForeignKey) theirs));
       case Schema schema -> {
         Versions<Schema> all = new Versions<>((Schema) base, schema, (Schema) theirs);
         require(all.base().access().owner() == all.theirs().access().owner());
@@ -185,6 +216,16 @@ public final class Rebase {
       }
       default -> new Versions<>(base, own, theirs).merge(whole -> whole);
     };
+  }
+
+  private static ForeignKey mergeKey(Versions<ForeignKey> all) {
+    return new ForeignKey(
+        all.merge(ForeignKey::name),
+        all.merge(ForeignKey::child),
+        all.merge(ForeignKey::parent),
+        all.merge(ForeignKey::rules),
+        all.merge(ForeignKey::clearedIds),
+        all.merge(ForeignKey::valid));
   }
 
   private static Role mergeRole(Versions<Role> all) {

@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -89,29 +90,44 @@ public final class TableLocks {
     }
   }
 
-  /** ACCESS EXCLUSIVE where PostgreSQL takes it. Any other change leaves readers alone. */
+  /**
+   * PostgreSQL's mode for the tables that a statement names. It locks none for a change to a type
+   * or a schema, but here their definitions have those in them, so writers must be kept off.
+   */
   public static LockMode modeFor(SchemaChange change) {
-    boolean excludesReaders =
-        switch (change) {
-          case SchemaChange.Truncate _, SchemaChange.CreatePartition _, SchemaChange.Drop _ -> true;
-          case SchemaChange.Refresh refresh -> !refresh.concurrently();
-          case SchemaChange.Alter alter ->
-              switch (alter.kind()) {
-                case TABLE, VIEW, MATERIALIZED_VIEW ->
-                    !alter.alterations().stream().allMatch(TableLocks::admitsReaders);
-                default -> false;
-              };
-          default -> false;
-        };
-    return excludesReaders ? LockMode.ACCESS_EXCLUSIVE : LockMode.DEFINE;
+    return switch (change) {
+      case SchemaChange.Truncate _, SchemaChange.CreatePartition _, SchemaChange.Drop _ ->
+          LockMode.ACCESS_EXCLUSIVE;
+      case SchemaChange.Refresh refresh when !refresh.concurrently() -> LockMode.ACCESS_EXCLUSIVE;
+      case SchemaChange.Comment _ -> LockMode.SHARE_UPDATE_EXCLUSIVE;
+      case SchemaChange.CreateIndex _ -> LockMode.SHARE;
+      case SchemaChange.Alter alter ->
+          switch (alter.kind()) {
+            case TABLE, VIEW, MATERIALIZED_VIEW ->
+                alter.alterations().stream()
+                    .map(TableLocks::modeFor)
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
+            case INDEX -> LockMode.SHARE_ROW_EXCLUSIVE;
+            default -> LockMode.EXCLUSIVE;
+          };
+      default -> LockMode.EXCLUSIVE;
+    };
   }
 
-  private static boolean admitsReaders(SchemaChange.Alteration alteration) {
-    return alteration instanceof SchemaChange.AddConstraint(SchemaChange.ForeignKeyConstraint _)
-        || alteration instanceof SchemaChange.ValidateConstraint
-        || alteration instanceof SchemaChange.ChangeStorage
-        || alteration instanceof SchemaChange.SetAllTriggers
-        || alteration instanceof SchemaChange.SetStatistics
-        || alteration instanceof SchemaChange.NoEffect;
+  private static LockMode modeFor(SchemaChange.Alteration alteration) {
+    return switch (alteration) {
+      case SchemaChange.AddConstraint(SchemaChange.ForeignKeyConstraint _),
+          SchemaChange.SetAllTriggers _,
+          SchemaChange.NoEffect _ ->
+          LockMode.SHARE_ROW_EXCLUSIVE;
+      case SchemaChange.ChangeStorage change
+          when change.options().stream()
+              .noneMatch(option -> option.name().equals("user_catalog_table")) ->
+          LockMode.SHARE_UPDATE_EXCLUSIVE;
+      case SchemaChange.ValidateConstraint _, SchemaChange.SetStatistics _ ->
+          LockMode.SHARE_UPDATE_EXCLUSIVE;
+      default -> LockMode.ACCESS_EXCLUSIVE;
+    };
   }
 }

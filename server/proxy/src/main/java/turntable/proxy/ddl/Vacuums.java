@@ -1,14 +1,19 @@
 package turntable.proxy.ddl;
 
+import java.util.List;
 import java.util.Set;
 import turntable.catalog.api.Entry;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
 import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.Statement;
 
-/** VACUUM and ANALYZE. Upkeep runs by itself and keeps no statistics, so they only check names. */
+/**
+ * VACUUM and ANALYZE. Upkeep runs by itself and keeps no statistics, so they only check names and
+ * take locks.
+ */
 public final class Vacuums {
   private static final Set<String> OF_BOTH = Set.of("verbose", "skip_locked");
   private static final Set<String> OF_VACUUM =
@@ -24,6 +29,36 @@ public final class Vacuums {
           "parallel");
 
   private Vacuums() {}
+
+  /** The statement for each of its tables in turn, as each has a transaction of its own. */
+  public static List<Statement.Vacuum> each(Statement.Vacuum vacuum) {
+    return vacuum.tables().isEmpty()
+        ? List.of(vacuum)
+        : vacuum.tables().stream()
+            .map(one -> new Statement.Vacuum(vacuum.analyzeOnly(), vacuum.options(), List.of(one)))
+            .toList();
+  }
+
+  private static boolean has(String option, Statement.Vacuum vacuum) {
+    return vacuum.options().stream()
+        .anyMatch(each -> each.name().equals(option) && Options.flag(each));
+  }
+
+  /** PostgreSQL passes over a table that the role does not own. */
+  private static void lock(Item table, Statement.Vacuum vacuum, Editor editor) {
+    if (!editor.rights().actsAs(table.access().owner())) {
+      return;
+    }
+    LockMode mode =
+        has("full", vacuum) ? LockMode.ACCESS_EXCLUSIVE : LockMode.SHARE_UPDATE_EXCLUSIVE;
+    try {
+      editor.workspace().lock(table, mode, has("skip_locked", vacuum));
+    } catch (SqlException error) {
+      if (error.state() != SqlState.LOCK_NOT_AVAILABLE || !has("skip_locked", vacuum)) {
+        throw error;
+      }
+    }
+  }
 
   public static void check(Statement.Vacuum vacuum, Editor editor) {
     boolean analyzes = vacuum.analyzeOnly();
@@ -46,6 +81,7 @@ public final class Vacuums {
       }
       Item table = editor.relation(named.table());
       if (table.kind() == Entry.Kind.TABLE) {
+        lock(table, vacuum, editor);
         named.columns().forEach(column -> Editor.column(table, column));
       }
     }

@@ -14,6 +14,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.TableHead;
 import turntable.engineapi.CatalogFull;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
@@ -162,11 +163,20 @@ final class Committing {
         if (!work.changes().isEmpty()
             && (!Outlines.requiring(changes, rejected.subject()).isEmpty()
                 || locked.stream()
-                    .noneMatch(table -> table.id() == rejected.subject() && table.isOnlyRead()))) {
+                    .noneMatch(table -> table.id() == rejected.subject() && canFollow(table)))) {
           throw new StalePlanException();
         }
       }
     }
+  }
+
+  /** Whether the table has been redefined in a way that the locks on it may have allowed. */
+  private boolean canFollow(StagedTable table) {
+    if (!table.outlastsDefinition()) {
+      return false;
+    }
+    TableHead head = links.readPoint(new long[] {table.id()}, budget).tables().get(table.id());
+    return head == null || head.definedAt() != table.target().head().definedAt();
   }
 
   private Optional<Entry> newest(Entry.Name name) {

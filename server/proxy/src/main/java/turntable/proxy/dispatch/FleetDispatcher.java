@@ -23,6 +23,7 @@ import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
+import turntable.metadata.Mirror;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -54,11 +55,13 @@ public final class FleetDispatcher implements Dispatcher {
   private final SequenceAccess sequences;
   private final KnownHeads known = new KnownHeads();
 
-  public FleetDispatcher(Transport transport, Catalog catalog, IdSource ids, Address self) {
+  public FleetDispatcher(
+      Transport transport, Catalog catalog, Mirror mirror, IdSource ids, Address self) {
     this.links =
         new Links(
             transport,
             catalog,
+            mirror,
             ids,
             self,
             new Nodes(transport, catalog),

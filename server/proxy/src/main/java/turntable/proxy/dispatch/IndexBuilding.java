@@ -87,7 +87,7 @@ public final class IndexBuilding {
           step(
               Reached.NOWHERE,
               table -> {
-                if (table.head.definedAt() != definedAt) {
+                if (table.head.definedAt() > definedAt) {
                   throw new StalePlanException();
                 }
                 return ask(

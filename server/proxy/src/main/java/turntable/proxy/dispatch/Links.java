@@ -10,6 +10,7 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.metadata.Mirror;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
@@ -24,6 +25,7 @@ import turntable.sql.memory.Overdue;
 record Links(
     Transport transport,
     Catalog catalog,
+    Mirror mirror,
     IdSource ids,
     Address self,
     Nodes nodes,

@@ -8,6 +8,8 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.net.Deadline;
 
 /**
@@ -58,11 +60,28 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
     HeldLocks locks = table.locks();
     Member writer = links.writerOf(table);
     boolean kept = locks.keptThrough(point, requireNonNull(point.tables().get(table.id())));
+    if (table.isRedefined() && !adoptDefinition(table, kept, point)) {
+      return false;
+    }
     if (kept && locks.areAt(writer) && !locks.mayHaveLapsed(owner)) {
       return true;
     }
     locks.doubt();
     return writer != null && reclaim(table, writer, !kept, budget);
+  }
+
+  /** A change under the same tenure has heeded the locks. False if the point is out of date. */
+  private boolean adoptDefinition(StagedTable table, boolean kept, ReadPoint point) {
+    if (!kept) {
+      throw table.overtaken();
+    }
+    Entries entries = RetryBudget.waitFor(deadline -> links.mirror().atLeast(point, deadline));
+    Item item = entries.byId(table.id());
+    if (item == null || !point.hasAsDefinedAt(table.id(), item.entry().definedAt())) {
+      return false;
+    }
+    table.adopt(StagedTransaction.definitionOf(entries.asRelation(item)));
+    return true;
   }
 
   private boolean reclaim(StagedTable table, Member writer, boolean rivalled, RetryBudget budget) {

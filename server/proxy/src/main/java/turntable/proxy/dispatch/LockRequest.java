@@ -14,14 +14,22 @@ import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
 
 /**
  * Gets a transaction one lock, through flips and failures.
  *
+ * @param definition the table's, as committed
  * @param loose whether the transaction can do without it, and reads no rows as of its grant
  */
 record LockRequest(
-    Links links, LockOwner owner, Lockable what, LockMode mode, boolean nowait, boolean loose) {
+    Links links,
+    LockOwner owner,
+    Lockable what,
+    Definition.Table definition,
+    LockMode mode,
+    boolean nowait,
+    boolean loose) {
   /** A lock that is held under its owner's last step. */
   record Granted(Request.Target target, StagedPart lock, Member writer) {}
 
@@ -39,10 +47,10 @@ record LockRequest(
           known != null && known.tables().containsKey(id)
               ? known
               : links.readPoint(new long[] {id}, budget);
-      TableHead head = point.tables().get(id);
-      if (head == null || head.definedAt() != what.definedAt()) {
+      if (!point.hasAsDefinedAt(id, what.definedAt())) {
         throw new StalePlanException(asked);
       }
+      TableHead head = requireNonNull(point.tables().get(id));
       Engine other = head.route().engine() == Engine.A ? Engine.B : Engine.A;
       Member node = links.nodes().writer(head.route().engine(), id);
       if (node != null) {
@@ -69,7 +77,7 @@ record LockRequest(
     Request.LockTable request =
         new Request.LockTable(
             target,
-            StagedTransaction.definitionOf(what.table()),
+            definition,
             owner.nextStep(),
             mode,
             nowait,

@@ -21,6 +21,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.sql.SqlException;
 import turntable.sql.schema.Definition;
 
 /** A transaction's parts for one table, and its locks there. */
@@ -42,7 +43,12 @@ final class StagedTable {
    */
   private record Note(int step, Definition.Table writtenAs, long weight, int runStart) {}
 
-  private final Definition.Table definition;
+  /** As committed, whatever the transaction has staged. */
+  private Definition.Table definition;
+
+  /** Whether another has redefined the table, and that is not yet known to have left the locks. */
+  private boolean redefined;
+
   private final List<StagedPart> parts = new ArrayList<>();
   private final List<Note> notes = new ArrayList<>();
 
@@ -100,19 +106,45 @@ final class StagedTable {
     return emptied;
   }
 
-  /** Notes the table's newest route, and refuses a transaction whose parts can no longer commit. */
+  /**
+   * Notes the table's newest route, and refuses a transaction whose parts can no longer commit.
+   * Locks that let another redefine the table go on under the new definition.
+   */
   void update(@Nullable TableHead head, long position) {
-    if (head == null || head.definedAt() != target.head().definedAt()) {
+    if (head == null || head.definedAt() > target.head().definedAt()) {
       if (isOnlyRead()) {
         throw new ReadRedefinedException();
       }
-      beyondUse = true;
-      throw RetryBudget.refusal(
-          "could not serialize access due to concurrent change of a table's definition");
-    }
-    if (position >= target.position()) {
+      if (head == null || !outlastsDefinition()) {
+        throw overtaken();
+      }
+      redefined = true;
+      locks().doubt();
+      target = new Request.Target(head, position);
+    } else if (position >= target.position() && head.definedAt() == target.head().definedAt()) {
       target = new Request.Target(head, position);
     }
+  }
+
+  boolean outlastsDefinition() {
+    return hasLocks() && grants().allMatch(grant -> grant.table().outlastsDefinition());
+  }
+
+  SqlException overtaken() {
+    beyondUse = true;
+    return RetryBudget.refusal(
+        "could not serialize access due to concurrent change of a table's definition");
+  }
+
+  boolean isRedefined() {
+    return redefined;
+  }
+
+  void adopt(Definition.Table committed) {
+    definition = committed;
+    redefined = false;
+    cached.clear();
+    neverFoldPresentParts();
   }
 
   void requireTrusted() {

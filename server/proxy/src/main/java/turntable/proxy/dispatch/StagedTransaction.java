@@ -100,6 +100,13 @@ final class StagedTransaction implements Transaction {
     if (target == null) {
       result = new Reading(links, statement, invocation, scopeAt(point)).run();
     } else {
+      if (work.hasOwnKeys(target)
+          && !work.hasAlone(target.id())
+          && statement.tableMode() != LockMode.ROW_SHARE) {
+        // The table's writer cannot lock the values of a key that is not committed.
+        long definedAt = scopeAt(point).head(target.id()).definedAt();
+        lock(new Lockable(target, definedAt), LockMode.EXCLUSIVE, false, invocation.cancellation());
+      }
       Request.Mode shared = repeatable ? Request.Mode.REPEATABLE_READ : Request.Mode.READ_COMMITTED;
       result =
           write(
@@ -326,10 +333,7 @@ final class StagedTransaction implements Transaction {
       return false;
     }
     LockRequest.Granted granted =
-        request(
-            new LockRequest(links, owner, what, mode, nowait, mode.onlyReads()),
-            null,
-            cancellation);
+        request(requestFor(what, mode, nowait, mode.onlyReads()), null, cancellation);
     if (granted != null) {
       stage(granted.target(), what.table(), granted.lock(), granted.writer());
     }
@@ -346,7 +350,19 @@ final class StagedTransaction implements Transaction {
       boolean nowait,
       @Nullable ReadPoint known,
       Cancellation cancellation) {
-    request(new LockRequest(links, owner, what, mode, nowait, true), known, cancellation);
+    request(requestFor(what, mode, nowait, true), known, cancellation);
+  }
+
+  private LockRequest requestFor(Lockable what, LockMode mode, boolean nowait, boolean loose) {
+    StagedTable staged = work.table(what.table().id());
+    if (staged != null
+        && staged.outlastsDefinition()
+        && !staged.isOnlyRead()
+        && what.definedAt() > staged.target().position()) {
+      // It may have been redefined.
+      readPoint(new long[0]);
+    }
+    return new LockRequest(links, owner, what, work.committed(what.table()), mode, nowait, loose);
   }
 
   private LockRequest.@Nullable Granted request(
@@ -466,14 +482,14 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public long commit(Runnable lockReads) {
+  public long commit(Runnable lockReads, Runnable rebase) {
     try (RetryBudget budget = RetryBudget.resume()) {
       NamedLocks guard = work.guard();
       if (over || (work.isEmpty() && (guard == null || !guard.needTrace()))) {
         return 0;
       }
       new Folder(links, owner, work, budget).beforeCommit();
-      long position = commit(lockReads, budget);
+      long position = commit(lockReads, rebase, budget);
       if (guard != null) {
         guard.noteCommitted();
       }
@@ -486,7 +502,7 @@ final class StagedTransaction implements Transaction {
     }
   }
 
-  private long commit(Runnable lockReads, RetryBudget budget) {
+  private long commit(Runnable lockReads, Runnable rebase, RetryBudget budget) {
     Savepoint before = new Savepoint(owner.step());
     while (true) {
       try {
@@ -495,6 +511,14 @@ final class StagedTransaction implements Transaction {
       } catch (ReadRedefinedException _) {
         undoAfter(before);
         budget.backOff("a table that the transaction has read kept changing");
+      } catch (StalePlanException stale) {
+        List<EntryChange> refused = List.copyOf(work.changes());
+        rebase.run();
+        if (refused.equals(work.changes())) {
+          throw stale;
+        }
+        undoAfter(before);
+        budget.backOff("what the transaction has redefined kept changing");
       }
     }
   }

@@ -24,6 +24,7 @@ import turntable.engineapi.StagedPart;
 import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 
 /**
@@ -42,8 +43,8 @@ final class StagedWork {
   private List<EntryChange> requirements = List.of();
   private final Map<Long, EntryChange.Create> created = new HashMap<>(0);
 
-  /** By id, the last change that made, redefined or dropped an entry. */
-  private final Map<Long, EntryChange> latest = new HashMap<>(0);
+  /** By id, the index of the last change that made, redefined or dropped an entry. */
+  private final Map<Long, Integer> latest = new HashMap<>(0);
 
   /** By sequence, its latest alteration. */
   private final Map<Long, Long> alterations = new HashMap<>(0);
@@ -112,12 +113,38 @@ final class StagedWork {
   List<StagedTable> written() {
     List<StagedTable> written = new ArrayList<>(tables.size());
     tables.forEach((id, table) -> {
-      EntryChange change = latest.get(id);
-      if (change == null ? table.changesRows() : !(change instanceof EntryChange.Drop)) {
+      EntryChange change = latestTo(id);
+      if ((change == null || change instanceof EntryChange.SameRows)
+          ? table.changesRows()
+          : !(change instanceof EntryChange.Drop)) {
         written.add(table);
       }
     });
     return written;
+  }
+
+  private @Nullable EntryChange latestTo(long id) {
+    Integer index = latest.get(id);
+    return index == null ? null : changes.get(index);
+  }
+
+  /**
+   * A locked table's definition as its writer has it. A plan's may have more indexes, which the
+   * transaction has made, or fewer, if another has made some since.
+   */
+  Definition.Table committed(Relation table) {
+    StagedTable staged = tables.get(table.id());
+    return staged == null || !staged.hasLocks() || staged.isRedefined()
+        ? StagedTransaction.definitionOf(table)
+        : staged.definition();
+  }
+
+  /** Whether the plan has a unique key that the transaction has made or renamed. */
+  boolean hasOwnKeys(Relation table) {
+    Definition.Table planned = StagedTransaction.definitionOf(table);
+    return latestTo(table.id()) instanceof EntryChange.Replace
+        && !(planned.uniqueKeys().equals(committed(table).uniqueKeys())
+            && Objects.equals(planned.primaryKey(), committed(table).primaryKey()));
   }
 
   List<StagedTable> locked() {
@@ -212,12 +239,12 @@ final class StagedWork {
         .filter(id ->
             holds(id, LockMode.ACCESS_EXCLUSIVE)
                 && !created.containsKey(id)
-                && !(latest.get(id) instanceof EntryChange.Drop))
+                && !(latestTo(id) instanceof EntryChange.Drop))
         .toList();
   }
 
   Definition.Table definitionAtCommit(StagedTable table) {
-    return switch (latest.get(table.target().head().id())) {
+    return switch (latestTo(table.id())) {
       case EntryChange.Create create -> StoredObject.tableDefinition(create.entry().definition());
       case EntryChange.Replace replace ->
           StoredObject.tableDefinition(replace.entry().definition());
@@ -228,6 +255,9 @@ final class StagedWork {
   void add(int step, Request.Target target, Definition.Table definition, StagedPart part) {
     long id = target.head().id();
     StagedTable table = tables.computeIfAbsent(id, _ -> new StagedTable(target, definition));
+    if (target.head().definedAt() < table.target().head().definedAt()) {
+      throw table.overtaken();
+    }
     table.update(target.head(), target.position());
     table.add(step, definition, part, false);
     bytes += part.bytes();
@@ -288,15 +318,17 @@ final class StagedWork {
   }
 
   void add(int step, EntryChange change) {
+    int index = changes.size();
     changes.add(change);
     undo.add(new Undo(step, changes::removeLast));
     switch (change) {
       case EntryChange.Create create -> {
         remember(step, created, create.entry().id(), create);
-        remember(step, latest, create.entry().id(), change);
+        remember(step, latest, create.entry().id(), index);
       }
-      case EntryChange.Replace replace -> remember(step, latest, replace.entry().id(), change);
-      case EntryChange.Drop drop -> remember(step, latest, drop.id(), change);
+      case EntryChange.Replace replace -> remember(step, latest, replace.entry().id(), index);
+      case EntryChange.Drop drop -> remember(step, latest, drop.id(), index);
+      case EntryChange.SameRows same -> remember(step, latest, same.tableId(), index);
       case EntryChange.KeepSequence keep ->
           remember(step, alterations, keep.id(), keep.alteration());
       case EntryChange.Require _,

@@ -32,16 +32,16 @@ public interface Transaction extends Runner {
   /** Stages a change to the entries. Later statements may use a table that it creates. */
   void stage(EntryChange change);
 
-  /** Puts another in the place of each staged change. No table's layout may differ. */
+  /** Puts another in the place of each staged change. No staged row's layout may differ. */
   void restage(UnaryOperator<EntryChange> renewed);
 
   /** Sets what the commit requires of sequences, if it has anything to commit. */
   void require(List<EntryChange> requirements);
 
   /**
-   * Locks a table or a view until the end, and returns whether the lock is new. Take DEFINE or
-   * ACCESS_EXCLUSIVE, with the table as it was, before staging a Replace or Drop of a table or
-   * checking its rows. StalePlanException says that the table has been redefined.
+   * Locks a table or a view until the end, and returns whether the lock is new. Keep writers off,
+   * with the table as it was, before staging a Drop of a table or a Replace without SameRows.
+   * StalePlanException says that the table has been redefined.
    */
   boolean lock(Lockable what, LockMode mode, boolean nowait, Cancellation cancellation);
 
@@ -113,11 +113,16 @@ public interface Transaction extends Runner {
    * this throws. StalePlanException says that the catalog refused a staged EntryChange.
    */
   default long commit() {
-    return commit(() -> {});
+    return commit(() -> {}, () -> {});
   }
 
-  /** {@code lockReads} takes READ locks. It runs again if a table of those is redefined. */
-  long commit(Runnable lockReads);
+  /**
+   * As {@link #commit()}.
+   *
+   * @param lockReads takes READ locks. It runs again if a table of those is redefined.
+   * @param rebase runs if the catalog refuses a change. If it restages any, the commit goes on.
+   */
+  long commit(Runnable lockReads, Runnable rebase);
 
   /** Never fails, and does nothing once the transaction is over. */
   void rollback();

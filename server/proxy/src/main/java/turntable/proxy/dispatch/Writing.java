@@ -15,6 +15,7 @@ import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Draft;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
@@ -24,6 +25,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Futures;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 
 /**
@@ -188,7 +190,8 @@ final class Writing {
             invocation.watched().watches(),
             soFar == null ? null : soFar.resume(),
             statement.partitions(),
-            page);
+            page,
+            committedIfOther());
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
@@ -280,6 +283,11 @@ final class Writing {
       default -> throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
+  }
+
+  private Definition.@Nullable Table committedIfOther() {
+    Definition.Table committed = scope.work() == null ? null : scope.work().committed(table);
+    return table.definition().equals(committed) ? null : committed;
   }
 
   /** Only an attempt that was overtaken is known to have left earlier chunks as they were. */
@@ -527,7 +535,9 @@ final class Writing {
         work == null
             ? links.readPoint(statement.tableIds(), budget)
             : new LockCheck(links, owner, work).readPoint(statement.tableIds(), budget);
-    if (!Scope.sameDefinitions(statement, scope.point(), point)) {
+    // What its lock on the table has let in does not matter to the locking of rows.
+    boolean onlyLocks = work != null && page != null && work.holds(table.id(), LockMode.ROW_SHARE);
+    if (!onlyLocks && !Scope.sameDefinitions(statement, scope.point(), point)) {
       throw supplies == null
           ? new StalePlanException(draft == null)
           : RetryBudget.refusal("the table's definition changed while it was being loaded");

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
-import turntable.catalog.api.TableHead;
 import turntable.engineapi.StatementText;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
@@ -249,11 +248,9 @@ public final class CachedPlan {
       if (item != null
           && item.kind() == Entry.Kind.TABLE
           && item.entry().definedAt() != 0
-          && reads(item.id())) {
-        TableHead head = point.tables().get(item.id());
-        if (head == null || head.definedAt() != item.entry().definedAt()) {
-          return false;
-        }
+          && reads(item.id())
+          && !point.hasAsDefinedAt(item.id(), item.entry().definedAt())) {
+        return false;
       }
     }
     return true;

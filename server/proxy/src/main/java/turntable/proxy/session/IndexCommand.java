@@ -83,6 +83,7 @@ final class IndexCommand {
   private final Queries queries;
   private final SchemaCommands schema;
   private final Call call;
+  private LockMode tableMode = LockMode.SHARE;
   private Reached reached = Reached.NOWHERE;
 
   /** The tables that its last commit gave an index. */
@@ -100,6 +101,7 @@ final class IndexCommand {
 
   Answer dropConcurrently(SchemaChange.Drop drop) {
     transaction.requireAlone("DROP INDEX CONCURRENTLY");
+    tableMode = LockMode.EXCLUSIVE;
     return Answer.done(commit(true, editor -> SchemaChanges.apply(drop, editor)));
   }
 
@@ -233,7 +235,7 @@ final class IndexCommand {
             .work()
             .lock(
                 new Lockable(editor.entries().asRelation(table), table.entry().definedAt()),
-                LockMode.DEFINE,
+                LockMode.SHARE,
                 false,
                 brief);
         candidate.withdraw(editor);
@@ -317,6 +319,6 @@ final class IndexCommand {
   }
 
   private Editor editor() {
-    return schema.editor(List.of(), call);
+    return schema.editor(call, tableMode);
   }
 }

@@ -40,8 +40,19 @@ record RelationLocks(Services services, TransactionState transaction) {
   static boolean isShared(Item item, Entries entries) {
     return (item.kind() == Entry.Kind.TABLE
             || (item.kind() == Entry.Kind.VIEW && item.partition() == null))
-        && item.entry().definedAt() != 0
-        && !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX);
+        && isLasting(item, entries);
+  }
+
+  private static boolean isLasting(Item item, Entries entries) {
+    return item.entry().definedAt() != 0 && !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX);
+  }
+
+  /** Drawing from a sequence holds off its changes in another way. */
+  private static boolean isSequenceRead(Item item, CachedPlan plan, Entries entries) {
+    return item.kind() == Entry.Kind.SEQUENCE
+        && isLasting(item, entries)
+        && plan.bound().uses().stream()
+            .anyMatch(use -> use.relationId() == item.id() && use.privilege() == Privilege.SELECT);
   }
 
   private Lockable lockable(Item item, Entries entries) {
@@ -76,7 +87,9 @@ record RelationLocks(Services services, TransactionState transaction) {
     if (!mode.onlyReads()) {
       return transaction.work().lock(lockable(item, entries), mode, nowait, cancellation);
     }
-    if (!isShared(item, entries) || transaction.hasTaken(item.id(), mode)) {
+    boolean shared =
+        item.kind() == Entry.Kind.SEQUENCE ? isLasting(item, entries) : isShared(item, entries);
+    if (!shared || transaction.hasTaken(item.id(), mode)) {
       return false;
     }
     transaction
@@ -123,7 +136,7 @@ record RelationLocks(Services services, TransactionState transaction) {
     Map<Item, LockMode> missing = new LinkedHashMap<>();
     for (Names.Lookup lookup : plan.lookups()) {
       Item item = lookup.found();
-      if (item != null && isShared(item, entries)) {
+      if (item != null && (isShared(item, entries) || isSequenceRead(item, plan, entries))) {
         LockMode mode = written.getOrDefault(item.id(), LockMode.ACCESS_SHARE);
         if (!transaction.hasTaken(item.id(), mode) && uses(plan.bound(), item.id())) {
           missing.put(item, mode);

@@ -68,7 +68,15 @@ final class SchemaCommands {
     if (!vacuum.analyzeOnly()) {
       transaction.requireAlone("VACUUM");
     }
-    Vacuums.check(vacuum, editor(List.of(), call));
+    if (!vacuum.analyzeOnly() || !transaction.sharesWork(call.last())) {
+      Vacuums.each(vacuum)
+          .forEach(one -> {
+            untilCurrent(() -> Vacuums.check(one, editor(call, LockMode.SHARE_UPDATE_EXCLUSIVE)));
+            transaction.discardWork();
+          });
+    } else {
+      untilCurrent(() -> Vacuums.check(vacuum, editor(call, LockMode.SHARE_UPDATE_EXCLUSIVE)));
+    }
     return Answer.done(vacuum.analyzeOnly() ? "ANALYZE" : "VACUUM");
   }
 
@@ -77,7 +85,7 @@ final class SchemaCommands {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
-    untilCurrent(() -> TableLocks.lock(lock, editor(List.of(), call)));
+    untilCurrent(() -> TableLocks.lock(lock, editor(call, LockMode.ACCESS_EXCLUSIVE)));
     transaction.requireReadsIntact();
     return Answer.done("LOCK TABLE");
   }
@@ -178,8 +186,8 @@ final class SchemaCommands {
     }
   }
 
-  Editor editor(List<SqlType> types, Call call) {
-    return new Editor(workspace(types, call, LockMode.DEFINE));
+  Editor editor(Call call, LockMode tableMode) {
+    return new Editor(workspace(List.of(), call, tableMode));
   }
 
   private SessionWorkspace workspace(List<SqlType> types, Call call, LockMode tableMode) {
@@ -190,7 +198,7 @@ final class SchemaCommands {
   }
 
   private Answer stage(List<SqlType> types, Call call, Function<Editor, String> change) {
-    return stage(types, call, LockMode.DEFINE, change);
+    return stage(types, call, LockMode.EXCLUSIVE, change);
   }
 
   /**

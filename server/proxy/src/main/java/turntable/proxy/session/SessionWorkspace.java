@@ -68,7 +68,7 @@ final class SessionWorkspace implements Workspace {
   private final Entries committedAtFirst;
   private final List<EntryChange> changes = new ArrayList<>();
 
-  private LockMode tableMode = LockMode.DEFINE;
+  private LockMode tableMode = LockMode.EXCLUSIVE;
 
   SessionWorkspace(
       Session session,
@@ -166,6 +166,8 @@ final class SessionWorkspace implements Workspace {
    * @param alone whether it commits at once, and runs again if that is refused
    */
   @Nullable DefinitionLock lockChanges(boolean alone) {
+    // A change that takes no lock on the table may have come since the statement began.
+    transaction.soundEntries();
     if (alone && !AdvisoryTable.exists(entries)) {
       return null;
     }

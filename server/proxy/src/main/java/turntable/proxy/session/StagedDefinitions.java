@@ -114,6 +114,17 @@ final class StagedDefinitions {
     RoleUse.atCommit(changes, stagedOn).forEach(action);
   }
 
+  List<Long> replacedTables() {
+    return changes.stream()
+        .flatMap(change ->
+            change instanceof EntryChange.Replace(Entry entry, long _)
+                    && entry.kind() == Entry.Kind.TABLE
+                ? Stream.of(entry.id())
+                : Stream.empty())
+        .distinct()
+        .toList();
+  }
+
   List<Long> indexedTables() {
     return changes.isEmpty()
         ? List.of()

@@ -436,7 +436,7 @@ final class TransactionState {
   }
 
   /** Rights are read from these, so nothing staged may stand in for a later revocation. */
-  private Entries soundEntries() {
+  Entries soundEntries() {
     Entries entries = entries();
     Database.requireStillThere(services.mirror().current());
     if (staged.overtaken()) {
@@ -704,7 +704,7 @@ final class TransactionState {
     boolean protect = reads.count() > 0 && work().hasChanges();
     Runnable lockReads =
         protect ? () -> new RelationLocks(services, this).protectReads(work()) : () -> {};
-    if (Effect.committing(() -> work().commit(lockReads)) != 0) {
+    if (Effect.committing(() -> work().commit(lockReads, this::rebase)) != 0) {
       Effect.noteMade();
     }
   }
@@ -715,10 +715,16 @@ final class TransactionState {
       ExclusiveCommits.recording(locked, staged.changes(), services).forEach(work()::stage);
     }
     if (!staged.isEmpty()) {
-      RetryBudget.waitFor(services.mirror()::confirmed);
-      entries();
+      rebase();
       staged.forEachRoleUse(work()::stage);
+      staged.replacedTables().stream()
+          .filter(id -> !work().holds(id, LockMode.SHARE))
+          .forEach(id -> work().stage(new EntryChange.SameRows(id)));
     }
+  }
+
+  private void rebase() {
+    staged.over(RetryBudget.waitFor(services.mirror()::confirmed));
   }
 
   void discardWork() {

@@ -43,4 +43,11 @@ public sealed interface EntryChange {
    * dropped, and for taking rights away.
    */
   record BeyondRoom() implements EntryChange {}
+
+  /**
+   * Says that no write can mind how this commit replaces the table's entry, as when only rights or
+   * comments differ. The table then keeps its schema version, and with it all locks and staged
+   * rows.
+   */
+  record SameRows(long tableId) implements EntryChange {}
 }

@@ -49,6 +49,12 @@ public record ReadPoint(
     return new ReadPoint(position, definitionsAt, tables, locks);
   }
 
+  /** Whether the table's entry of that position has the definition that its rows have here. */
+  public boolean hasAsDefinedAt(long tableId, long entryPosition) {
+    TableHead head = tables.get(tableId);
+    return head != null && head.definedAt() <= entryPosition && entryPosition <= position;
+  }
+
   /** The history of a table that exists and was requested {@link #withLocks}. */
   public LockHistory locksOf(long tableId) {
     return requireNonNull(locks.get(tableId), "the lock history was not requested");

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
@@ -197,10 +198,19 @@ public final class CatalogState {
     for (int i = 0; i < versions.length; i++) {
       versions[i] = tables.commit(commit.parts().get(i), additions, position, timeMillis);
     }
+    Set<EntryChange> sameRows =
+        commit.changes().isEmpty()
+            ? Set.of()
+            : commit.changes().stream()
+                .filter(EntryChange.SameRows.class::isInstance)
+                .collect(Collectors.toSet());
     for (EntryChange change : commit.changes()) {
       switch (change) {
-        case EntryChange.Replace replace ->
-            tables.updateIfPresent(replace.entry().id(), table -> table.redefined(position));
+        case EntryChange.Replace(Entry entry, long _) -> {
+          if (!sameRows.contains(new EntryChange.SameRows(entry.id()))) {
+            tables.updateIfPresent(entry.id(), table -> table.redefined(position));
+          }
+        }
         case EntryChange.Drop drop -> {
           tables.remove(drop.id());
           locks.remove(drop.id());
@@ -213,6 +223,7 @@ public final class CatalogState {
             EntryChange.RequireName _,
             EntryChange.RequireUnchangedUnder _,
             EntryChange.BeyondRoom _,
+            EntryChange.SameRows _,
             EntryChange.KeepSequence _ -> {}
       }
     }

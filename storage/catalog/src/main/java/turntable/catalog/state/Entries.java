@@ -136,7 +136,7 @@ final class Entries {
                               && isUnder(entry, id))
               ? new Rejected(Reason.SCHEMA, id)
               : null;
-      case EntryChange.BeyondRoom _ -> null;
+      case EntryChange.BeyondRoom _, EntryChange.SameRows _ -> null;
       case EntryChange.RequireUnchanged(long since) ->
           definitionsAt <= since ? null : new Rejected(Reason.SCHEMA, 0);
       case EntryChange.RequireNoChildren(long id) ->

@@ -38,7 +38,7 @@ public final class Holder {
   final Charge memory = MemoryAccount.ofHeap().open("the rows that the transaction has locked");
   volatile boolean holdsKeys;
   volatile boolean leaving;
-  volatile boolean mayRedefine;
+
   volatile boolean keepsWritersOff;
   volatile boolean passedTurns;
   boolean ended;
@@ -96,7 +96,7 @@ public final class Holder {
   }
 
   public boolean mayRedefine() {
-    return mayRedefine;
+    return keepsWritersOff;
   }
 
   void add(int step, Lock.Hold hold) {
@@ -109,9 +109,6 @@ public final class Holder {
       holdsKeys = true;
     } else if (hold.mode.blocks(LockMode.ROW_EXCLUSIVE)) {
       keepsWritersOff = true;
-      if (hold.mode.covers(LockMode.DEFINE)) {
-        mayRedefine = true;
-      }
     }
   }
 

@@ -330,11 +330,13 @@ public final class LockedRows {
     } else {
       slot.put(row, LockMode.CHANGE);
     }
+    if (!layout.haveSameKeyColumns(old, row)) {
+      take(key, LockMode.CHANGE_KEY).keep(LockMode.CHANGE_KEY);
+    }
     for (int constraint = RowKey.PRIMARY + 1; constraint < layout.constraints(); constraint++) {
       RowKey before = layout.key(constraint, old);
       RowKey after = layout.key(constraint, row);
       if (moves || !Objects.equals(before, after)) {
-        take(key, LockMode.CHANGE_KEY).keep(LockMode.CHANGE_KEY);
         if (before != null) {
           vacate(before);
         }

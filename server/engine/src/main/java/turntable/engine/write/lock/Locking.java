@@ -43,7 +43,7 @@ public record Locking(
 
   /** Locks a region, and returns the version that has every earlier write to it. */
   public Version claim(Locks.Region region) {
-    writer.locks().claim(holder, region, step, true, waiting);
+    writer.locks().claims().claim(holder, region, step, true, waiting);
     writer.head().drain();
     return writer.head().version();
   }
@@ -98,15 +98,15 @@ public record Locking(
 
   /** Returns how far all the increments of a row, which must be locked, could then move it. */
   public Map<Integer, Headroom.Reach> reserve(Increment increment) {
-    return writer.locks().reserve(holder, step, increment);
+    return writer.locks().turns().reserve(holder, step, increment);
   }
 
   public void unreserve() {
-    writer.locks().unreserve(holder, step);
+    writer.locks().turns().free(holder, step, step);
   }
 
   public void awaitPredecessors(Increment increment) {
-    writer.locks().awaitPredecessors(holder, increment, waiting);
+    writer.locks().turns().awaitPredecessors(holder, increment, waiting);
   }
 
   /** Takes back the step's latest lock on a key. */

@@ -2,12 +2,8 @@ package turntable.engine.write.lock;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,21 +21,13 @@ import turntable.engine.run.AgainException;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
-import turntable.net.Deadline;
 import turntable.net.TimeLimits;
-import turntable.sql.memory.Futures;
 
 /**
- * One table's locks: on the table, on keys, and claims on all the keys of a change that is too
- * large to list. The monitor guards every mutable field.
+ * One table's locks, on the table and on keys, and the tenure that they are granted under. Its
+ * monitor guards every mutable field, also of its {@link Claims} and {@link Turns}.
  */
 public final class Locks {
-  /** How long a claim at first holds new writers back while it waits for those ahead of it. */
-  private static final Duration FIRST_CLAIM_PATIENCE = Duration.ofMillis(20);
-
-  /** Most are far from the claim, and cost less to test than the monitor does to take. */
-  private static final int SUSPECTS_AT_ONCE = 64;
-
   /** The keys of a large change. They are tested outside the monitor, as that may read files. */
   public interface Region {
     boolean covers(RowKey key);
@@ -50,35 +38,6 @@ public final class Locks {
     LockMode modeAt(RowKey key);
   }
 
-  private static final class Claim {
-    final Holder holder;
-    final int step;
-    final Region region;
-    final CompletableFuture<Void> gone = new CompletableFuture<>();
-    volatile boolean granted;
-
-    /** The first version of the claims that has it. */
-    long listedAt;
-
-    /**
-     * The keys that may be in its way: those locked when it was announced, and those that others
-     * were let through to since. Any other locker has seen the claim.
-     */
-    final Deque<RowKey> suspects = new ArrayDeque<>();
-
-    /** The claims that such keys have been traded for since. */
-    final Deque<Claim> traded = new ArrayDeque<>(0);
-
-    Claim(Holder holder, int step, Region region) {
-      this.holder = holder;
-      this.step = step;
-      this.region = region;
-    }
-  }
-
-  /** A lock or a claim that is in a claim's way. */
-  private record Obstacle(Holder holder, CompletableFuture<Void> gone) {}
-
   private final LongSupplier ids;
   private final BooleanSupplier superseded;
   private final Places places = new Places();
@@ -88,11 +47,8 @@ public final class Locks {
   /** Linked, so that going through it is quick again once a large write has left. */
   private final Map<RowKey, Lock> keys = new LinkedHashMap<>();
 
-  private final Headroom headroom = new Headroom();
-  private volatile List<Claim> claims = List.of();
-
-  /** Tells when a test of the regions is out of date. */
-  private volatile long claimsVersion;
+  private final Claims claims = new Claims(this, keys);
+  private final Turns turns = new Turns(this, keys);
 
   /** See {@link LockTrace}. No other writer grants under it meanwhile. */
   private long tenure;
@@ -119,12 +75,20 @@ public final class Locks {
     return places;
   }
 
+  Claims claims() {
+    return claims;
+  }
+
+  public Turns turns() {
+    return turns;
+  }
+
   public synchronized void join(Holder holder) {
     requireOpen(holder);
     holders.add(holder);
   }
 
-  private void requireOpen(Holder holder) {
+  void requireOpen(Holder holder) {
     if (holder.ended || retired) {
       throw AgainException.overtaken();
     }
@@ -216,8 +180,8 @@ public final class Locks {
     awaitPlaces(holder, key, mode, waiting);
     long apartThrough = 0;
     while (true) {
-      long version = claimsVersion;
-      Claim claim = key == null ? null : claimOver(key, mode, holder, apartThrough);
+      long version = claims.version();
+      Claims.Claim claim = key == null ? null : claims.over(key, mode, holder, apartThrough);
       if (claim == null) {
         apartThrough = version;
       }
@@ -232,7 +196,7 @@ public final class Locks {
       Lock lock;
       Lock.Waiter waiter;
       synchronized (this) {
-        if (key != null && version != claimsVersion) {
+        if (key != null && version != claims.version()) {
           continue;
         }
         requireOpen(holder);
@@ -333,8 +297,7 @@ public final class Locks {
     }
   }
 
-  private void awaitEnd(
-      Holder holder, CompletableFuture<Void> end, Holder blocker, Waiting waiting) {
+  void awaitEnd(Holder holder, CompletableFuture<Void> end, Holder blocker, Waiting waiting) {
     await(holder, end, new Waiting.Blockers(List.of(blocker), List.of()), waiting);
   }
 
@@ -352,155 +315,6 @@ public final class Locks {
       synchronized (this) {
         holder.stopWaiting(own);
       }
-    }
-  }
-
-  /**
-   * A granted claim goes first, since one that is waiting may overlap it. Those that were listed by
-   * the version {@code apartThrough} are known not to be in the way.
-   */
-  private @Nullable Claim claimOver(RowKey key, LockMode mode, Holder holder, long apartThrough) {
-    Claim waiting = null;
-    for (Claim claim : claims) {
-      if (claim.holder != holder
-          && claim.listedAt > apartThrough
-          && claim.region.covers(key)
-          && claim.region.modeAt(key).blocks(mode)) {
-        if (claim.granted) {
-          return claim;
-        }
-        waiting = claim;
-      }
-    }
-    return waiting;
-  }
-
-  /**
-   * Locks a region. New writers of its keys are held back while earlier ones finish. If one of
-   * those lingers, the claim steps aside until it has gone, and is more patient the next time.
-   * Without {@code patient}, it returns false if another is in the way.
-   */
-  boolean claim(Holder holder, Region region, int step, boolean patient, Waiting waiting) {
-    for (Duration patience = FIRST_CLAIM_PATIENCE; ; patience = patience.multipliedBy(2)) {
-      Claim claim = new Claim(holder, step, region);
-      Claim rival = rivalOrAnnounce(claim);
-      for (; rival != null && patient; rival = rivalOrAnnounce(claim)) {
-        awaitEnd(holder, rival.gone, rival.holder, waiting);
-      }
-      if (rival != null) {
-        return false;
-      }
-      // Claiming a region again replaces the claim. Those who hold keys can then pass, and finish.
-      withdraw(each -> each != claim && each.region.equals(region));
-      Deadline giveUp = Deadline.after(patience);
-      Obstacle obstacle = obstacleOrGrant(claim, waiting);
-      while (obstacle != null
-          && patient
-          && Futures.awaitFor(obstacle.gone(), giveUp.remainingNanos())) {
-        obstacle = obstacleOrGrant(claim, waiting);
-      }
-      if (obstacle == null) {
-        return true;
-      }
-      withdraw(each -> each == claim);
-      if (!patient) {
-        return false;
-      }
-      awaitEnd(holder, obstacle.gone(), obstacle.holder(), waiting);
-    }
-  }
-
-  private @Nullable Claim rivalOrAnnounce(Claim claim) {
-    Set<Claim> apart = new HashSet<>();
-    while (true) {
-      List<Claim> unknown;
-      synchronized (this) {
-        requireOpen(claim.holder);
-        unknown =
-            claims.stream()
-                .filter(other -> other.holder != claim.holder && !apart.contains(other))
-                .toList();
-        if (unknown.isEmpty()) {
-          keys.forEach((key, lock) -> {
-            if (lock.obstacleToClaim(claim.holder, LockMode.CHANGE_KEY) != null) {
-              claim.suspects.add(key);
-            }
-          });
-          list(claim);
-          return null;
-        }
-      }
-      for (Claim other : unknown) {
-        if (claim.region.overlaps(other.region)) {
-          return other;
-        }
-        apart.add(other);
-      }
-    }
-  }
-
-  private @Nullable Obstacle obstacleOrGrant(Claim claim, Waiting waiting) {
-    while (true) {
-      List<RowKey> some = new ArrayList<>();
-      Claim rival;
-      synchronized (this) {
-        requireOpen(claim.holder);
-        rival = claim.traded.poll();
-        while (rival == null && some.size() < SUSPECTS_AT_ONCE && !claim.suspects.isEmpty()) {
-          some.add(claim.suspects.remove());
-        }
-        if (rival == null && some.isEmpty()) {
-          claim.granted = true;
-          claim.holder.holdsKeys = true;
-          setClaims(claims);
-          return null;
-        }
-      }
-      waiting.giveWay();
-      if (rival != null && !rival.gone.isDone() && claim.region.overlaps(rival.region)) {
-        return new Obstacle(rival.holder, rival.gone);
-      }
-      Obstacle obstacle = obstacleAmong(some, claim);
-      if (obstacle != null) {
-        return obstacle;
-      }
-    }
-  }
-
-  /** The keys from the obstacle's on become suspects again. */
-  private @Nullable Obstacle obstacleAmong(List<RowKey> suspects, Claim claim) {
-    for (int i = 0; i < suspects.size(); i++) {
-      RowKey key = suspects.get(i);
-      if (claim.region.covers(key)) {
-        LockMode mode = claim.region.modeAt(key);
-        synchronized (this) {
-          Lock lock = keys.get(key);
-          Lock.Hold hold = lock == null ? null : lock.obstacleToClaim(claim.holder, mode);
-          if (hold != null) {
-            suspects.subList(i, suspects.size()).reversed().forEach(claim.suspects::addFirst);
-            return new Obstacle(hold.holder, hold.gone());
-          }
-        }
-      }
-    }
-    return null;
-  }
-
-  private synchronized void list(Claim claim) {
-    claim.listedAt = claimsVersion + 1;
-    setClaims(Stream.concat(claims.stream(), Stream.of(claim)).toList());
-  }
-
-  private synchronized void setClaims(List<Claim> changed) {
-    claims = changed;
-    claimsVersion = claimsVersion + 1;
-  }
-
-  private synchronized void withdraw(Predicate<Claim> which) {
-    List<Claim> gone = claims.isEmpty() ? claims : claims.stream().filter(which).toList();
-    if (!gone.isEmpty()) {
-      setClaims(claims.stream().filter(which.negate()).toList());
-      gone.forEach(claim -> claim.gone.complete(null));
     }
   }
 
@@ -547,93 +361,17 @@ public final class Locks {
         release(hold);
       }
     }
-    Claim traded = new Claim(holder, last, region);
-    traded.granted = true;
-    for (Claim other : claims) {
-      if (!other.granted && other.holder != holder) {
-        other.traded.add(traded);
-        other.suspects.addAll(listed.keySet());
-      }
-    }
-    holder.holdsKeys = true;
-    list(traded);
-    withdraw(claim ->
-        claim != traded && claim.holder == holder && claim.step >= first && claim.step <= last);
+    claims.trade(holder, first, last, region, listed.keySet());
     holder.forgetKept(first, last);
     if (part != null) {
       holder.keep(part);
     }
   }
 
-  /** Whether the holder has this key in a way that would keep increments from being added to it. */
-  public synchronized boolean keepsIncrementsOff(Holder holder, RowKey key) {
-    Lock lock = keys.get(key);
-    return holder.holdsKeys
-        && lock != null
-        && (lock.blockedBy(holder) & LockMode.INCREMENT.bit()) != 0;
-  }
-
-  public synchronized boolean isIncrementedByOthers(Holder holder, RowKey key) {
-    return headroom.isReservedByOthers(holder, key);
-  }
-
   /** Whether an ordinary write to the key would have to wait for another. */
   public synchronized boolean isBusy(Holder holder, RowKey key) {
     Lock lock = keys.get(key);
     return lock != null && lock.obstacle(holder, LockMode.CHANGE) != null;
-  }
-
-  /** Notes that an increment has found its row, and returns since when it has surely been there. */
-  public synchronized long noteFound(RowKey key, long rowId, long position) {
-    return headroom.noteFound(key, rowId, position);
-  }
-
-  /** For the holder of the key's TURN. */
-  public synchronized long nextTurn(Holder holder, RowKey key) {
-    return headroom.nextTurn(holder, key);
-  }
-
-  /** The transaction that must commit before this increment, or zero. */
-  public synchronized long predecessor(Increment increment) {
-    Holder before = headroom.predecessor(increment);
-    return before == null ? 0 : before.transaction;
-  }
-
-  /** Waits until all those whose turns came before this increment's have ended. */
-  void awaitPredecessors(Holder holder, Increment increment, Waiting waiting) {
-    while (true) {
-      Holder before;
-      CompletableFuture<Void> end;
-      synchronized (this) {
-        before = headroom.predecessor(increment);
-        if (before == null) {
-          return;
-        }
-        end = requireNonNull(keys.get(increment.key())).holdOf(before).gone();
-      }
-      awaitEnd(holder, end, before, waiting);
-    }
-  }
-
-  /** Lets the next holders in, for a transaction that has sent its commit. */
-  public synchronized void passTurns(Holder holder) {
-    holder.passedTurns = true;
-    for (Holder.Use use : List.copyOf(holder.uses)) {
-      if (use.hold().mode == LockMode.TURN) {
-        holder.uses.remove(use);
-        use.hold().lock.grant(holder, LockMode.INCREMENT, use.step());
-        release(use.hold());
-      }
-    }
-  }
-
-  synchronized Map<Integer, Headroom.Reach> reserve(Holder holder, int step, Increment increment) {
-    requireOpen(holder);
-    return headroom.reserve(holder, step, increment);
-  }
-
-  synchronized void unreserve(Holder holder, int step) {
-    headroom.free(holder, step, step);
   }
 
   /** Notes that a step has ended well. {@code withTenure} makes its part. */
@@ -656,10 +394,10 @@ public final class Locks {
 
   /** Frees what was locked in steps {@code first} to {@code last}. */
   public synchronized void release(Holder holder, int first, int last) {
-    headroom.free(holder, first, last);
+    turns.free(holder, first, last);
     holder.remove(first, last).forEach(use -> release(use.hold()));
     holder.forgetKept(first, last);
-    withdraw(claim -> claim.holder == holder && claim.step >= first && claim.step <= last);
+    claims.free(holder, first, last);
   }
 
   /** Takes back a step's latest lock on a key. */
@@ -670,7 +408,7 @@ public final class Locks {
     }
   }
 
-  private void release(Lock.Hold hold) {
+  void release(Lock.Hold hold) {
     hold.lock.release(hold);
     dropIfFree(hold.lock);
   }

@@ -63,7 +63,9 @@ public final class Regrant {
                     false,
                     waiting))
         && (part.kind() != StagedPart.Kind.BULK
-            || locks.claim(holder, new StagedRegion(writer, part), grant.step(), false, waiting));
+            || locks
+                .claims()
+                .claim(holder, new StagedRegion(writer, part), grant.step(), false, waiting));
   }
 
   /** After a failure, others may have been given the headroom that an increment had. */
@@ -72,8 +74,8 @@ public final class Regrant {
       return true;
     }
     Increment increment = Increment.of(part, writer.layout());
-    writer.locks().reserve(holder, requireNonNull(part.grant()).step(), increment);
-    return handedOver || !writer.locks().isIncrementedByOthers(holder, increment.key());
+    writer.locks().turns().reserve(holder, requireNonNull(part.grant()).step(), increment);
+    return handedOver || !writer.locks().turns().isIncrementedByOthers(holder, increment.key());
   }
 
   /** A view's lock is on a key, and has a table's modes. */

@@ -76,10 +76,7 @@ public final class StagedRegion implements WrittenRegion {
   }
 
   private LockMode modeOf(@Nullable Row old, @Nullable Row row) {
-    return old != null
-            && row != null
-            && old.id() == row.id()
-            && layout.keys(old).equals(layout.keys(row))
+    return old != null && row != null && old.id() == row.id() && layout.haveSameKeyColumns(old, row)
         ? LockMode.CHANGE
         : LockMode.CHANGE_KEY;
   }

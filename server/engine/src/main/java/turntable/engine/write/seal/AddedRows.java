@@ -45,7 +45,7 @@ public record AddedRows(List<Row> rows, Expectations found, List<Addition> addit
               after.id(),
               sum.amounts().keySet().stream().map(column -> amount(column, before, after)).toList(),
               locking.transaction().id(),
-              writer.locks().predecessor(sum)));
+              writer.locks().turns().predecessor(sum)));
     }
     return added;
   }

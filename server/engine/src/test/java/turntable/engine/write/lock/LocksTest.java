@@ -117,7 +117,8 @@ class LocksTest {
               }
             }
           };
-      assertThat(locks.claim(holder(), new Region(wantsRow, "claimed"), 1, false, meanwhile))
+      assertThat(
+              locks.claims().claim(holder(), new Region(wantsRow, "claimed"), 1, false, meanwhile))
           .isEqualTo(!wantsRow);
       assertThat(traded).isTrue();
       locks.end(trader, 0);
