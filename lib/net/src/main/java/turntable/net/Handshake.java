@@ -69,7 +69,8 @@ final class Handshake extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws GeneralSecurityException {
-    if (in.readableBytes() < BYTES) {
+    // A failed write closes the channel at once, and its owner may have opened another since.
+    if (in.readableBytes() < BYTES || !context.channel().isActive()) {
       return;
     }
     byte[] received = new byte[BYTES];
