@@ -9,4 +9,4 @@ A client that sends them again pays twice. `pg_terminate_backend` did the same.
 
 **Test.** `SessionEndsTest.aSessionThatIsEndedDuringItsCommitIsNotToldThatNothingRan`.
 
-Found by: the tester of the clients.
+Found by: the tester of the clients, and the tester of the promises.

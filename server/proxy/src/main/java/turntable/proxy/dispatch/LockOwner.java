@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Releases;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
@@ -134,12 +135,11 @@ final class LockOwner {
   }
 
   /** Waits for the nodes, so that whoever the client tells next finds the locks free. */
-  private <Q> void tellAndWait(Method<Q, Method.Nothing> method, Q word) {
-    Deadline deadline = Deadline.after(TimeLimits.RELEASE);
+  private <Q extends EngineProtocol.Freeing> void tellAndWait(Method<Q, Method.Nothing> method, Q word) {
     List<CompletableFuture<Method.Nothing>> awaited = new ArrayList<>(contacted.size());
     for (Member node : contacted) {
       CompletableFuture<Method.Nothing> reply =
-          links.transport().call(node.address(), method, word, deadline);
+          Releases.deliver(links.transport(), node.address(), method, word, () -> id == word.transaction() && links.nodes().isInFleet(node));
       // One that is already taken for failed would only use up the patience.
       if (!links.nodes().isSuspect(node) && links.nodes().isInFleet(node)) {
         awaited.add(reply);

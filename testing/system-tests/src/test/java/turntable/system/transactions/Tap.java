@@ -3,6 +3,7 @@ package turntable.system.transactions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -11,6 +12,7 @@ import turntable.engineapi.Reply;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
+import turntable.net.RpcException;
 import turntable.net.Transport;
 
 /** Stands between one node and the network, and can hold its requests back or lose its replies. */
@@ -24,6 +26,11 @@ final class Tap implements Transport {
 
     void open() {
       opened.complete(null);
+    }
+
+    /** The message fails, as when its connection is reset. */
+    void lose() {
+      opened.completeExceptionally(new RpcException(RpcException.Reason.DISCONNECTED, "reset"));
     }
   }
 
@@ -76,7 +83,7 @@ final class Tap implements Transport {
   public <Q, R> CompletableFuture<R> call(
       Address to, Method<Q, R> method, Q request, Deadline deadline) {
     CompletableFuture<Void> passed = pass(requestTraps, request);
-    return passed.isDone()
+    return passed.state() == Future.State.SUCCESS
         ? network.call(to, method, request, deadline)
         : passed.thenCompose(_ -> network.call(to, method, request, deadline));
   }
