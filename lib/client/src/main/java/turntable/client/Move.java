@@ -32,21 +32,62 @@ public final class Move {
   public static Status run(
       Endpoint endpoint, String engine, String pattern, Consumer<Status> progress)
       throws SQLException {
+    long before;
     try (Connection connection = endpoint.connect();
         PreparedStatement call = connection.prepareStatement("CALL turntable.migrate(?, ?)")) {
+      before = newest(connection);
       call.setString(1, engine);
       call.setString(2, pattern);
       call.execute();
     }
-    return follow(endpoint, progress);
+    return follow(
+        endpoint,
+        progress,
+        "id > ? AND undoes IS NULL AND engine = lower(?) AND tables = ?",
+        before,
+        engine,
+        pattern);
   }
 
-  /** Follows the newest migration, also while proxies restart. */
+  /** Does {@code pause}, {@code resume} or {@code undo} to the newest, and follows the outcome. */
+  public static Status steer(Endpoint endpoint, String action, Consumer<Status> progress)
+      throws SQLException {
+    long id;
+    try (Connection connection = endpoint.connect()) {
+      id = newest(connection);
+      Endpoint.executeRetrying(
+          connection, "CALL turntable.steer_migration(" + id + ", '" + action + "')");
+    }
+    return follow(endpoint, progress, action.equals("undo") ? "undoes = ?" : "id = ?", id);
+  }
+
+  /** Follows the migration that is now the newest. */
   public static Status follow(Endpoint endpoint, Consumer<Status> progress) throws SQLException {
+    long id;
+    try (Connection connection = endpoint.connect()) {
+      id = newest(connection);
+    }
+    return follow(endpoint, progress, "id = ?", id);
+  }
+
+  /** Zero if there has been none. */
+  private static long newest(Connection connection) throws SQLException {
+    try (PreparedStatement query =
+            connection.prepareStatement("SELECT coalesce(max(id), 0) FROM turntable.migrations");
+        ResultSet row = query.executeQuery()) {
+      row.next();
+      return row.getLong(1);
+    }
+  }
+
+  /** Stays with the first that meets the condition, also while proxies restart. */
+  private static Status follow(
+      Endpoint endpoint, Consumer<Status> progress, String condition, Object... values)
+      throws SQLException {
     for (int losses = 0; ; LockSupport.parkNanos(POLL_NANOS)) {
       try (Connection connection = endpoint.connect()) {
         for (; ; LockSupport.parkNanos(POLL_NANOS)) {
-          Optional<Status> status = newest(connection);
+          Optional<Status> status = first(connection, condition, values);
           losses = 0;
           status.ifPresent(progress);
           if (status.isPresent() && !status.get().running()) {
@@ -62,11 +103,17 @@ public final class Move {
   }
 
   /** Empty if the cluster refused to say just now. */
-  private static Optional<Status> newest(Connection connection) throws SQLException {
+  private static Optional<Status> first(Connection connection, String condition, Object[] values)
+      throws SQLException {
     try (PreparedStatement query =
-            connection.prepareStatement(
-                "SELECT id, state, moved, total, seconds_left, note FROM turntable.migrations ORDER BY id DESC LIMIT 1");
-        ResultSet row = query.executeQuery()) {
+        connection.prepareStatement(
+            "SELECT id, state, moved, total, seconds_left, note FROM turntable.migrations WHERE "
+                + condition
+                + " ORDER BY id LIMIT 1")) {
+      for (int i = 0; i < values.length; i++) {
+        query.setObject(i + 1, values[i]);
+      }
+      ResultSet row = query.executeQuery();
       if (!row.next()) {
         throw new IllegalArgumentException("there has been no migration");
       }

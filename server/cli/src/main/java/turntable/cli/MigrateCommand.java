@@ -86,14 +86,11 @@ final class MigrateCommand implements Callable<Integer> {
             ? (evidence.report(connection, action.to, pattern) ? 0 : 1)
             : finish(endpoint, Move.run(endpoint, engine, pattern, show));
       }
-      if (action.pause || action.resume || action.undo) {
-        Endpoint.executeRetrying(
-            connection,
-            "CALL turntable."
-                + (action.pause ? "pause" : action.resume ? "resume" : "undo")
-                + "_migration()");
-      }
-      int status = finish(endpoint, Move.follow(endpoint, show));
+      String step = action.pause ? "pause" : action.resume ? "resume" : action.undo ? "undo" : null;
+      int status =
+          finish(
+              endpoint,
+              step == null ? Move.follow(endpoint, show) : Move.steer(endpoint, step, show));
       return action.pause ? 0 : status;
     }
   }

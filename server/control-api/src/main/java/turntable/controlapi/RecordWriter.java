@@ -69,11 +69,15 @@ public final class RecordWriter {
     }
   }
 
-  /** With {@code distrust}, work that the old engine has under way can never commit. */
-  public boolean flip(long[] tableIds, Engine to, boolean distrust) {
+  /**
+   * Flips together with the changes, or does neither. With {@code distrust}, work that the old
+   * engine has under way can never commit.
+   */
+  public boolean flip(long[] tableIds, Engine to, boolean distrust, EntryChange... changes) {
     Deadline deadline = Deadline.after(MAX_WAIT);
+    Commit commit = new Commit(commitId(deadline), List.of(), List.of(changes));
     return applied(
-        Transport.await(catalog.flip(commitId(deadline), tableIds, to, distrust, deadline)));
+        Transport.await(catalog.commitAndFlip(commit, tableIds, to, distrust, deadline)));
   }
 
   private CommitId commitId(Deadline deadline) {

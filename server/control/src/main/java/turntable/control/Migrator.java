@@ -93,7 +93,6 @@ final class Migrator {
     Map<Long, Engine> owners = entries.owners(named);
     List<Long> chosen = named.stream().filter(owners::containsKey).toList();
     List<Long> elsewhere = chosen.stream().filter(table -> owners.get(table) != to).toList();
-    forgetUnmade(migration, owners);
     long movedBefore = (long) chosen.size() - elsewhere.size();
     if (!update(
         migration, current -> current.at(movedBefore, chosen.size(), System.currentTimeMillis()))) {
@@ -137,7 +136,7 @@ final class Migrator {
       }
     }
     if (!haltedForHarm(migration, before, startedAt)) {
-      bringLocks(to);
+      bringLocks(migration);
       String note = to == Engine.B ? verdictOnEngineA(held.size()) : "";
       // Tables may have been dropped, or moved back by a write, since their waves.
       Collection<Engine> now = entries.owners(chosen).values();
@@ -151,11 +150,12 @@ final class Migrator {
   }
 
   /** They follow most tables, so that none is lost when the other engine is stopped. */
-  private void bringLocks(Engine to) {
+  private void bringLocks(Migration migration) {
+    Engine to = migration.to();
     Collection<Engine> owners = entries.owners(entries.tables(ALL)).values();
     long[] keeper = entries.lockKeeper().stream().mapToLong(id -> id).toArray();
     if (keeper.length > 0 && 2 * Collections.frequency(owners, to) >= owners.size()) {
-      writer.flip(keeper, to, false);
+      whileRunning(migration, UnaryOperator.identity()).ifPresent(step -> writer.flip(keeper, to, false, step));
     }
   }
 
@@ -178,8 +178,8 @@ final class Migrator {
   }
 
   /**
-   * The wave is written down first, so that no table moves without a record. Then it gives up the
-   * tables that someone else sent the same way after {@code position}.
+   * The wave's record goes with its flip. It then gives up the tables that someone else sent the
+   * same way after {@code position}.
    */
   private boolean flip(
       Migration migration,
@@ -199,29 +199,17 @@ final class Migrator {
     if (ids.length == 0) {
       return update(migration, progress);
     }
-    if (!update(migration, progress, record(migration, migration.to(), ids, evidence))
-        || !writer.flip(ids, migration.to(), false)) {
+    EntryChange wave = record(migration, migration.to(), ids, evidence);
+    if (whileRunning(migration, progress)
+        .filter(step -> writer.flip(ids, migration.to(), false, step, wave))
+        .isEmpty()) {
       return false;
     }
     entries.refresh();
     Map<Long, Engine> others = flipsAfter(position);
     lastWave(migration)
-        .ifPresent(wave -> keepOnly(wave, table -> others.get(table) != migration.to()));
+        .ifPresent(made -> keepOnly(made, table -> others.get(table) != migration.to()));
     return true;
-  }
-
-  /** A controller may have stopped between a wave's record and its flip. */
-  private void forgetUnmade(Migration migration, Map<Long, Engine> owners) {
-    lastWave(migration)
-        .filter(wave -> Wave.TYPE.read(wave).to() == migration.to())
-        .ifPresent(wave -> {
-          Map<Long, Engine> later = flipsAfter(wave.definedAt());
-          keepOnly(
-              wave,
-              table ->
-                  owners.getOrDefault(table, migration.to()) == migration.to()
-                      || later.containsKey(table));
-        });
   }
 
   /** For each table that was flipped outside a migration since then, where it last went. */
@@ -302,19 +290,24 @@ final class Migrator {
             .mapToLong(Map.Entry::getKey)
             .sorted()
             .toArray();
-    if (back.length > 0 && writer.commit(record(migration, Engine.A, back, harm.get()))) {
-      writer.flip(back, Engine.A, !drift.isEmpty());
-    }
-    Collection<Engine> now = entries.owners(tablesOf(migration)).values();
-    update(
-        migration,
-        current ->
-            current.at(
-                Collections.frequency(now, Engine.B), now.size(), System.currentTimeMillis()));
-    end(
-        migration,
-        State.HALTED,
-        harm.get() + "; " + count(back.length, "table") + " went back to engine A");
+    Map<Long, Engine> now = new HashMap<>(entries.owners(tablesOf(migration)));
+    Arrays.stream(back).forEach(table -> now.replace(table, Engine.A));
+    String why = harm.get() + "; " + count(back.length, "table") + " went back to engine A";
+    LOG.warn("migration {}: {}", migration.id(), why);
+    long at = System.currentTimeMillis();
+    whileRunning(
+            migration,
+            current ->
+                current
+                    .at(Collections.frequency(now.values(), Engine.B), now.size(), at)
+                    .in(State.HALTED, at, why))
+        .ifPresent(halt -> {
+          if (back.length == 0) {
+            writer.commit(halt);
+          } else {
+            writer.flip(back, Engine.A, !drift.isEmpty(), halt, record(migration, Engine.A, back, harm.get()));
+          }
+        });
     return true;
   }
 
@@ -356,17 +349,17 @@ final class Migrator {
   }
 
   /** False if the migration is no longer running. */
-  private boolean update(
-      Migration migration, UnaryOperator<Migration> change, EntryChange... also) {
+  private boolean update(Migration migration, UnaryOperator<Migration> change) {
+    return whileRunning(migration, change).filter(writer::commit).isPresent();
+  }
+
+  /** A change to the record, which the catalog rejects unless the migration is still running. */
+  private Optional<EntryChange> whileRunning(Migration migration, UnaryOperator<Migration> change) {
     entries.refresh();
     Entry entry = Migration.newest(entries.records()).orElseThrow();
     Migration current = Migration.TYPE.read(entry);
-    return current.id() == migration.id()
-        && current.state() == State.RUNNING
-        && writer.commit(
-            Stream.concat(
-                    Stream.of(Migration.TYPE.replace(entry, change.apply(current))),
-                    Stream.of(also))
-                .toArray(EntryChange[]::new));
+    return current.id() == migration.id() && current.state() == State.RUNNING
+        ? Optional.of(Migration.TYPE.replace(entry, change.apply(current)))
+        : Optional.empty();
   }
 }

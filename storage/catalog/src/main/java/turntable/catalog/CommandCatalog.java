@@ -51,6 +51,12 @@ abstract class CommandCatalog implements Catalog {
   }
 
   @Override
+  public CompletableFuture<Outcome> commitAndFlip(
+      Commit commit, long[] tableIds, Engine to, boolean distrust, Deadline deadline) {
+    return outcomeOf(new Command.WriteAndFlip(commit, tableIds, to, distrust), deadline);
+  }
+
+  @Override
   public CompletableFuture<Boolean> swapCheckpoint(
       long tableId,
       byte[] expected,

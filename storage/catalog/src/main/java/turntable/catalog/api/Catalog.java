@@ -59,6 +59,10 @@ public interface Catalog {
   CompletableFuture<Outcome> flip(
       CommitId id, long[] tableIds, Engine to, boolean distrust, Deadline deadline);
 
+  /** As {@link #flip}, in the same entry as a commit, and only if that applies. */
+  CompletableFuture<Outcome> commitAndFlip(
+      Commit commit, long[] tableIds, Engine to, boolean distrust, Deadline deadline);
+
   /**
    * Swaps the checkpoint if it is still {@code expected} and the files are not behind the horizon,
    * and trims the tail.

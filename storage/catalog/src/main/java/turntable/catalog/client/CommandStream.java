@@ -51,6 +51,7 @@ public final class CommandStream {
                       case Command.Write write -> write.commit();
                       case Command.WriteUnderLocks write -> write.commit();
                       case Command.WriteAdding write -> write.commit();
+                      case Command.WriteAndFlip write -> write.commit();
                       default -> null;
                     };
                 if (commit != null) {

@@ -111,6 +111,8 @@ public final class CatalogState {
       case Command.ForceFlip(CommitId id, long[] tableIds, Engine to) ->
           new Result.Ended(
               once(id, () -> flip(new Command.Flip(id, tableIds, to, true), true, timeMillis)));
+      case Command.WriteAndFlip both ->
+          new Result.Ended(once(both.commit().id(), () -> writeAndFlip(both, timeMillis)));
       case Command.SwapCheckpoint swap -> new Result.Swapped(swap(swap));
       case Command.Reserve(long counter, long count) -> reserve(counter, count);
       case Command.UseSequence(SequenceRequest request) ->
@@ -271,6 +273,13 @@ public final class CatalogState {
       }
     }
     return null;
+  }
+
+  private Outcome writeAndFlip(Command.WriteAndFlip both, long timeMillis) {
+    Outcome outcome = attempt(both.commit(), List.of(), List.of(), timeMillis);
+    Command.Flip flip =
+        new Command.Flip(both.commit().id(), both.tableIds(), both.to(), both.distrust());
+    return outcome instanceof Rejected ? outcome : flip(flip, both.distrust(), timeMillis);
   }
 
   private Outcome flip(Command.Flip flip, boolean evenIfThere, long timeMillis) {

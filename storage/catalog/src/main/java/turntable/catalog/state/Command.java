@@ -48,6 +48,10 @@ public sealed interface Command {
 
   record SetRoom(Room room) implements Command {}
 
+  /** Flips only if the commit applies. {@code distrust} makes it a {@link ForceFlip}. */
+  record WriteAndFlip(Commit commit, long[] tableIds, Engine to, boolean distrust)
+      implements Command {}
+
   /** What applying a command gave. */
   sealed interface Result {
     record Ended(Outcome outcome) implements Result {}

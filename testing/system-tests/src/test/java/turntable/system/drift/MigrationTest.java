@@ -1,6 +1,7 @@
 package turntable.system.drift;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -50,6 +54,11 @@ class MigrationTest {
 
   private final Set<Long> warmedWaves = new HashSet<>();
 
+  /** The controller's flips wait for this, as they would in a frozen process. */
+  private volatile CompletableFuture<Void> flipsPass = CompletableFuture.completedFuture(null);
+
+  private final BlockingQueue<CompletableFuture<?>> lateFlips = new LinkedBlockingQueue<>();
+
   private EmbeddedCluster cluster;
   private Sql sql;
 
@@ -81,6 +90,13 @@ class MigrationTest {
               warming.acquireUninterruptibly();
             }
           }
+        }
+        if (!flipsPass.isDone() && request.toString().contains("Flip[")) {
+          CompletableFuture<R> reply =
+              flipsPass.thenCompose(
+                  _ -> network.call(to, method, request, Deadline.after(Duration.ofMinutes(1))));
+          lateFlips.add(reply);
+          return reply;
         }
         return network.call(to, method, request, deadline);
       }
@@ -128,6 +144,36 @@ class MigrationTest {
               }
             });
     assertThat(end.moved()).isEqualTo(TABLES);
+  }
+
+  @Test
+  void aWaveThatArrivesAfterAnUndoMovesNothing() throws Exception {
+    flipsPass = new CompletableFuture<>();
+    sql.run("CALL turntable.migrate('b', '*')");
+    CompletableFuture<?> late = lateFlips.take();
+    sql.run("CALL turntable.undo_migration()");
+    flipsPass.complete(null);
+    late.join();
+    assertThat(sql.run(ON_B)).isEqualTo("0");
+    assertThat(sql.run("SELECT count(*) FROM turntable.moves")).isEqualTo("0");
+  }
+
+  @Test
+  void oneThatIsUndoneIsNotReportedAsDone() throws SQLException {
+    warming.drainPermits();
+    AtomicBoolean undone = new AtomicBoolean();
+    Move.Status end =
+        Move.run(
+            Endpoint.fromEnvironment(cluster.environment()),
+            "b",
+            "*",
+            _ -> {
+              if (!undone.getAndSet(true)) {
+                assertThatNoException().isThrownBy(() -> sql.run("CALL turntable.undo_migration()"));
+                warming.release(1_000);
+              }
+            });
+    assertThat(end.id() + " " + end.state()).isEqualTo("1 replaced");
   }
 
   @Test
