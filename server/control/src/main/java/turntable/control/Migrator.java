@@ -155,7 +155,8 @@ final class Migrator {
     Collection<Engine> owners = entries.owners(entries.tables(ALL)).values();
     long[] keeper = entries.lockKeeper().stream().mapToLong(id -> id).toArray();
     if (keeper.length > 0 && 2 * Collections.frequency(owners, to) >= owners.size()) {
-      whileRunning(migration, UnaryOperator.identity()).ifPresent(step -> writer.flip(keeper, to, false, step));
+      whileRunning(migration, UnaryOperator.identity())
+          .ifPresent(step -> writer.flip(keeper, to, false, step));
     }
   }
 
@@ -305,7 +306,12 @@ final class Migrator {
           if (back.length == 0) {
             writer.commit(halt);
           } else {
-            writer.flip(back, Engine.A, !drift.isEmpty(), halt, record(migration, Engine.A, back, harm.get()));
+            writer.flip(
+                back,
+                Engine.A,
+                !drift.isEmpty(),
+                halt,
+                record(migration, Engine.A, back, harm.get()));
           }
         });
     return true;

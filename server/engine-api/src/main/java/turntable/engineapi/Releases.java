@@ -16,9 +16,15 @@ import turntable.net.Transport;
 public final class Releases {
   private Releases() {}
 
-  /** Returns the first try's reply. Further tries follow for as long as the word is {@code owed}. */
+  /**
+   * Returns the first try's reply. Further tries follow for as long as the word is {@code owed}.
+   */
   public static <Q> CompletableFuture<Method.Nothing> deliver(
-      Transport transport, Address to, Method<Q, Method.Nothing> method, Q word, BooleanSupplier owed) {
+      Transport transport,
+      Address to,
+      Method<Q, Method.Nothing> method,
+      Q word,
+      BooleanSupplier owed) {
     CompletableFuture<Method.Nothing> reply =
         transport.call(to, method, word, Deadline.after(TimeLimits.RELEASE));
     var _ =
@@ -30,7 +36,11 @@ public final class Releases {
   }
 
   private static <Q> void repeat(
-      Transport transport, Address to, Method<Q, Method.Nothing> method, Q word, BooleanSupplier owed) {
+      Transport transport,
+      Address to,
+      Method<Q, Method.Nothing> method,
+      Q word,
+      BooleanSupplier owed) {
     boolean heard = false;
     while (!heard) {
       LockSupport.parkNanos(TimeLimits.RELEASE.toNanos());

@@ -10,14 +10,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Locks;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Releases;
 import turntable.net.Address;
-import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.memory.Futures;
@@ -88,16 +89,21 @@ public final class Transactions {
       EngineProtocol.Successor to = writer.successor();
       if (to != null) {
         Futures.awaitFor(
-            services
-                .transport()
-                .call(
-                    to.address(),
-                    EngineProtocol.FORWARD,
-                    new EngineProtocol.Forwarded(to, freeing),
-                    Deadline.after(TimeLimits.RELEASE)),
+            Releases.deliver(
+                services.transport(),
+                to.address(),
+                EngineProtocol.FORWARD,
+                new EngineProtocol.Forwarded(to, freeing),
+                () -> open.containsKey(freeing.transaction()) && isInFleet(to.address())),
             TimeLimits.RELEASE.toNanos());
       }
     }
+  }
+
+  private boolean isInFleet(Address node) {
+    return services.catalog().fleet().members().stream()
+        .map(Member::address)
+        .anyMatch(node::equals);
   }
 
   /** Those who wait behind a stalled transaction are not waiting for its client. */

@@ -135,11 +135,17 @@ final class LockOwner {
   }
 
   /** Waits for the nodes, so that whoever the client tells next finds the locks free. */
-  private <Q extends EngineProtocol.Freeing> void tellAndWait(Method<Q, Method.Nothing> method, Q word) {
+  private <Q extends EngineProtocol.Freeing> void tellAndWait(
+      Method<Q, Method.Nothing> method, Q word) {
     List<CompletableFuture<Method.Nothing>> awaited = new ArrayList<>(contacted.size());
     for (Member node : contacted) {
       CompletableFuture<Method.Nothing> reply =
-          Releases.deliver(links.transport(), node.address(), method, word, () -> id == word.transaction() && links.nodes().isInFleet(node));
+          Releases.deliver(
+              links.transport(),
+              node.address(),
+              method,
+              word,
+              () -> id == word.transaction() && links.nodes().isInFleet(node));
       // One that is already taken for failed would only use up the patience.
       if (!links.nodes().isSuspect(node) && links.nodes().isInFleet(node)) {
         awaited.add(reply);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -169,7 +169,8 @@ class MigrationTest {
             "*",
             _ -> {
               if (!undone.getAndSet(true)) {
-                assertThatNoException().isThrownBy(() -> sql.run("CALL turntable.undo_migration()"));
+                assertThatNoException()
+                    .isThrownBy(() -> sql.run("CALL turntable.undo_migration()"));
                 warming.release(1_000);
               }
             });
