@@ -7,7 +7,10 @@
 
 **Fix.** If the key is taken, the writer looks first. It still waits for a `FOR KEY SHARE` that is older than the change, as PostgreSQL does. A drop locks first.
 
-**Open.** Of the eight generated scripts that once differed, six now agree. The fix above was meant to settle 32779 too, and does not: a change of a unique value first locks its row as a plain update, so it
-gets `40001` before PostgreSQL's wait for a `FOR KEY SHARE`. In 68071, `CREATE INDEX` under the session's own cursor gives `55006` before it asks for the lock that would deadlock. Both fail on either server.
+**The last two seeds.** In 32779 a change of a unique value first locked its row as a plain update, so it got `40001` before PostgreSQL's wait for a `FOR KEY SHARE`. It also held that weaker lock
+while it waited for the stronger, and so deadlocked with a holder that then updated the row. The row as it was read now decides the strength, by the columns of its plain unique keys. That costs a look-up
+for each updated row of a table with such a key. In 68071, `CREATE INDEX` under the session's own cursor gave `55006` before it asked for its lock. It now locks first.
 
-**Test.** `cases/relation-locks.txt`, `cases/definition-locks.txt`.
+**Test.** `cases/relation-locks.txt`, `cases/definition-locks.txt`, `cases/lock-modes.txt`.
+
+Found by: a developer, with the generated interleavings.

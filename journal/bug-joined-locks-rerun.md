@@ -15,11 +15,11 @@ A search against PostgreSQL showed that the first version locked a row's tables 
 **Test.** `cases/row-by-row.txt`, and the last case of `cases/rechecks.txt`.
 
 **The search.** About 9,000 generated statements met another transaction's changes, on both engines and with flips, and were compared with PostgreSQL in their answers and their locks. Over a quarter waited.
-Beside [what it led to](bug-claim-offset.md), these differences remain, none of them in a row that is read or stored:
+Beside [what it led to](bug-claim-offset.md), it found three differences, none of them in a row that is read or stored:
 
-- PostgreSQL locks a partitioned table's row after those of the other tables.
-- A write of over 1,000 rows also locks a row that has replaced one of its own.
-- An update of a unique column that drops a changed row keeps `FOR NO KEY UPDATE` on it, not `FOR UPDATE`.
+- PostgreSQL locks a partitioned table's row after those of the other tables. So does Turntable now (`cases/lock-modes.txt`).
+- An update of a unique column that dropped a changed row kept `FOR NO KEY UPDATE` on it. It now [takes `FOR UPDATE`](bug-error-or-wait.md) from the start.
+- A write of over 1,000 rows also locks a row that has replaced one of its own. That is [open](bug-stronger-locks.md).
 
 Two more show in an answer. A write of several children can accept a parent that was deleted and inserted again during its wait, where PostgreSQL gives `23503`.
 With `UNION ALL` in the source, PostgreSQL's own second test repeats or loses rows, which is not copied.

@@ -1,0 +1,31 @@
+# Changes to a table waited for locks that PostgreSQL lets them pass (B34, P52)
+
+**Showed.** `GRANT`, `COMMENT`, `CREATE INDEX` and a new foreign key waited for every lock on their table but a reader's, and held all those off. A client could wait, or deadlock, where it would not on PostgreSQL.
+
+**Cause.** Each replaces the table's entry. Any new entry was a new schema version, and the catalog refuses rows and locks that were staged under an older one.
+
+**Fix.** Each statement takes PostgreSQL's mode, and three things make that safe.
+
+- A commit that has not kept writers off says `SameRows`, and the table keeps its schema version. `Editor` takes a stronger lock by itself if a change touches what rows depend on.
+- `ROW SHARE` and `SHARE`, with their row locks, pass on to a new definition under the same tenure. A holder takes up that definition only if no commit under another tenure came between.
+- The later of two changes to one entry is merged with the first, also if the catalog has refused it once. Rights, names and drops wait for one another on a lock of their own.
+
+**Cost.** The catalog's log has one more alternative. Dropping or renaming a table, or adding a column, takes one more lock. A writer that follows a new definition takes one more read point.
+`REVOKE` no longer waits for open writes.
+
+**Test.** `cases/lock-modes.txt`. Of its first 17 cases, 16 failed before the fix.
+
+**Open.** These still lock more than PostgreSQL does. No answer is wrong.
+
+| What | Why |
+| --- | --- |
+| A partition is locked with its table | See below |
+| A change to a type or a schema's name keeps writers off the tables that use it | A table's definition has its types in full, and its writer checks rows by that |
+| A write after the transaction's own `CREATE UNIQUE INDEX` waits for all row locks | The writer knows only committed keys, so the transaction must have the table alone |
+| A long write locks a row that has replaced one of its own | Its files already cover that key. Only writing the new row again on top undoes that, and a written row must be locked. |
+
+A lock for each partition was designed, and not built. A partitioned table is stored as one, with one writer and one fence. Emptying or dropping a partition is a new definition, which ends the staged rows
+of all partitions, so no writer could go on beside it. Readers of another partition could, but under `REPEATABLE READ` they would then get `40001` where they now make the other side wait.
+A statement that names the parent would have to lock just the partitions that it can reach, and the planner does not prune.
+
+Found by: the checker of the promises.
