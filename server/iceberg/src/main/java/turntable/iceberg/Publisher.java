@@ -28,6 +28,8 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.TableLog;
 import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
 import turntable.table.export.Export;
 import turntable.table.export.Exporter;
 
@@ -84,11 +86,18 @@ final class Publisher {
     Published published = recent.getIfPresent(head);
     if (published == null) {
       try (var _ = turns.take()) {
-        published = describe(exporter.export(tableId, now.position(), IcebergTypes::schemaOf));
+        published = describe(exporter.export(tableId, now.position(), Publisher::requireFit));
       }
       recent.put(head, published);
     }
     return published;
+  }
+
+  private static void requireFit(StoredObject.Rel table) {
+    if (table.options().contains(StoredObject.Rel.UNPOPULATED)) {
+      throw new Refusal(Refusal.Kind.BAD_REQUEST, "the materialized view has not been populated");
+    }
+    var _ = IcebergTypes.schemaOf((Definition.Table) table.definition());
   }
 
   private Published describe(Export export) {

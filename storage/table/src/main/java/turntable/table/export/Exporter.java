@@ -123,13 +123,14 @@ public final class Exporter {
    * The table's head at {@code position} or later. {@code check} may refuse its definition by
    * throwing.
    */
-  public Export export(long tableId, long position, Consumer<Definition.Table> check) {
+  public Export export(long tableId, long position, Consumer<StoredObject.Rel> check) {
     return Failures.translate(() -> {
       long horizon = 0;
       for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
         TableLog log = history.log(tableId, 0, attempt == 0 ? position : history.position());
-        Definition.Table definition = StoredObject.tableDefinition(log.definition());
-        check.accept(definition);
+        StoredObject.Rel table = (StoredObject.Rel) StoredObject.fromBytes(log.definition());
+        check.accept(table);
+        Definition.Table definition = (Definition.Table) table.definition();
         List<Layer> layers = layersOf(log);
         if (!lease(log, runsAmong(layers))) {
           continue;

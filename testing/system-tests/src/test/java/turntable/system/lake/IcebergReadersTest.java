@@ -97,6 +97,13 @@ final class IcebergReadersTest {
       sql("CREATE TABLE \"two+words\" (id int)");
       assertThat(reader.ask(byPlus)).isEqualTo("400");
 
+      sql("CREATE MATERIALIZED VIEW totals AS SELECT 7 AS n WITH NO DATA");
+      assertThat(reader.ask("rows('public.totals')")).contains("has not been populated");
+      sql("REFRESH MATERIALIZED VIEW totals");
+      assertThat(reader.ask("rows('public.totals')")).isEqualTo("7");
+      sql("REFRESH MATERIALIZED VIEW totals WITH NO DATA");
+      assertThat(reader.ask("rows('public.totals')")).contains("has not been populated");
+
       sql("CREATE TABLE \"Odd + name\" (id int, t time, n numeric(4,1), day date)");
       assertThat(reader.ask("rows('public.Odd + name')")).isEmpty();
       sql(
