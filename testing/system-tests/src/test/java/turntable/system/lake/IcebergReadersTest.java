@@ -97,7 +97,7 @@ final class IcebergReadersTest {
       sql("CREATE TABLE \"two+words\" (id int)");
       assertThat(reader.ask(byPlus)).isEqualTo("400");
 
-      sql("CREATE MATERIALIZED VIEW totals AS SELECT 7 AS n WITH NO DATA");
+      sql("CREATE MATERIALIZED VIEW totals AS SELECT 7 AS id WITH NO DATA");
       assertThat(reader.ask("rows('public.totals')")).contains("has not been populated");
       sql("REFRESH MATERIALIZED VIEW totals");
       assertThat(reader.ask("rows('public.totals')")).isEqualTo("7");
