@@ -202,6 +202,35 @@ class CatalogNodeTest {
   }
 
   @Test
+  void aNodeThatOnlySendsHeartbeatsOutlivesTheMembersThatItKnew() throws IOException {
+    startGroup(1);
+    Address founder = group.members.getFirst();
+    Network network = group.network();
+    CatalogClient blob = group.client(network);
+    blob.join(new Member("blob", Member.Role.BLOB, network.address(), "z", 1), () -> 5);
+    for (int i = 0; i < 2; i++) {
+      Address added = group.freeAddress();
+      group.members.add(added);
+      group.start(added);
+      Member member = new Member("catalog-" + i, Member.Role.CATALOG, added, "z", 1);
+      group.client(group.network()).join(member, () -> Long.MAX_VALUE);
+      eventually(() ->
+          client
+              .administration()
+              .addMember(added, soon())
+              .handle((_, failure) -> failure == null)
+              .join());
+      group.awaitReady(added);
+      eventually(() -> blob.fleet().members().contains(member));
+    }
+    eventually(() -> await(client.status(soon())).with(Health.UP).size() == 3);
+    group.stop(founder);
+    Member later = new Member("later", Member.Role.BLOB, group.network().address(), "z", 1);
+    group.client(group.network()).join(later, () -> 5);
+    eventually(() -> blob.fleet().members().contains(later));
+  }
+
+  @Test
   void aLoneMemberRestartsButRefusesADamagedOrEmptyDisk() throws IOException {
     startGroup(1);
     Address only = group.members.getFirst();

@@ -87,8 +87,8 @@ final class Conversation {
       tracing.begin();
       char type = message.type();
       skipping &= type != 'S';
-      // The commit at a Sync belongs to the statement before it.
-      boolean follows = !idle && finishedStatement && type != 'S';
+      // A Sync, with its commit, and a Flush or a Close belong to the statement before them.
+      boolean follows = !idle && finishedStatement && "QPBDE".indexOf(type) >= 0;
       if (idle) {
         budget.begin(message.arrivedAt());
         session.clock().forgetCancel();

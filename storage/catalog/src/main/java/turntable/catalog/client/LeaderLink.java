@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
@@ -74,6 +75,10 @@ public final class LeaderLink {
 
   private boolean doubted = true;
   private volatile View view;
+
+  /** A node that takes no read point from a member hears of new ones only in this way. */
+  private volatile List<Address> membersInFleet = List.of();
+
   private volatile Deadline watchedUntil;
   private volatile long slotForFleet;
   private volatile long slotForDistance;
@@ -117,7 +122,10 @@ public final class LeaderLink {
   }
 
   public List<Address> knownAddresses() {
-    return Stream.concat(view.members().stream(), seeds.stream()).distinct().toList();
+    return Stream.of(view.members(), membersInFleet, seeds)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   public boolean isClosed() {
@@ -264,6 +272,7 @@ public final class LeaderLink {
 
   void fleetIs(Fleet fleet) {
     relays.fleetIs(fleet);
+    membersInFleet = fleet.withRole(Member.Role.CATALOG).stream().map(Member::address).toList();
     slotForFleet = Pace.slotNanos(fleet);
   }
 

@@ -21,14 +21,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.LocalCatalog;
+import turntable.catalog.api.Addition;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Outcome;
 import turntable.client.Endpoint;
 import turntable.metadata.Verifier;
 import turntable.net.Address;
+import turntable.net.Deadline;
 import turntable.net.Network;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.ProxySettings;
@@ -39,7 +45,18 @@ final class LoginTest {
   private static final String HOST = "127.0.0.1";
   private static final int MAX_CONNECTIONS = 4;
 
-  private final LocalCatalog catalog = new LocalCatalog();
+  private volatile Supplier<CompletableFuture<Void>> beforeCommit =
+      () -> CompletableFuture.completedFuture(null);
+  private final LocalCatalog catalog =
+      new LocalCatalog() {
+        @Override
+        public CompletableFuture<Outcome> commit(
+            Commit commit, List<LockTrace> locks, List<Addition> additions, Deadline deadline) {
+          return beforeCommit
+              .get()
+              .thenCompose(_ -> super.commit(commit, locks, additions, deadline));
+        }
+      };
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
   @AfterEach
@@ -179,6 +196,31 @@ final class LoginTest {
         client.cancelThrough(otherPort, 0);
       }
       assertThat(replies.get()).contains("E 57014");
+    }
+  }
+
+  @Test
+  void aCancelThatIsTooLateForACommitFailsNoMessageBehindIt() throws IOException {
+    int port = start(null).sqlPort();
+    try (RawClient client = RawClient.loggedIn(endpoint(port, "admin", "secret"))) {
+      client.send(RawClient.query("BEGIN; CREATE SCHEMA paid"));
+      client.repliesUntil("Z");
+      CompletableFuture<Void> sent = new CompletableFuture<>();
+      CompletableFuture<Void> cancelled = new CompletableFuture<>();
+      beforeCommit =
+          () -> {
+            sent.complete(null);
+            return cancelled;
+          };
+      client.send(
+          RawClient.run("COMMIT"),
+          RawClient.message('H'),
+          RawClient.message('C', 'P', ""),
+          RawClient.message('S'));
+      sent.join();
+      client.cancelThrough(port, 0);
+      cancelled.complete(null);
+      assertThat(client.repliesUntil("Z")).containsExactly("1 ", "2 ", "C COMMIT", "3 ", "Z I");
     }
   }
 
