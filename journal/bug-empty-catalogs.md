@@ -13,9 +13,3 @@ Refusing these catalogs was no way out: `pg_dump` reads them whole.
 **Failed try.** With PostgreSQL's owner id in the rows, `pg_dump` stopped at an unknown role.
 
 **Test.** `cases/built-ins.txt`, which compares every row with the oracle's.
-
-**Left** (`catalog-gaps`). A comparison of every column with PostgreSQL's, on one schema, found these still blank: `information_schema.routines` and
-`parameters`, `pg_init_privs`, a key's operators, `partclass`, and a column's collation and interval fields in `information_schema`. No fix was tried.
-
-**Independent try.** In 26 queries and 9 psql commands the listed rows agreed. But many name a type that `pg_type` lacks, so a join with it loses them, and a type's
-input and output functions are blank. These belong to `catalog-gaps`.

@@ -9,6 +9,3 @@ Found by comparing mutated texts, and calls with parameters, with PostgreSQL. Th
 | `s::interval minute` took `90` for minutes, and `json_to_record` for seconds | A cast from text used the fields as a literal does, and the record did not | Each as in PostgreSQL |
 | `to_date` gave another year for `CC` before Christ, and took `Y,YYY` without its comma | | As in PostgreSQL |
 | A year of six digits after the clock, `J2452271-08` and `+1:` were errors | | They are read |
-
-**Open.** `malformed-input`: in 32,000 mutated texts, what still differs is not valid in any documented form. PostgreSQL takes `1-` for a year
-and `::ffff:1.2.34` for an address. The well-formed ones among the finds were added. The rest come from how its scanners happen to work, and only a copy of those would match them all.

@@ -12,4 +12,4 @@ Three things that it first compared are not fixed by SQL, or fail in PostgreSQL 
 | A restore refreshes a materialized view, whose unique index may then fail | Such indexes are dropped before the dump. |
 | How many values a statement has drawn when it fails | Sequences are set alike after a failure, and only then. |
 
-The scripts compare no column of a domain over an enum, which is the known issue `domain-over-enum`.
+The scripts compare no column of a domain over an enum, which [has no operators](bug-domain-over-enum.md).

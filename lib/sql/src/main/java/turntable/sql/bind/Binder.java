@@ -126,6 +126,11 @@ public final class Binder {
     return TypeNames.resolve(name, namespace);
   }
 
+  /** The type that PREPARE declares for a parameter. */
+  public static SqlType parameterType(TypeName name, Namespace namespace) {
+    return JsonPaths.isType(name) ? SqlType.JSONPATH : resolveType(name, namespace).ownUnmodified();
+  }
+
   /** Whether a type's name finds it without its schema. */
   public static boolean isVisible(NamedType.Declared type, Namespace namespace) {
     try {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -52,6 +53,7 @@ final class Binding {
 
   private boolean marksRows;
   private boolean wantsMarks;
+  private @Nullable Object written;
   private int nextId;
   private int depth;
   private int expressions;
@@ -102,6 +104,18 @@ final class Binding {
 
   Parameters parameters() {
     return parameters;
+  }
+
+  /** Notes the piece of syntax that is being bound, and returns the one before. */
+  @Nullable Object enter(@Nullable Object syntax) {
+    Object outer = written;
+    written = syntax;
+    return outer;
+  }
+
+  /** As {@link ClientText#reject}, for the piece that is being bound. */
+  void rejectIfSent(Supplier<SqlException> error) {
+    ClientText.reject(written, error);
   }
 
   Collations collations() {
@@ -195,7 +209,6 @@ final class Binding {
   /** Every call is made here, so that the statement's volatility is known. */
   Expr call(ScalarFunction function, List<Expr> arguments) {
     note(function.volatility());
-    JsonPaths.check(function.name(), arguments);
     return new Expr.Call(function, arguments);
   }
 

@@ -86,7 +86,7 @@ final class CallBinder {
     if (drawn != null) {
       return drawn;
     }
-    List<Expr> arguments = scope.bind(positional(name, call));
+    List<Expr> arguments = JsonPaths.arguments(name, positional(name, call), scope);
     if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {
       // f(row) is another way to write row.f.
       Expr field =

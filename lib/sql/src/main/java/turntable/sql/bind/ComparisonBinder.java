@@ -62,7 +62,7 @@ final class ComparisonBinder {
     };
   }
 
-  static SqlType meetingType(Comparison comparison, SqlType left, SqlType right) {
+  static SqlType meetingType(Binding binding, Comparison comparison, SqlType left, SqlType right) {
     String symbol =
         switch (comparison) {
           case EQUAL, DISTINCT, NOT_DISTINCT -> "=";
@@ -72,11 +72,19 @@ final class ComparisonBinder {
           case GREATER -> ">";
           case GREATER_OR_EQUAL -> ">=";
         };
+    if (isDomainOverEnum(left) || isDomainOverEnum(right)) {
+      binding.rejectIfSent(() -> Functions.missing(symbol, List.of(left, right)));
+    }
     return Casts.comparisonType(symbol, left, right);
   }
 
+  /** The operators of enums take no domain. */
+  private static boolean isDomainOverEnum(SqlType type) {
+    return type.kind() == TypeKind.ENUM && !type.array() && type.isDomain();
+  }
+
   static Expr compare(Binding binding, Comparison comparison, Expr left, Expr right) {
-    SqlType type = meetingType(comparison, left.type(), right.type());
+    SqlType type = meetingType(binding, comparison, left.type(), right.type());
     return new Expr.Compare(
         comparison, operand(binding, left, type), operand(binding, right, type));
   }
@@ -126,7 +134,7 @@ final class ComparisonBinder {
     }
     Expr first = scope.bind(left);
     Expr second = scope.bind(right);
-    SqlType type = meetingType(comparison, first.type(), second.type());
+    SqlType type = meetingType(scope.binding(), comparison, first.type(), second.type());
     return new Expr.Compare(
         comparison, operand(first, left, type, scope), operand(second, right, type, scope));
   }
@@ -298,7 +306,9 @@ final class ComparisonBinder {
       types.add(
           IntStream.range(0, values.size())
               .mapToObj(i ->
-                  widest(meetingType(Comparison.EQUAL, values.get(i).type(), fields.get(i).type())))
+                  widest(
+                      meetingType(
+                          binding, Comparison.EQUAL, values.get(i).type(), fields.get(i).type())))
               .toList());
       rows.add(fields);
     }
@@ -312,7 +322,7 @@ final class ComparisonBinder {
             operand(
                 binding,
                 fields.get(i),
-                meetingType(Comparison.EQUAL, values.get(i).type(), fields.get(i).type()));
+                meetingType(binding, Comparison.EQUAL, values.get(i).type(), fields.get(i).type()));
         fields.set(i, Coercions.exact(binding, compared, columns.get(i)));
       }
     }
@@ -339,7 +349,8 @@ final class ComparisonBinder {
     }
     Set<SqlType> types = new LinkedHashSet<>(List.of(value.type().unmodified()));
     candidates.forEach(candidate -> types.add(candidate.type().unmodified()));
-    if (types.size() > 1 && candidates.stream().anyMatch(scope.block()::readsInput)) {
+    if ((types.size() > 1 || candidates.stream().anyMatch(each -> isDomainOverEnum(each.type())))
+        && candidates.stream().anyMatch(scope.block()::readsInput)) {
       return null;
     }
     SqlType common;
@@ -357,7 +368,7 @@ final class ComparisonBinder {
 
   private static Expr inList(
       Binding binding, Expr value, List<Expr> candidates, SqlType candidateType) {
-    SqlType type = meetingType(Comparison.EQUAL, value.type(), candidateType);
+    SqlType type = meetingType(binding, Comparison.EQUAL, value.type(), candidateType);
     return new Expr.InList(
         operand(binding, value, type),
         Exprs.map(candidates, candidate -> operand(binding, candidate, type)));
@@ -386,7 +397,7 @@ final class ComparisonBinder {
         && !elements.getFirst().type().array()) {
       return inList(binding, value, elements, element);
     }
-    SqlType type = meetingType(comparison, value.type(), element);
+    SqlType type = meetingType(binding, comparison, value.type(), element);
     if (type.array()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,

@@ -136,7 +136,8 @@ final class ConditionalBinder {
     Expr left = operand.copy();
     Expr right = scope.bind(form.arguments().getLast());
     SqlType meeting =
-        ComparisonBinder.meetingType(Expr.Comparison.EQUAL, left.type(), right.type());
+        ComparisonBinder.meetingType(
+            scope.binding(), Expr.Comparison.EQUAL, left.type(), right.type());
     Expr equal = ComparisonBinder.compare(scope.binding(), Expr.Comparison.EQUAL, left, right);
     Expr value =
         family(left.type().kind()) == family(meeting.kind())

@@ -56,6 +56,7 @@ final class ExpressionBinder {
 
   static Expr bind(Expression expression, Scope scope) {
     scope.binding().descend(1);
+    Object outer = scope.binding().enter(expression);
     try {
       Expr value = dispatch(expression, scope);
       scope.binding().collations().note(expression, value.type());
@@ -63,6 +64,7 @@ final class ExpressionBinder {
     } catch (SqlException e) {
       throw e.at(expression.position());
     } finally {
+      scope.binding().enter(outer);
       scope.binding().ascend(1);
     }
   }
@@ -79,7 +81,11 @@ final class ExpressionBinder {
         if (scope.clause().isStored()) {
           throw Parameters.undefined(number, position);
         }
-        yield scope.binding().parameters().reference(number, position, scope.binding());
+        Expr value = scope.binding().parameters().reference(number, position, scope.binding());
+        if (value.type().equals(SqlType.JSONPATH)) {
+          throw SqlException.unsupported("type jsonpath");
+        }
+        yield value;
       }
       case Infix infix -> infix(infix, scope);
       case Prefix prefix ->
@@ -158,7 +164,7 @@ final class ExpressionBinder {
     return operator(
         scope.binding(),
         infix.operator(),
-        List.of(scope.bind(infix.left()), scope.bind(infix.right())));
+        JsonPaths.arguments(infix.operator(), List.of(infix.left(), infix.right()), scope));
   }
 
   /** Joining text is associative, so a long run becomes a shallow tree. */

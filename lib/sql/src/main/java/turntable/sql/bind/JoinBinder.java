@@ -51,9 +51,11 @@ final class JoinBinder {
       List<Expr> pair = List.of(take(leftFields, name, "left"), take(rightFields, name, "right"));
       scope.binding().slots().note(needs -> pair.forEach(needs::name));
       merged.add(new Field(name, merge(kind, pair, scope.binding())));
+      Object outer = scope.binding().enter(join);
       conditions.add(
           ComparisonBinder.compare(
               scope.binding(), Expr.Comparison.EQUAL, pair.getFirst(), pair.getLast()));
+      scope.binding().enter(outer);
     }
     Plan plan = join(kind, left, right, Exprs.and(conditions));
     List<Field> fields = Stream.of(merged, leftFields, rightFields).flatMap(List::stream).toList();

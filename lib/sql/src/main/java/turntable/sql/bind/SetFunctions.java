@@ -38,11 +38,7 @@ final class SetFunctions {
     if (scope.clause() != Clause.SELECT && scope.clause() != Clause.GROUP_BY) {
       throw scope.clause().forbids("set-returning functions", SqlState.FEATURE_NOT_SUPPORTED, 0);
     }
-    Plan.FunctionScan made =
-        scan(
-            CallBinder.name(call),
-            scope.bind(CallBinder.positional(CallBinder.name(call), call)),
-            scope.binding());
+    Plan.FunctionScan made = scan(CallBinder.name(call), arguments(call, scope), scope.binding());
 
     List<Plan.FunctionScan> scans = scope.block().setFunctions;
     Plan.FunctionScan scan =
@@ -58,6 +54,11 @@ final class SetFunctions {
     return scan.output().size() == 1
         ? new Expr.Reference(scan.output().getFirst())
         : scope.binding().row(Field.of(scan.output()), SqlType.of(TypeKind.RECORD));
+  }
+
+  private static List<Expr> arguments(FunctionCall call, Scope scope) {
+    String name = CallBinder.name(call);
+    return JsonPaths.arguments(name, CallBinder.positional(name, call), scope);
   }
 
   /** The calls whose rows these values need, directly or through other calls' arguments. */
@@ -106,7 +107,6 @@ final class SetFunctions {
 
   static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
     TableFunction function = Functions.table(name, Coercions.types(arguments));
-    JsonPaths.check(name, arguments);
     List<Column> output =
         IntStream.range(0, function.columnNames().size())
             .mapToObj(
@@ -203,7 +203,7 @@ final class SetFunctions {
     try {
       CallBinder.rejectAggregateSyntax(call);
       String name = CallBinder.name(call);
-      List<Expr> arguments = scope.bind(CallBinder.positional(CallBinder.name(call), call));
+      List<Expr> arguments = arguments(call, scope);
       return name.equals("unnest") && arguments.size() > 1
           ? arguments.stream().<Plan>map(array -> scan(name, List.of(array), binding)).toList()
           : List.of(scan(name, arguments, binding));

@@ -41,7 +41,8 @@ public record StoredText(Namespace namespace, Environment session) {
 
   public String ofQuery(String text) {
     Query tree = (Query) Parser.parseStatement(text);
-    Map<Integer, Literals.Typed> literals = Literals.of(tree, () -> QueryBinder.bind(tree, root()));
+    Map<Integer, Literals.Typed> literals =
+        Literals.of(tree, () -> ClientText.bind(tree, () -> QueryBinder.bind(tree, root())));
     return TokenEdits.replace(
         text, edits(text, tree, literals, type -> type.kind() == TypeKind.ENUM));
   }
@@ -54,6 +55,16 @@ public record StoredText(Namespace namespace, Environment session) {
    */
   public String ofExpression(String text, @Nullable Relation table, @Nullable SqlType type) {
     Expression tree = Parser.parseWrittenExpression(text);
+    return ClientText.bind(tree, () -> of(text, tree, table, type));
+  }
+
+  /** As {@link #ofExpression}, for a stored one as it is shown. */
+  public String ofShown(String text, Relation table) {
+    return of(text, Parser.parseWrittenExpression(text), table, null);
+  }
+
+  private String of(
+      String text, Expression tree, @Nullable Relation table, @Nullable SqlType type) {
     Map<Integer, String> edits = edits(text, tree, literalsOf(tree, table, type), _ -> true);
     for (Object part : Spelling.parts(tree)) {
       if (part instanceof Expression.ColumnName name && name.parts().size() == 2) {

@@ -158,7 +158,8 @@ final class SubqueryBinder {
             query,
             (i, column) -> {
               Expr value = values.get(i).get();
-              SqlType type = ComparisonBinder.meetingType(comparison, value.type(), column.type());
+              SqlType type =
+                  ComparisonBinder.meetingType(binding, comparison, value.type(), column.type());
               left.add(ComparisonBinder.operand(binding, value, type));
               return ComparisonBinder.operand(binding, column, type);
             });

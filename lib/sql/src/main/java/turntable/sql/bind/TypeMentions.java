@@ -35,7 +35,9 @@ public final class TypeMentions {
   static Map<Integer, String> qualified(Object tree, Namespace namespace) {
     Map<Integer, String> edits = new HashMap<>();
     for (Object part : Spelling.parts(tree)) {
-      if (part instanceof TypeName name && TypeNames.resolve(name, namespace).named() != null) {
+      if (part instanceof TypeName name
+          && !JsonPaths.isType(name)
+          && TypeNames.resolve(name, namespace).named() != null) {
         SqlType type = TypeNames.resolve(name, namespace);
         edits.put(name.name().position(), Types.sqlName(name.array() ? type.element() : type));
       }

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Keywords;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.Environment;
 import turntable.sql.type.ObjectNames;
 import turntable.sql.type.RowValue;
@@ -108,9 +107,7 @@ final class CatalogFunctions {
     SqlType type = Types.ofOid((int) oid);
     if (type == null) {
       String row =
-          oid < ObjectIds.FIRST_STORED
-              ? null
-              : environment.service(ObjectNames.class).nameOf(TypeKind.REGTYPE, oid);
+          oid == 0 ? null : environment.service(ObjectNames.class).nameOf(TypeKind.REGTYPE, oid);
       return row != null ? row : oid == 0 ? "-" : "???";
     }
     if (typmod == null || type.isVector()) {

@@ -380,6 +380,13 @@ public final class Functions {
         requireNonNull(overloads.get(best.getFirst())), best.getFirst().instantiate(arguments));
   }
 
+  /** PostgreSQL's error for a function or an operator that does not take these types. */
+  public static SqlException missing(String name, List<SqlType> arguments) {
+    return Character.isLetter(name.charAt(0))
+        ? unresolvedFunction(name, arguments, false)
+        : unresolvedOperator(name, arguments, false);
+  }
+
   static SqlException unresolvedOperator(String symbol, List<SqlType> operands, boolean ambiguous) {
     String call =
         (operands.size() > 1 ? CommonTypes.name(operands.getFirst()) + " " : "")

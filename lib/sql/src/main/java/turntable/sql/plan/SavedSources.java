@@ -132,8 +132,57 @@ public final class SavedSources {
     }
     Reach inner = reach == Reach.SHARED ? reach : Reach.ALL;
     return Plans.mapExpressions(
-        Plans.mapChildren(plan, child -> visit(child, reach, ownReads)),
+        Plans.mapChildren(
+            plan,
+            child ->
+                reach == Reach.ALL && plan instanceof Plan.Join && computesLate(child)
+                    ? underProjections(child, child.output(), ownReads)
+                    : visit(child, reach, ownReads)),
         expr -> visit(expr, inner, ownReads));
+  }
+
+  /**
+   * Whether the select list of a joined subquery is left out of what is saved. The write's
+   * conditions then guard it, and an item that nothing reads cannot fail.
+   */
+  private boolean computesLate(Plan side) {
+    boolean computes = false;
+    for (Plan node = side; isRepeatable(node); node = ((Plan.Project) node).input()) {
+      computes |=
+          Plans.expressions(node).stream()
+              .anyMatch(expr -> Exprs.any(expr, Expr.Call.class::isInstance));
+    }
+    return computes && Plans.freeColumns(side).isEmpty() && isWorthSaving(side);
+  }
+
+  /** Whether it is a projection that makes the same values of saved rows each time. */
+  private static boolean isRepeatable(Plan node) {
+    return node instanceof Plan.Project
+        && columnsRead(node).stream().allMatch(column -> isPlain(column.type()))
+        && Plans.expressions(node).stream()
+            .noneMatch(expr ->
+                Exprs.any(expr, part -> isVolatile(part) || !isSavedAlone(Exprs.subquery(part))));
+  }
+
+  private static boolean isSavedAlone(@Nullable Plan subquery) {
+    return subquery == null
+        || (Plans.freeColumns(subquery).isEmpty()
+            && subquery.output().stream().allMatch(column -> isPlain(column.type())));
+  }
+
+  private static List<Column> columnsRead(Plan node) {
+    Set<Column> read = new HashSet<>();
+    Plans.expressions(node).forEach(expr -> Exprs.forEachFreeColumn(expr, read::add));
+    return Plans.children(node).getFirst().output().stream().filter(read::contains).toList();
+  }
+
+  private Plan underProjections(Plan node, List<Column> read, Map<Integer, Integer> ownReads) {
+    if (!isRepeatable(node)) {
+      return visit(new Plan.Project(node, Plans.passOn(read)), Reach.ALL, ownReads);
+    }
+    return Plans.mapExpressions(
+        Plans.mapChildren(node, input -> underProjections(input, columnsRead(node), ownReads)),
+        expr -> visit(expr, Reach.ALL, ownReads));
   }
 
   private Expr visit(Expr expr, Reach reach, Map<Integer, Integer> ownReads) {

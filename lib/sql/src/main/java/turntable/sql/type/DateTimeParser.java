@@ -41,7 +41,12 @@ final class DateTimeParser {
 
   private @Nullable ZoneId zone;
   private @Nullable Long special;
+
+  /** The fraction of a second, which any later one replaces. */
+  private long fraction;
+
   private boolean dateAllowed;
+  private boolean dottedDateAllowed;
   private boolean zoneNeedsDate;
   private boolean zoneIsWord;
   private boolean julian;
@@ -61,12 +66,17 @@ final class DateTimeParser {
   static long parse(String text, TypeKind kind, Environment environment) {
     DateTimeParser parser = new DateTimeParser(text, kind, environment);
     List<Token> tokens = DateTimeTokens.split(text, kind);
-    // A time may start with a date only if a clock comes next.
+    // A time may start with a date only if a clock comes next, or a zone's name last.
+    boolean zoneLast = tokens.size() > 1 && tokens.getLast().shape() == DateTimeTokens.Shape.JOINED;
     parser.dateAllowed =
         kind != TypeKind.TIME
+            || zoneLast
             || (tokens.size() > 1 && tokens.get(1).shape() == DateTimeTokens.Shape.CLOCK);
+    parser.dottedDateAllowed = zoneLast;
     for (Token token : tokens) {
       parser.read(token);
+      parser.dateAllowed &= kind != TypeKind.TIME;
+      parser.dottedDateAllowed = false;
     }
     return parser.result();
   }
@@ -100,6 +110,7 @@ final class DateTimeParser {
     if (isAfterJulianMark() && field.indexOf('-') > 0) {
       number(field.substring(0, field.indexOf('-')));
       offset(field.substring(field.indexOf('-')));
+      setTime(0);
     } else if (dateAllowed && (month == UNSET || day == UNSET)) {
       date(field);
     } else if (!Texts.isDigit(field.charAt(0))) {
@@ -115,6 +126,8 @@ final class DateTimeParser {
 
   private void date(String field) {
     List<String> numbers = new ArrayList<>();
+    // A month's name that came before the field does not change how its numbers are taken.
+    namedMonth = false;
     int start = 0;
     while (start < field.length()) {
       boolean digits = Texts.isDigit(field.charAt(start));
@@ -131,6 +144,7 @@ final class DateTimeParser {
         require(month > 0);
         namedMonth = true;
       }
+      require(end > start || field.chars().skip(end).anyMatch(Character::isLetterOrDigit));
       // Whatever follows a part is taken for a separator.
       start = end + 1;
     }
@@ -149,33 +163,47 @@ final class DateTimeParser {
       if (point >= 0) {
         setTime((long) (Double.parseDouble("0" + field.substring(point)) * DateTimes.DAY));
       }
+    } else if (point >= 0 && dottedDateAllowed) {
+      date(field);
     } else if (kind == TypeKind.TIME
         || (point > 2 && hasPartOfDate())
-        || (point < 0 && field.length() >= 6 && (time == UNSET || !hasPartOfDate()))) {
+        || (field.length() >= 6
+            && (point < 0 ? time == UNSET || !hasPartOfDate() : hasPartOfDate()))) {
       runTogether(field);
-    } else if (point >= 0) {
+    } else if (point >= 0 && !hasPartOfDate()) {
       date(field);
+    } else if (point >= 0) {
+      require(!hasDate());
+      fraction = fraction(field.substring(point));
+      datePart(integer(field.substring(0, point)), field.length());
     } else {
       datePart(field);
     }
+  }
+
+  private static long fraction(String fromPoint) {
+    return (long) Math.rint(Double.parseDouble("0" + fromPoint) * DateTimes.SECOND);
   }
 
   private boolean isAfterJulianMark() {
     return previousWord.equals("j") || previousWord.equals("julian");
   }
 
-  /** Gives a number to the first field that it can be, month before day. */
   private void datePart(String digits) {
     int value = integer(digits);
     if (hasDate()) {
       runTogether(digits);
-    } else if (year == UNSET
-        && (day != UNSET || (digits.length() > 2 && (month == UNSET || namedMonth)))) {
+    } else {
+      datePart(value, digits.length());
+    }
+  }
+
+  /** Gives a number to the first field that it can be, month before day. */
+  private void datePart(int value, int length) {
+    if (year == UNSET && (day != UNSET || (length > 2 && (month == UNSET || namedMonth)))) {
       year = value;
-      shortYear = digits.length() <= 2;
-    } else if (digits.length() == 3 && namedMonth && year != UNSET) {
-      throw badFormat();
-    } else if (digits.length() == 3 && month == UNSET && value >= 1 && value <= 366) {
+      shortYear = length <= 2;
+    } else if (length == 3 && month == UNSET && value >= 1 && value <= 366) {
       month = 1;
       day = value;
       dayIsOfYear = true;
@@ -197,20 +225,25 @@ final class DateTimeParser {
       shortYear = length == 6;
     } else {
       require(length == 4 || length == 6);
-      clock(
-          field.substring(0, 2)
-              + ":"
-              + field.substring(2, 4)
-              + ":"
-              + (length == 4 ? "0" : "")
-              + field.substring(4));
+      require(length == field.length() || Numerics.isDecimal("0" + field.substring(length)));
+      writtenHour = integer(field.substring(0, 2));
+      int minutes = integer(field.substring(2, 4));
+      int seconds = length == 4 ? 0 : integer(field.substring(4, 6));
+      setTime(
+          writtenHour * DateTimes.HOUR + minutes * DateTimes.MINUTE + seconds * DateTimes.SECOND);
+      fraction = length == field.length() ? fraction : fraction(field.substring(length));
+      // In a timestamp, what is too much carries over.
+      checkRange(
+          kind != TypeKind.TIME
+              || (minutes < 60 && seconds <= 60 && time + fraction <= DateTimes.DAY));
     }
   }
 
   private void clock(String field) {
     long micros = clockMicros(field, this::badFormat, this::overflow);
     checkRange(micros <= DateTimes.DAY);
-    setTime(micros);
+    fraction = micros % DateTimes.SECOND;
+    setTime(micros - fraction);
     int colon = field.indexOf(':');
     boolean startsAtMinutes = field.contains(".") && colon == field.lastIndexOf(':');
     writtenHour = startsAtMinutes ? 0 : integer(field.substring(0, colon));
@@ -236,11 +269,7 @@ final class DateTimeParser {
       if (values[1] > 59 || values[2] > 60) {
         throw overflow.get();
       }
-      long fraction =
-          point < 0
-              ? 0
-              : (long)
-                  Math.rint(Double.parseDouble("0" + field.substring(point)) * DateTimes.SECOND);
+      long fraction = point < 0 ? 0 : fraction(field.substring(point));
       return Math.addExact(
           Math.multiplyExact(values[0], DateTimes.HOUR),
           values[1] * DateTimes.MINUTE + values[2] * DateTimes.SECOND + fraction);
@@ -250,8 +279,8 @@ final class DateTimeParser {
   }
 
   private void offset(String field) {
-    String[] parts = field.substring(1).split(":", -1);
-    int hours = integer(parts[0]);
+    String[] parts = field.substring(1).replaceAll(":-(0+)(?![0-9])", ":$1").split(":", -1);
+    int hours = integer("0" + parts[0]);
     int minutes = parts.length > 1 ? integer("0" + parts[1]) : 0;
     int seconds = parts.length > 2 ? integer("0" + parts[2]) : 0;
     if (parts.length == 1 && field.length() > 3) {
@@ -270,6 +299,9 @@ final class DateTimeParser {
   }
 
   private void word(String word) {
+    if (isAfterJulianMark()) {
+      throw unsupported("a word between J and its day");
+    }
     switch (word) {
       case "t" -> require(kind == TypeKind.TIME || hasDate());
       case "at", "on", "j", "julian" -> {}
@@ -357,7 +389,7 @@ final class DateTimeParser {
   }
 
   private long timeOfDay() {
-    long clock = time == UNSET ? 0 : time;
+    long clock = (time == UNSET ? 0 : time) + fraction;
     if (meridiem.isEmpty()) {
       return clock;
     }

@@ -31,7 +31,27 @@ final class DateTimeTokens {
 
   /** Words that digits may follow directly, as in 1h30m; any other would start a zone's name. */
   private static final Set<String> PREFIXES =
-      Set.of("t", "j", "y", "m", "d", "h", "mm", "s", "am", "pm", "mon", "julian");
+      Set.of(
+          "t",
+          "j",
+          "y",
+          "m",
+          "d",
+          "h",
+          "mm",
+          "s",
+          "am",
+          "pm",
+          "ad",
+          "bc",
+          "at",
+          "on",
+          "julian",
+          "allballs",
+          "now",
+          "today",
+          "tomorrow",
+          "yesterday");
 
   private final String text;
   private int at;
@@ -120,6 +140,7 @@ final class DateTimeTokens {
     if ("-/.".indexOf(next) < 0
         && ((next != '+' && !Texts.isDigit(next))
             || PREFIXES.contains(word)
+            || CalendarNames.isWeekday(word)
             || CalendarNames.month(word) > 0)) {
       return Shape.WORD;
     }

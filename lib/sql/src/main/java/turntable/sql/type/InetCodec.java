@@ -25,7 +25,7 @@ public record InetCodec() implements TypeCodec {
       Pattern.compile("(\\d{1,3})\\.(\\d{1,3})\\.(\\d{1,3})\\.(\\d{1,3})(?:/(\\d{1,3}))?");
   private static final Pattern V6 =
       Pattern.compile(
-          "((?:\\p{XDigit}{0,4}:){2,8}(?:\\p{XDigit}{0,4}|(?:(?:0|[1-9]\\d{0,2})\\.){3}(?:0|[1-9]\\d{0,2})))(?:/(0|[1-9]\\d{0,2}))?");
+          "((?:\\p{XDigit}{0,4}:){2,8}(?:\\p{XDigit}{0,4}|(?:(?:0|[1-9]\\d{0,2})?\\.){1,3}(?:0|[1-9]\\d{0,2}|(?=/))))(?:/(0|[1-9]\\d{0,2}))?");
 
   private static byte[] of(byte[] address, int bits) {
     return ByteBuffer.allocate(2 + 2 * address.length)
@@ -128,7 +128,10 @@ public record InetCodec() implements TypeCodec {
           ? SqlException.unsupported("an inet written as \"" + text + '"')
           : Wire.badText(TypeKind.INET, text);
     }
-    byte[] address = parts.equals(four) ? octets(four, text) : words(parts.group(1), text);
+    byte[] address =
+        parts.equals(four)
+            ? octets(four, text)
+            : words(inFull(parts.group(1), text.contains("/")), text);
     String mask = parts.group(parts.groupCount());
     int bits = mask == null ? Byte.SIZE * address.length : Integer.parseInt(mask);
     if (bits > Byte.SIZE * address.length) {
@@ -147,6 +150,20 @@ public record InetCodec() implements TypeCodec {
       address[i] = (byte) octet;
     }
     return address;
+  }
+
+  /** An octet that is left out is zero, and a colon before the mask means nothing. */
+  private static String inFull(String literal, boolean masked) {
+    int tail = literal.lastIndexOf(':') + 1;
+    if (!literal.contains(".")) {
+      return masked && tail == literal.length() && !literal.endsWith("::")
+          ? literal.substring(0, tail - 1)
+          : literal;
+    }
+    List<String> octets = List.of(literal.substring(tail).split("\\.", -1));
+    return IntStream.range(0, V4_BYTES)
+        .mapToObj(i -> i < octets.size() && !octets.get(i).isEmpty() ? octets.get(i) : "0")
+        .collect(Collectors.joining(".", literal.substring(0, tail), ""));
   }
 
   private static byte[] words(String literal, String text) {

@@ -21,7 +21,7 @@ final class IntervalParser {
   private static final Pattern ISO_PART = Pattern.compile("\\G(?:T|(-?[0-9.]+)([YMWDHS]))");
   private static final Pattern ISO_CLOCK_FORM =
       Pattern.compile("P([0-9]+)-([0-9]+)-([0-9]+)(?:T([0-9]+):([0-9]+):([0-9.]+))?");
-  private static final Pattern YEARS_MONTHS = Pattern.compile("([+-]?)([0-9]+)-([0-9]+)");
+  private static final Pattern YEARS_MONTHS = Pattern.compile("([+-]?)([0-9]+)-(-?[0-9]+)?");
 
   private final String text;
   private final Set<TimeField> seen = EnumSet.noneOf(TimeField.class);
@@ -45,7 +45,7 @@ final class IntervalParser {
     } catch (ArithmeticException e) {
       throw parser.overflow();
     }
-    if (parser.seen.isEmpty()) {
+    if (parser.seen.isEmpty() && !text.startsWith("PT")) {
       throw parser.badFormat();
     }
     long months = parser.years * 12L + parser.months;
@@ -82,7 +82,7 @@ final class IntervalParser {
         if (unit == null) {
           throw badFormat();
         }
-        add(field, unit);
+        add(field.equals(".") ? "0" : field, unit);
         unit = unit == TimeField.HOUR ? TimeField.DAY : unit;
       }
     }
@@ -102,7 +102,7 @@ final class IntervalParser {
         DateTimeParser.clockMicros(
             Texts.isDigit(field.charAt(0)) ? field : field.substring(1),
             this::badFormat,
-            this::overflow);
+            Texts.isDigit(field.charAt(0)) ? this::overflow : this::badFormat);
     // As in PostgreSQL 15, this replaces what a fraction of a day after it has spilled.
     micros = field.startsWith("-") ? -length : length;
     EnumSet.range(TimeField.MICROSECOND, TimeField.HOUR).forEach(this::claim);
@@ -113,8 +113,8 @@ final class IntervalParser {
     if (!parts.matches()) {
       throw badFormat();
     }
-    BigInteger extra = new BigInteger(parts.group(3));
-    if (extra.intValueExact() >= 12) {
+    BigInteger extra = parts.group(3) == null ? BigInteger.ZERO : new BigInteger(parts.group(3));
+    if (extra.signum() < 0 || extra.intValueExact() >= 12) {
       throw overflow();
     }
     add(
@@ -139,6 +139,8 @@ final class IntervalParser {
       if (letter == null) {
         inTime = true;
       } else if ((inTime ? "HMS" : "YMWD").contains(letter)) {
+        // A unit may come twice in this form.
+        seen.clear();
         add(
             part.group(1),
             !inTime && letter.equals("M")
@@ -162,7 +164,11 @@ final class IntervalParser {
     }
     BigDecimal value = new BigDecimal(number);
     long whole = value.toBigInteger().longValueExact();
-    double fraction = value.remainder(BigDecimal.ONE).doubleValue();
+    // PostgreSQL reads an ISO number as one float, and any other's fraction by itself.
+    double fraction =
+        text.startsWith("P")
+            ? value.doubleValue() % 1
+            : value.remainder(BigDecimal.ONE).doubleValue();
     claim(unit);
     if (unit == TimeField.SECOND && fraction != 0) {
       EnumSet.of(TimeField.MILLISECOND, TimeField.MICROSECOND).forEach(this::claim);

@@ -37,6 +37,9 @@ public record SqlType(
   public static final SqlType INT2VECTOR = new SqlType(TypeKind.INT2, VECTOR, true);
   public static final SqlType OIDVECTOR = new SqlType(TypeKind.OID, VECTOR, true);
 
+  /** A text that clients know as a jsonpath. Only a parameter has it. */
+  public static final SqlType JSONPATH = new SqlType(TypeKind.TEXT, -3, false);
+
   public SqlType(TypeKind kind, int typmod, boolean array) {
     this(kind, typmod, array, null);
   }

@@ -25,6 +25,7 @@ public final class Types {
   private static final int MAX_SECOND_DIGITS = 6;
   private static final int INT2VECTOR_OID = 22;
   private static final int OIDVECTOR_OID = 30;
+  private static final int JSONPATH_OID = 4072;
 
   private record Facts(int oid, int arrayOid, int length, char category, String displayName) {}
 
@@ -102,6 +103,9 @@ public final class Types {
     if (type.array()) {
       return new ArrayCodec(type, codec(type.element()), oid(type.element()));
     }
+    if (type.equals(SqlType.JSONPATH)) {
+      return new JsonPathCodec();
+    }
     return type.hasModifier() || type.kind() == TypeKind.ENUM
         ? newCodec(type.plain())
         : PLAIN_CODECS.get(type.kind().ordinal());
@@ -120,11 +124,18 @@ public final class Types {
     if (type.isVector()) {
       return type.kind() == TypeKind.INT2 ? INT2VECTOR_OID : OIDVECTOR_OID;
     }
+    if (type.equals(SqlType.JSONPATH)) {
+      return JSONPATH_OID;
+    }
     return type.array() ? facts(type).arrayOid() : facts(type).oid();
   }
 
   public static @Nullable SqlType ofOid(int oid) {
     return BY_OID.get(oid);
+  }
+
+  public static @Nullable SqlType ofParameterOid(int oid) {
+    return oid == JSONPATH_OID ? SqlType.JSONPATH : ofOid(oid);
   }
 
   /** The size in bytes that RowDescription reports; negative when it varies. */

@@ -38,7 +38,7 @@ public final class Zones {
       Resources.properties("zone-abbreviations.properties");
   private static final Pattern POSIX =
       Pattern.compile(
-          "(?:[a-z]*|<[^>]*>)([+-]?)([0-9]{1,3})(?::([0-5]?[0-9])(?::([0-5]?[0-9]))?)?([a-z<].*)?");
+          "(?:[^-+,0-9<]*|<[^>]*>)([+-]?)(0*[0-9]{1,3})(?::(0*[0-5]?[0-9])(?::(0*[0-5]?[0-9]))?)?([^-+,:0-9].*)?");
 
   private static final Properties CALLED = Resources.properties("zone-names.properties");
 

@@ -12,7 +12,7 @@ record StatedTypes(Editor editor) {
     Workspace workspace = editor.workspace();
     return new Definitions(new Style(false, workspace.environment(), workspace.names()))
         .expression(stored, type, table)
-        .map(shown -> editor.storedText().ofExpression(shown, table, null))
+        .map(shown -> editor.storedText().ofShown(shown, table))
         .orElseGet(() -> editor.storedText().withLiteralsTyped(stored, table));
   }
 }

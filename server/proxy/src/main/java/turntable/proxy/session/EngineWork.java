@@ -47,9 +47,7 @@ record EngineWork(Session session, Planning planning, Entries entries) {
                   prepare.statement().text(),
                   prepare.statement().tree(),
                   prepare.parameters().stream()
-                      .map(name ->
-                          Binder.resolveType(name, session.names(entries, List.of()))
-                              .ownUnmodified())
+                      .map(name -> Binder.parameterType(name, session.names(entries, List.of())))
                       .toList()));
       case Declare declare -> of(declare.query());
       case CopyTo copy when copy.query() != null -> of(copy.query());

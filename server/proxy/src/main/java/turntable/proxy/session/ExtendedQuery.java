@@ -326,7 +326,7 @@ final class ExtendedQuery {
   }
 
   private SqlType typeOf(int oid) {
-    SqlType type = oid == 0 ? SqlType.UNKNOWN : Types.ofOid(oid);
+    SqlType type = oid == 0 ? SqlType.UNKNOWN : Types.ofParameterOid(oid);
     if (type == null) {
       type = session.transaction().entries().type(Integer.toUnsignedLong(oid));
     }

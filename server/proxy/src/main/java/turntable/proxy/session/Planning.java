@@ -22,6 +22,7 @@ import turntable.proxy.session.Planned.Recipe;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.ClientText;
 import turntable.sql.bind.PreparedText;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.parse.Parser;
@@ -102,7 +103,7 @@ final class Planning {
         return insert;
       }
       Recipe recipe = Recipe.of(shape.key().text(), shape.key().types());
-      CachedPlan plan = bind(recipe, null, transaction.entries());
+      CachedPlan plan = bindShared(recipe);
       List<Object> values = shape.values(plan.parameters(), new StatementContext(session));
       return values == null
           ? null
@@ -113,7 +114,7 @@ final class Planning {
   }
 
   private CachedPlan bindShared(Recipe recipe) {
-    return bind(recipe, null, transaction.entries());
+    return bind(recipe, null, transaction.entries(), true);
   }
 
   /** Gives the statement a plan of its own if a shared one cannot take these values. */
@@ -419,7 +420,13 @@ final class Planning {
     }
   }
 
-  private CachedPlan bind(Recipe written, Statement.@Nullable Plannable tree, Entries entries) {
+  /** Only a client's statement comes with its tree. */
+  private CachedPlan bind(Recipe recipe, Statement.@Nullable Plannable tree, Entries entries) {
+    return bind(recipe, tree, entries, tree != null);
+  }
+
+  private CachedPlan bind(
+      Recipe written, Statement.@Nullable Plannable tree, Entries entries, boolean sent) {
     Recipe recipe = written.under(entries);
     CachedPlan cached = cached(recipe, entries);
     if (cached != null) {
@@ -440,6 +447,13 @@ final class Planning {
         tree == null && recipe.form() instanceof StatementText.Plain(String text)
             ? parse(text)
             : tree;
+    return sent && parsed != null
+        ? ClientText.bind(parsed, () -> bindAnew(recipe, parsed, names))
+        : bindAnew(recipe, parsed, names);
+  }
+
+  private CachedPlan bindAnew(Recipe recipe, Statement.@Nullable Plannable parsed, Names names) {
+    PlanCache.Key key = key(recipe);
     if (parsed != null
         && recipe.form() instanceof StatementText.Plain(String text)
         && WriteSteps.areNeeded(parsed)) {

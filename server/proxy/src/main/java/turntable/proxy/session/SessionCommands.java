@@ -37,10 +37,9 @@ final class SessionCommands {
                 prepare.statement().tree(),
                 prepare.parameters().stream()
                     .map(name ->
-                        Binder.resolveType(
-                                name,
-                                session.names(session.transaction().confirmedEntries(), List.of()))
-                            .ownUnmodified())
+                        Binder.parameterType(
+                            name,
+                            session.names(session.transaction().confirmedEntries(), List.of())))
                     .toList());
         planned = planning.toKeep(planned, planned.recipe().declared());
         planning.confirmAndFix(planned);

@@ -36,6 +36,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.ClientText;
 import turntable.sql.bind.TypeMentions;
 import turntable.sql.memory.Effort;
 import turntable.sql.memory.WorkMemory;
@@ -141,7 +142,8 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public BoundStatement bind(Query query) {
-    BoundStatement bound = Binder.bindAsWritten(query, names(), types);
+    BoundStatement bound =
+        ClientText.bind(query, () -> Binder.bindAsWritten(query, names(), types));
     session.roles().rights(entries).requireNames(bound.uses());
     bound.uses().stream()
         .filter(use -> use.viaViewId() == 0)

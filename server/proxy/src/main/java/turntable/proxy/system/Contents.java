@@ -1,5 +1,7 @@
 package turntable.proxy.system;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -93,6 +95,30 @@ final class Contents<R> {
     return key(schemaColumns, Seek.Key.SCHEMA_NAME, row -> relation.apply(row).schema().name())
         .key(nameColumns, Seek.Key.NAME, row -> relation.apply(row).name());
   }
+
+  /** A few other rows, and then these. */
+  <T> Contents<Sided<T, R>> after(Contents<T> first) {
+    Contents<Sided<T, R>> both =
+        new Contents<>(
+            estimate,
+            seek ->
+                Stream.concat(
+                    first.rows.apply(seek).map(row -> new Sided<T, R>(row, null)),
+                    rows.apply(seek).map(row -> new Sided<T, R>(null, row))));
+    both.keys.putAll(keys);
+    first.getters.forEach((column, getter) -> {
+      Getter<R> own = requireNonNull(getters.get(column), column);
+      both.with(
+          column,
+          (row, directory) ->
+              row.first() != null
+                  ? getter.get(row.first(), directory)
+                  : own.get(requireNonNull(row.second()), directory));
+    });
+    return both;
+  }
+
+  record Sided<A, B>(@Nullable A first, @Nullable B second) {}
 
   Set<String> filledColumns() {
     return getters.keySet();

@@ -41,7 +41,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
       case REGTYPE ->
           TypeInfo.find(oid, directory) instanceof TypeInfo type
               ? type.shortestName(directory)
-              : null;
+              : BuiltIns.find("pg_type", oid) instanceof BuiltIns.Row row ? row.text("name") : null;
       case REGPROC -> BuiltInFunctions.nameOf(oid);
       default -> null;
     };
@@ -123,6 +123,28 @@ record RegisteredNames(Directory directory) implements ObjectNames {
 
   private long typeId(TypeName name) {
     requireUsable(name.name());
+    try {
+      return ownTypeId(name);
+    } catch (SqlException e) {
+      BuiltIns.Row lacked =
+          e.state() != SqlState.FEATURE_NOT_SUPPORTED
+                  || !"pg_catalog".equals(name.name().orIn("pg_catalog").schema())
+              ? null
+              : BuiltIns.rows("pg_type")
+                  .filter(row ->
+                      List.of(row.text("typname"), row.text("name")).contains(name.name().name()))
+                  .findFirst()
+                  .orElse(null);
+      if (lacked == null) {
+        throw e;
+      }
+      return name.array() && lacked.number("typarray") != 0
+          ? lacked.number("typarray")
+          : lacked.id();
+    }
+  }
+
+  private long ownTypeId(TypeName name) {
     RelationInfo relation =
         Types.exists(name.name().name())
             ? null

@@ -55,7 +55,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case ROLE_NAME -> directory.roleName(a.int8(0));
       case DEFAULT_ACCESS -> Grants.ownersAlone(a.int8(1), a.text(0), directory);
       case TYPE_IS_VISIBLE ->
-          Types.ofOid(a.int4(0)) != null
+          BuiltIns.find("pg_type", a.int8(0)) != null
               ? Boolean.TRUE
               : TypeInfo.find(a.int8(0), directory) instanceof TypeInfo(_, RelationInfo definer)
                   ? Boolean.valueOf(directory.isOnSearchPath(definer))

@@ -42,9 +42,12 @@ public final class SystemViews implements SystemCatalog {
         .forEach(relation -> serve(relation, BuiltIns.contents(relation)));
     RelationCatalogs.register(into("pg_catalog"));
     TypeCatalogs.register(into("pg_catalog"));
+    RelationInfo types = requireNonNull(layouts.find("pg_catalog", "pg_type"));
+    serve(types, TypeCatalogs.types().after(BuiltIns.contents(types)));
     PartitionCatalogs.register(into("pg_catalog"));
     ServerCatalogs.register(into("pg_catalog"));
     InformationSchema.register(into("information_schema"));
+    Routines.register(into("information_schema"));
     ClusterViews cluster = new ClusterViews(catalog, dispatcher);
     cluster.register(into("turntable"));
     into("pg_catalog").accept("pg_stat_user_tables", cluster.tableStatistics());

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import turntable.sql.schema.Definition;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NamedType;
@@ -18,20 +19,6 @@ import turntable.sql.type.Zones;
 
 /** The catalogs of types, collations, access methods and the like. */
 final class TypeCatalogs {
-  /** The functions by which drivers tell an array type from others. */
-  private static final Map<String, Long> ARRAY_FUNCTIONS =
-      Map.of(
-          "array_in",
-          750L,
-          "array_out",
-          751L,
-          "array_recv",
-          2400L,
-          "array_send",
-          2401L,
-          "array_subscript_handler",
-          6179L);
-
   static final Map<String, Long> ACCESS_METHODS =
       Map.of(
           "heap",
@@ -56,7 +43,6 @@ final class TypeCatalogs {
   private TypeCatalogs() {}
 
   static void register(BiConsumer<String, Contents<?>> add) {
-    add.accept("pg_type", types());
     add.accept(
         "pg_enum",
         new Contents<>(Contents.FEW, seek -> seek.directory().types().flatMap(TypeCatalogs::labels))
@@ -121,62 +107,70 @@ final class TypeCatalogs {
     return relation.kind() == 'i' ? 0 : relation.asRelation().rowTypeId();
   }
 
-  private static Contents<TypeInfo> types() {
-    Contents<TypeInfo> types =
-        new Contents<>(Contents.PER_RELATION, TypeInfo::in)
-            .key("oid", Seek.Key.ID, t -> TypeInfo.oid(t.type()))
-            .with("typname", TypeInfo::name)
-            .seeking("typname", Seek.Key.NAME)
-            .key(
-                "typnamespace",
-                Seek.Key.SCHEMA_ID,
-                t -> t.definer() == null ? SchemaInfo.CATALOG_ID : t.definer().schema().id())
-            .key(
-                "typrelid",
-                Seek.Key.ID,
-                t -> t.kind() == 'c' ? requireNonNull(t.definer()).id() : 0L)
-            .with(
-                "typowner",
-                (t, directory) ->
-                    t.definer() == null
-                        ? Directory.SYSTEM_ROLE
-                        : Directory.ownerId(directory.access(t.definer())))
-            .with("typcategory", t -> Types.category(t.type()))
-            .with("typtype", TypeInfo::kind)
-            .with("typarray", t -> t.type().array() ? 0 : TypeInfo.oid(t.type().asArray()))
-            .with("typlen", t -> Types.length(t.type()))
-            .with("typispreferred", t -> t.definer() == null && Types.isPreferred(t.type()))
-            .with("typelem", t -> t.isArray() ? TypeInfo.oid(t.type().element()) : 0)
-            .with("typbyval", t -> isByValue(t.type()))
-            .with("typalign", t -> alignment(t.type()))
-            .with("typstorage", t -> storage(t.type()))
-            .with("typcollation", t -> collation(t.type()))
-            .constant("typisdefined", true)
-            .constant("typdelim", ',')
-            .with("typtypmod", t -> t.ofDomain(domain -> Types.modifier(domain.base()), -1))
-            .with("typbasetype", t -> t.ofDomain(domain -> TypeInfo.oid(domain.base()), 0L))
-            .with("typndims", t -> t.ofDomain(domain -> domain.base().array() ? 1 : 0, 0))
-            .with("typnotnull", t -> t.ofDomain(NamedType.Domain::notNull, false))
-            .with("typdefault typdefaultbin", TypeInfo::defaultText);
-    Map.of(
-            "typinput",
-            "array_in",
+  /** The rows of pg_type that are not built in. */
+  static Contents<TypeInfo> types() {
+    return new Contents<>(Contents.PER_RELATION, TypeInfo::in)
+        .key("oid", Seek.Key.ID, t -> TypeInfo.oid(t.type()))
+        .with("typname", TypeInfo::name)
+        .seeking("typname", Seek.Key.NAME)
+        .key("typnamespace", Seek.Key.SCHEMA_ID, t -> requireNonNull(t.definer()).schema().id())
+        .key("typrelid", Seek.Key.ID, t -> t.kind() == 'c' ? requireNonNull(t.definer()).id() : 0L)
+        .with(
+            "typowner",
+            (t, directory) -> Directory.ownerId(directory.access(requireNonNull(t.definer()))))
+        .with("typcategory", t -> Types.category(t.type()))
+        .with("typtype", TypeInfo::kind)
+        .with("typarray", t -> t.type().array() ? 0 : TypeInfo.oid(t.type().asArray()))
+        .with("typlen", t -> Types.length(t.type()))
+        .constant("typispreferred", false)
+        .with("typelem", t -> t.isArray() ? TypeInfo.oid(t.type().element()) : 0)
+        .with("typbyval", t -> isByValue(t.type()))
+        .with("typalign", t -> alignment(t.type()))
+        .with("typstorage", t -> storage(t.type()))
+        .with("typcollation", t -> collation(t.type()))
+        .constant("typisdefined", true)
+        .constant("typdelim", ',')
+        .with("typtypmod", t -> t.ofDomain(domain -> Types.modifier(domain.base()), -1))
+        .with("typbasetype", t -> t.ofDomain(domain -> TypeInfo.oid(domain.base()), 0L))
+        .with("typndims", t -> t.ofDomain(domain -> domain.base().array() ? 1 : 0, 0))
+        .with("typnotnull", t -> t.ofDomain(NamedType.Domain::notNull, false))
+        .with("typdefault typdefaultbin", TypeInfo::defaultText)
+        .with("typinput", t -> codecFunction(t, "in"))
+        .with(
             "typoutput",
-            "array_out",
-            "typreceive",
-            "array_recv",
+            t -> t.type().isDomain() ? ofBase(t, "typoutput", "out") : codecFunction(t, "out"))
+        .with("typreceive", t -> codecFunction(t, "recv"))
+        .with(
             "typsend",
-            "array_send",
-            "typsubscript",
-            "array_subscript_handler")
-        .forEach((column, function) ->
-            types.with(
-                column,
-                t ->
-                    t.isArray() && !t.type().isVector()
-                        ? ARRAY_FUNCTIONS.get(function)
-                        : Long.valueOf(0)));
-    return types;
+            t -> t.type().isDomain() ? ofBase(t, "typsend", "send") : codecFunction(t, "send"))
+        .with("typsubscript", t -> t.isArray() ? function("array_subscript_handler") : 0)
+        .with("typanalyze", t -> t.type().array() ? function("array_typanalyze") : 0)
+        .constant("typmodin typmodout", 0)
+        .with("typacl", _ -> null);
+  }
+
+  private static long codecFunction(TypeInfo type, String job) {
+    return function(
+        switch (type.kind()) {
+              case 'd' -> "domain_";
+              case 'e' -> "enum_";
+              case 'c' -> "record_";
+              default -> "array_";
+            }
+            + job);
+  }
+
+  private static long ofBase(TypeInfo domain, String column, String job) {
+    SqlType base = domain.type().plain();
+    BuiltIns.Row builtIn =
+        base.named() == null ? BuiltIns.find("pg_type", TypeInfo.oid(base)) : null;
+    return builtIn != null
+        ? builtIn.number(column)
+        : codecFunction(new TypeInfo(base, domain.definer()), job);
+  }
+
+  private static long function(String name) {
+    return BuiltInFunctions.oidOf(new QualifiedName(null, name, 0));
   }
 
   static boolean isByValue(SqlType type) {

@@ -14,16 +14,14 @@ import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
- * A row of pg_type.
+ * A type, with what pg_type says of it.
  *
  * @param definer null for a built-in type
  */
 record TypeInfo(SqlType type, @Nullable RelationInfo definer) {
   static Stream<TypeInfo> in(Seek seek) {
-    return Stream.concat(
-        Types.all().stream().map(type -> new TypeInfo(type, null)),
-        Stream.concat(seek.directory().types(), seek.withoutArrayPrefix().relations())
-            .flatMap(TypeInfo::definedBy));
+    return Stream.concat(seek.directory().types(), seek.withoutArrayPrefix().relations())
+        .flatMap(TypeInfo::definedBy);
   }
 
   /** A type and its array, or none. */
@@ -93,11 +91,8 @@ record TypeInfo(SqlType type, @Nullable RelationInfo definer) {
     return name;
   }
 
-  /** PostgreSQL's typtype. */
+  /** PostgreSQL's typtype, for a type of a schema. */
   char kind() {
-    if (definer == null) {
-      return "PX".indexOf(Types.category(type.element())) >= 0 ? 'p' : 'b';
-    }
     return isArray() ? 'b' : type.isDomain() ? 'd' : type.kind() == TypeKind.ENUM ? 'e' : 'c';
   }
 

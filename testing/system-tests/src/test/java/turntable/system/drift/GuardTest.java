@@ -27,6 +27,9 @@ class GuardTest {
   private static final AtomicInteger TABLES = new AtomicInteger();
   private static final String PADDING = " /* " + "x".repeat(70_000) + " */";
 
+  private static final String FINDERS =
+      "SELECT DISTINCT found_by FROM turntable.drift WHERE state = 'open'";
+
   private static EmbeddedCluster cluster;
 
   private Sql sql;
@@ -70,7 +73,7 @@ class GuardTest {
   }
 
   private String finders() {
-    return answer("SELECT DISTINCT found_by FROM turntable.drift WHERE state = 'open'");
+    return answer(FINDERS);
   }
 
   private void verify() {
@@ -164,10 +167,11 @@ class GuardTest {
         "WITH RECURSIVE r(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM r WHERE i < 1000) SELECT min(cents + 5) FROM @, r WHERE i = n",
         "INSERT INTO @ SELECT id + 10, cents + 5 FROM @ LIMIT 1 RETURNING cents"
       })
-  void aShapeDoesNotPassOnRoundsThatShowNothing(String statement) {
+  void aShapeDoesNotPassOnRoundsThatShowNothing(String statement) throws SQLException {
     ENGINE_B.plant("\\.cents \\+", ".cents -", false);
     assertThat(answer(statement)).isEqualTo("105");
-    assertThat(finders()).isEqualTo("witness");
+    // A read whose check is slow runs on A, and does not wait for the finding.
+    sql.await(FINDERS, "witness", "SELECT pg_sleep(0.001)");
   }
 
   @ParameterizedTest

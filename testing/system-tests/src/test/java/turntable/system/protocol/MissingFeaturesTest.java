@@ -22,7 +22,7 @@ class MissingFeaturesTest {
         "SELECT COLLATION FOR ('a'::text)",
         "INSERT INTO t VALUES (1) ON CONFLICT (id int4_ops) DO NOTHING",
         "SELECT 'fat rats' @@ 'rat'",
-        "SELECT 'trigger'::regtype",
+        "SELECT NULL::trigger",
         "SELECT array_fill(ARRAY[1], ARRAY[2])",
         "SELECT ARRAY['1 2'::int2vector]",
         "SET seed = 0.5",
