@@ -181,6 +181,7 @@ public final class EngineProtocol {
       Address caller,
       long keptNanos,
       boolean passedTurns,
+      boolean lapsed,
       List<StagedPart> parts) {}
 
   public record Forwarded(Successor to, Freeing freeing) {}

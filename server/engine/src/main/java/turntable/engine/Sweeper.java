@@ -29,7 +29,7 @@ final class Sweeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
   private static final Duration EVERY = Duration.ofMillis(200);
 
-  /** Nobody waits for a running query, so it outlasts a long pause. */
+  /** A running query, or a lock that nobody wants, outlasts a long pause. */
   private static final Duration SILENCE_FOR_JOBS = Duration.ofSeconds(60);
 
   /** A proxy that refuses connections has most likely died. */
@@ -83,7 +83,7 @@ final class Sweeper implements AutoCloseable {
 
   private void ask(Address proxy, Set<Long> owners) {
     boolean abandonJobs = true;
-    boolean answered = false;
+    Consumer<Long> free = transactions::disown;
     try {
       long[] asked = owners.stream().mapToLong(Long::longValue).toArray();
       EngineProtocol.StillOpen answer =
@@ -93,17 +93,13 @@ final class Sweeper implements AutoCloseable {
       Set<Long> stalled = Arrays.stream(answer.stalled()).boxed().collect(Collectors.toSet());
       for (long open : answer.open()) {
         owners.remove(open);
-        transactions.noteStalled(open, stalled.contains(open));
+        transactions.noteOpen(open, stalled.contains(open));
       }
       silent.remove(proxy);
-      answered = true;
     } catch (RpcException failure) {
       LOG.debug("Proxy {} does not answer: {}", proxy, failure.getMessage());
-      Deadline patience =
-          Deadline.after(
-              failure.reason() == RpcException.Reason.TIMED_OUT
-                  ? SILENCE_FOR_JOBS
-                  : UNREACHABLE_FOR_JOBS);
+      boolean mayReturn = failure.reason() == RpcException.Reason.TIMED_OUT;
+      Deadline patience = Deadline.after(mayReturn ? SILENCE_FOR_JOBS : UNREACHABLE_FOR_JOBS);
       abandonJobs =
           silent
               .merge(
@@ -111,14 +107,18 @@ final class Sweeper implements AutoCloseable {
                   patience,
                   (one, other) -> one.remainingNanos() < other.remainingNanos() ? one : other)
               .passed();
+      free = mayReturn && !abandonJobs ? transactions::lapse : transactions::abandon;
     } finally {
       beingAsked.remove(proxy);
     }
     if (abandonJobs) {
       jobs.abandonAllOf(owners);
     }
-    Consumer<Long> free = answered ? transactions::disown : transactions::abandon;
-    owners.forEach(owner -> Thread.startVirtualThread(() -> free.accept(owner)));
+    owners.forEach(inThreads(free));
+  }
+
+  private static Consumer<Long> inThreads(Consumer<Long> action) {
+    return owner -> Thread.startVirtualThread(() -> action.accept(owner));
   }
 
   @Override

@@ -60,6 +60,8 @@ public final class OpenTransaction {
       holder = new Holder(id, caller);
       writer.locks().join(holder);
       holders.put(writer, holder);
+    } else if (!holder.revive()) {
+      throw AgainException.overtaken();
     }
     return holder;
   }

@@ -31,6 +31,7 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
+import java.util.function.LongConsumer;
 import turntable.sql.schema.Definition;
 
 /**
@@ -63,6 +64,7 @@ final class TableWriters {
   private final Services services;
   private final Address self;
   private final Opener transactions;
+  private final LongConsumer lapse;
   private final Predecessors predecessors;
   private final RisingStamps stamps;
 
@@ -75,7 +77,8 @@ final class TableWriters {
   /** Tables that another node of this engine has just taken over. */
   private final Map<Long, GivenAway> givenAway = new ConcurrentHashMap<>();
 
-  TableWriters(Services services, Address self, Opener transactions) {
+  TableWriters(Services services, Address self, Opener transactions, LongConsumer lapse) {
+    this.lapse = lapse;
     this.services = services;
     this.self = self;
     this.predecessors = new Predecessors(services, self);
@@ -256,7 +259,11 @@ final class TableWriters {
       if (holding.passedTurns()) {
         writer.locks().turns().passTurns(holder);
       }
-      return new Regrant(writer, holder, parts).grant(Waiting.NEVER, true);
+      boolean granted = new Regrant(writer, holder, parts).grant(Waiting.NEVER, true);
+      if (holding.lapsed()) {
+        lapse.accept(holding.transaction());
+      }
+      return granted;
     } catch (AgainException _) {
       // It has just ended here. Unless that was at its own word, it may yet try to commit.
       writer.locks().noteLockedUntil(now);

@@ -38,7 +38,7 @@ public final class Transactions {
 
   Transactions(Services services, Address self) {
     this.services = services;
-    this.writers = new TableWriters(services, self, this::of);
+    this.writers = new TableWriters(services, self, this::of, this::lapse);
   }
 
   TableWriters writers() {
@@ -106,11 +106,17 @@ public final class Transactions {
         .anyMatch(node::equals);
   }
 
-  /** Those who wait behind a stalled transaction are not waiting for its client. */
-  public void noteStalled(long owner, boolean stalled) {
+  /**
+   * Its proxy says that it is still open. Those who wait behind a stalled transaction are not
+   * waiting for its client.
+   */
+  public void noteOpen(long owner, boolean stalled) {
     OpenTransaction transaction = open.get(owner);
     if (transaction != null) {
-      transaction.holders().values().forEach(holder -> holder.setStalled(stalled));
+      for (Holder holder : transaction.holders().values()) {
+        holder.revive();
+        holder.setStalled(stalled);
+      }
     }
   }
 
@@ -192,6 +198,28 @@ public final class Transactions {
         abandon(owner);
       }
     }
+  }
+
+  /**
+   * For a transaction whose proxy is silent, and may only lack processor time. It keeps its locks
+   * until another proxy's client wants one.
+   */
+  public void lapse(long owner) {
+    OpenTransaction transaction = open.get(owner);
+    if (transaction == null) {
+      return;
+    }
+    Runnable free = () -> Thread.startVirtualThread(() -> abandon(owner));
+    transaction
+        .holders()
+        .forEach((writer, holder) -> {
+          writer.locks().lapse(holder, free);
+          writer.gate().leave(owner);
+          // The next turns depend on its commit without waiting for any lock.
+          if (holder.hasPassedTurns()) {
+            free.run();
+          }
+        });
   }
 
   /** Frees the locks of a transaction whose proxy has gone, or does not know how it ended. */

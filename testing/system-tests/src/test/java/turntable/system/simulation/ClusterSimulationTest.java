@@ -146,6 +146,21 @@ class ClusterSimulationTest {
         .containsExactly("resets: sum 0", "new leader: sum 0", "for long: 40001");
   }
 
+  @Test
+  void aSilentProxyLosesOnlyLocksThatOthersWant() throws Exception {
+    assertThat(simulate(Silences.class, 0, 1))
+        .containsExactly(
+            "another row: got 1 at once, the holder commits",
+            "its row: got 1 at once, the holder 40001",
+            "NOWAIT: got 1 at once, the holder 40001",
+            "another row after a flip: got 1 at once, the holder commits",
+            "its row after a flip: got 1 at once, the holder 40001",
+            "NOWAIT after a flip: got 1 at once, the holder 40001",
+            "SKIP LOCKED: got 2 at once, the holder 40001",
+            "another advisory lock: got t at once, the holder commits",
+            "its advisory lock: got t at once, the holder 40001");
+  }
+
   private List<String> simulate(Class<?> main, long first, long count)
       throws IOException, InterruptedException {
     return simulate(main, first, count, System.getProperty("simulation.only", ".*"));

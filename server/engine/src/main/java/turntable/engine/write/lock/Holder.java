@@ -53,6 +53,10 @@ public final class Holder {
 
   private volatile boolean stalled;
 
+  // Changed under this holder's own monitor.
+  private volatile @Nullable Runnable onDemand;
+  private volatile boolean forfeited;
+
   public Holder(long transaction, Address caller) {
     this.transaction = transaction;
     this.caller = caller;
@@ -61,6 +65,45 @@ public final class Holder {
   /** Its client may already know that it is over, so even NOWAIT waits for its locks. */
   public void leave() {
     leaving = true;
+  }
+
+  /** Its proxy is silent. {@code free} is run once another's client wants a lock, and must not block. */
+  synchronized void lapse(Runnable free) {
+    if (!leaving) {
+      onDemand = free;
+    }
+  }
+
+  boolean hasLapsed() {
+    return onDemand != null || forfeited;
+  }
+
+  /** Its proxy has been heard from. False if that is too late. */
+  public boolean revive() {
+    if (onDemand != null) {
+      synchronized (this) {
+        onDemand = null;
+      }
+    }
+    return !forfeited;
+  }
+
+  /** For one that is in the way of that proxy's client: whether its locks will be free soon. */
+  boolean makesWayFor(Address proxy) {
+    if (onDemand != null && !proxy.equals(caller)) {
+      forfeit();
+    }
+    return leaving;
+  }
+
+  private synchronized void forfeit() {
+    Runnable free = onDemand;
+    if (free != null) {
+      forfeited = true;
+      leaving = true;
+      onDemand = null;
+      free.run();
+    }
   }
 
   /**
@@ -89,6 +132,10 @@ public final class Holder {
 
   public void noteKeptFor(long nanos) {
     activeSince = System.nanoTime() - nanos;
+  }
+
+  public boolean hasPassedTurns() {
+    return passedTurns;
   }
 
   public boolean isLeaving() {

@@ -129,7 +129,7 @@ public final class Locks {
     List<RowKey> locked = new ArrayList<>();
     keys.forEach((key, lock) -> {
       Lock.Hold obstacle = lock.obstacle(holder, mode);
-      if (obstacle != null && !obstacle.holder.leaving) {
+      if (obstacle != null && !obstacle.holder.makesWayFor(holder.caller)) {
         locked.add(key);
       }
     });
@@ -187,7 +187,7 @@ public final class Locks {
       }
       // One who holds keys passes a claim that is still waiting, as it may be waiting for them.
       if (claim != null && (claim.granted || !holder.holdsKeys)) {
-        if (claim.granted && !patient && !claim.holder.leaving) {
+        if (claim.granted && !patient && !claim.holder.makesWayFor(holder.caller)) {
           return false;
         }
         awaitEnd(holder, claim.gone, claim.holder, waiting);
@@ -211,7 +211,7 @@ public final class Locks {
         }
         if (!patient
             && (lock.queueLength() > 0
-                || !lock.blockers(holder, mode).stream().allMatch(each -> each.leaving))) {
+                || !lock.blockers(holder, mode).stream().allMatch(each -> each.makesWayFor(holder.caller)))) {
           return false;
         }
         waiting.requirePatienceFor(lock.expectedWaitNanos(step));
@@ -430,6 +430,12 @@ public final class Locks {
     holders.remove(holder);
   }
 
+  /** See {@link Holder#lapse}. It leaves its queues, where it would hold others up in turn. */
+  public synchronized void lapse(Holder holder, Runnable free) {
+    holder.lapse(free);
+    interrupt(holder);
+  }
+
   /** Frees all that a transaction held, although it may yet try to commit. */
   public synchronized void revoke(Holder holder) {
     if (!holder.ended && (holder.holdsKeys || !holder.kept.isEmpty())) {
@@ -524,6 +530,7 @@ public final class Locks {
                         holder.caller,
                         holder.keptNanos(),
                         holder.passedTurns,
+                        holder.hasLapsed(),
                         List.copyOf(holder.kept)))
                 .toList(),
             places.handOver().stream().map(Places.Place::toGive).toList());

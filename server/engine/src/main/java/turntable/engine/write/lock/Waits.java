@@ -146,6 +146,7 @@ public final class Waits {
     for (Wait wait :
         byRequest.values().stream().sorted(Comparator.comparingLong(each -> each.since)).toList()) {
       Waiting.Blockers blockers = wait.cause.blockers();
+      blockers.holders().forEach(holder -> holder.makesWayFor(wait.job.caller()));
       excuse(wait, blockers.chief());
       if (goesOn(wait) && wait.nanos() > LOOK_EVERY_NANOS) {
         waits.add(wait);

@@ -1,0 +1,79 @@
+package turntable.system.simulation;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member.Role;
+import turntable.table.upkeep.TableCleanUp;
+import java.util.function.Function;
+
+/** A proxy stands still while its client has locks. They are played as {@link Scenarios} are. */
+public final class Silences {
+  private static final String LOCK = "SELECT n FROM t WHERE k = $1 FOR UPDATE";
+  private static final int SILENT_MILLIS = 2_000;
+
+  private Silences() {}
+
+  public static void main(String[] arguments) {
+    for (boolean flip : new boolean[] {false, true}) {
+      String after = flip ? " after a flip" : "";
+      play(arguments, "another row" + after, flip, other -> other.run(LOCK, 2).count());
+      play(arguments, "its row" + after, flip, other -> other.run(LOCK, 1).count());
+      play(arguments, "NOWAIT" + after, flip, other -> other.run(LOCK + " NOWAIT", 1).count());
+    }
+    play(
+        arguments,
+        "SKIP LOCKED",
+        false,
+        other -> other.run("SELECT n FROM t FOR UPDATE SKIP LOCKED").count());
+    play(arguments, "another advisory lock", false, other -> tryLock(other, 2));
+    play(arguments, "its advisory lock", false, other -> tryLock(other, 1));
+  }
+
+  private static String tryLock(Client client, int key) {
+    return client.run("SELECT pg_try_advisory_xact_lock($1)", key).rows().getFirst()[0];
+  }
+
+  private static void play(
+      String[] arguments, String name, boolean flip, Function<Client, Object> step) {
+    Scenarios.play(arguments, name, bed -> standStill(bed, flip, step));
+  }
+
+  /** Meanwhile another proxy's client takes the step, in a transaction that writes. */
+  private static String standStill(Testbed bed, boolean flip, Function<Client, Object> step) {
+    Client holder = bed.client(1);
+    Client other = bed.client(2);
+    Scenarios.createCounter(other, "t");
+    other.run("INSERT INTO t VALUES (2, 0)");
+    holder.run("BEGIN");
+    holder.run(LOCK, 1);
+    tryLock(holder, 1);
+
+    holder.proxy.process.freeze();
+    bed.pause(SILENT_MILLIS);
+    if (flip) {
+      other.run("ALTER TABLE t SET ENGINE b");
+    }
+    long start = bed.world().now();
+    other.run("BEGIN");
+    Object got = step.apply(other);
+    other.run("INSERT INTO t VALUES (3, 0)");
+    other.run("COMMIT");
+    boolean prompt = bed.world().now() - start < 200_000_000;
+    bed.pause(SILENT_MILLIS);
+    holder.proxy.process.thaw();
+
+    return "got %s %s, the holder %s"
+        .formatted(
+            got,
+            prompt ? "at once" : "late",
+            bed.meanwhile(
+                    () -> {
+                      holder.run("UPDATE t SET n = 1 WHERE k = 1");
+                      holder.run("COMMIT");
+                      return "commits";
+                    })
+                .join());
+  }
+}
