@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +32,6 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
-import java.util.function.LongConsumer;
 import turntable.sql.schema.Definition;
 
 /**

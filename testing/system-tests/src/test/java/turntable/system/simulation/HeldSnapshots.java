@@ -35,6 +35,9 @@ public final class HeldSnapshots {
     Scenarios.createCounter(other, "t");
     other.run("INSERT INTO t SELECT g, 0 FROM generate_series(2, 3000) g");
     reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    // Until a heartbeat has told of it only the retention protects a snapshot, and here there is
+    // none.
+    bed.pause(300);
     for (int i = 0; i < 14; i++) {
       other.run("UPDATE t SET n = n + 1");
     }

@@ -1,11 +1,5 @@
 package turntable.system.simulation;
 
-import java.sql.SQLException;
-import java.time.Duration;
-import java.time.Instant;
-import turntable.catalog.api.Catalog;
-import turntable.catalog.api.Member.Role;
-import turntable.table.upkeep.TableCleanUp;
 import java.util.function.Function;
 
 /** A proxy stands still while its client has locks. They are played as {@link Scenarios} are. */

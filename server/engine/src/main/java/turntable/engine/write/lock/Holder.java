@@ -67,7 +67,10 @@ public final class Holder {
     leaving = true;
   }
 
-  /** Its proxy is silent. {@code free} is run once another's client wants a lock, and must not block. */
+  /**
+   * Its proxy is silent. {@code free} is run once another's client wants a lock, and must not
+   * block.
+   */
   synchronized void lapse(Runnable free) {
     if (!leaving) {
       onDemand = free;

@@ -211,7 +211,8 @@ public final class Locks {
         }
         if (!patient
             && (lock.queueLength() > 0
-                || !lock.blockers(holder, mode).stream().allMatch(each -> each.makesWayFor(holder.caller)))) {
+                || !lock.blockers(holder, mode).stream()
+                    .allMatch(each -> each.makesWayFor(holder.caller)))) {
           return false;
         }
         waiting.requirePatienceFor(lock.expectedWaitNanos(step));
