@@ -4,8 +4,11 @@
 
 **Cause.** The block was opened before its modes were checked.
 
-**Fix.** The modes come first. It costs nothing.
+**Fix.** A mode that comes too late opens no block. It costs nothing.
 
 **Test.** `cases/begin.txt`.
+
+**A try by a tester** broke the first fix, which opened no block after any refusal. Behind a refused `BEGIN ISOLATION LEVEL SERIALIZABLE`, a script's statements then committed one by one.
+Such a `BEGIN` leaves a failed block again (`SessionEndsTest.whatFollowsARefusedBeginDoesNotCommitByItself`).
 
 Found by: a developer, with random messages of the protocol.

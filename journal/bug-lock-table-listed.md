@@ -9,4 +9,6 @@ make a table in that schema. It was then in no listing, dump or migration, and `
 
 **Test.** `EngineAOffTest.theTableOfLocksIsNotListedAndNoTableHidesBesideIt`.
 
+**A try by a tester** renamed the schema, after which two sessions held one advisory lock. Neither the schema nor the table can now be renamed or redefined.
+
 Found by: a developer, with the cases of the known bugs.

@@ -252,6 +252,18 @@ public final class Editor {
     rights().require(schema, Privilege.CREATE);
   }
 
+  /** The table of locks is found by its name, and locked by its key. */
+  private void requireLocksUntouched(Item item, Entry.Name name, StoredObject object) {
+    Item schema = entries().schema(Entries.ADVISORY_SCHEMA);
+    boolean keeper = item.kind() == Entry.Kind.TABLE && entries().keepsLocks(item);
+    if ((keeper || (schema != null && schema.id() == item.id()))
+        && (!name.equals(item.entry().name())
+            || (object instanceof StoredObject.Rel rel
+                && !rel.definition().equals(item.table())))) {
+      throw Rights.denied("permission denied: \"" + item.name() + "\" keeps the cluster's locks");
+    }
+  }
+
   boolean isTemporary(Item relation) {
     return entries().schemaName(relation).startsWith(Scope.TEMP_PREFIX);
   }
@@ -346,6 +358,7 @@ public final class Editor {
    * committed one, which later changes must name too.
    */
   Item replaceUnlocked(Item item, Entry.Name name, StoredObject object) {
+    requireLocksUntouched(item, name, object);
     if (item.kind() == Entry.Kind.TABLE && object instanceof StoredObject.Rel rel) {
       LockMode needed = TableChanges.needs(item.table(), (Definition.Table) rel.definition());
       if (needed != null) {

@@ -25,8 +25,7 @@ final class TransactionCommands {
           session.warn(
               SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
-        setModes(begin.modes(), Settings.ISOLATION, Settings.READ_ONLY, Settings.DEFERRABLE);
-        transaction.openBlock();
+        openBlock(begin.modes());
         yield begin.start() ? "START TRANSACTION" : "BEGIN";
       }
       case Statement.Commit(boolean chain) -> end("COMMIT", !transaction.failed(), chain);
@@ -64,6 +63,22 @@ final class TransactionCommands {
         yield "SET";
       }
     };
+  }
+
+  /**
+   * A mode that comes too late opens none, as in PostgreSQL. Any other refusal leaves a failed one,
+   * or the statements that were meant for it would commit one by one.
+   */
+  private void openBlock(Statement.TransactionModes modes) {
+    try {
+      setModes(modes, Settings.ISOLATION, Settings.READ_ONLY, Settings.DEFERRABLE);
+    } catch (SqlException refused) {
+      if (refused.state() != SqlState.ACTIVE_SQL_TRANSACTION) {
+        transaction.openBlock();
+      }
+      throw refused;
+    }
+    transaction.openBlock();
   }
 
   private String end(String command, boolean committing, boolean chain) {

@@ -143,7 +143,14 @@ class EngineAOffTest {
     assertThat(sql.run("SELECT table_name FROM turntable.evidence")).isEqualTo("t");
     assertThat(sql.answer("CALL turntable.readiness('locks')")).contains("42P01");
     assertThat(sql.answer("CREATE TABLE pg_advisory.hidden (v int)")).contains("42501");
-    assertThat(sql.answer("ALTER TABLE t SET SCHEMA pg_advisory")).contains("42501");
+    assertThat(
+            List.of(
+                "ALTER TABLE t SET SCHEMA pg_advisory",
+                "ALTER SCHEMA pg_advisory RENAME TO open",
+                "ALTER TABLE pg_advisory.locks RENAME TO open",
+                "ALTER TABLE pg_advisory.locks SET SCHEMA public",
+                "ALTER TABLE pg_advisory.locks DROP CONSTRAINT locks_pkey"))
+        .allSatisfy(change -> assertThat(sql.answer(change)).contains("42501"));
   }
 
   @Test
