@@ -156,12 +156,68 @@ On 57872a91 five scripts were at fault, and were mended before the run on 11697f
 `setval` against a woken `nextval`. That of P80 killed the nodes after the migration had ended. The script of P53 also stopped comparing with PostgreSQL, which
 does not keep a row's waiters in order, and now asks for the order of arrival.
 
-## Not run
-
-- The independent check on any commit after d355d028; with `--faults none` after 71a04702, and with five members and relays after 15f83d93.
-- P34, P81, TLS under P88, and clocks that run at different rates.
-
 ## Runs made while mending the waits
 
 These were not independent, and had three cores. Seed 1104 (150 s, `--pace 0.5 --no-backup`, an early form of c8574308) made 43,771 operations under 2 faults.
 Seed 2101 (200 s, `--pace 0.3`, faults of proxies only, about a0f9efd5) made 45,520 under 4. Every promise held, with longest waits of 9.9 and 9.6 s.
+
+## A tester's runs on 9c598e15
+
+Every node was its own process, on eight cores of a machine that others kept very busy (load average 60 to 105 on 32 cores). Every run is listed.
+No run showed a lost acknowledged write, or a stale or mixed read.
+
+### The independent check, and the project's own
+
+| Seed | Options | Operations | Faults | Verdict |
+| --- | --- | --- | --- | --- |
+| 1401 | 300 s | 155,967 | 41 | 59 held, 2 not exercised (P51, P63) |
+| 1402 | 120 s, `--faults none` | 64,905 | 0 | **P51 broken.** 57 held, 3 not exercised |
+| 1403 | 300 s, `--catalogs 5 --relays 2` | 114,125 | 6 | **P69 and P77 broken.** 55 held, 4 not exercised |
+| 1404 | `turntable faults` | 41,479 | 6 | All 13 of its checks held. Its longest stall, which may span several statements, was 15.0 s |
+
+- 1402: three strings of about 100 short statements got `40001` ("the request has waited too long in all") after 9 s, in the cold cluster's first 22 s. Not repeated on a quiet machine.
+- 1403, P77: two old snapshots got `72000` after their proxy was muted for 3.3 s. Traced and repeated.
+- 1403, P69: for 90 s `turntable status` did not show the catalog whole, and at the end it called all five members down, while clients were being served. Probably its 3 s limit on a starved machine; not traced.
+
+### Other recorders
+
+The *twin* gives each of several clients its own rows of shared tables. It sends random writes (upserts, `MERGE`, `COPY`, writes in `WITH` and through a view, foreign keys, partitions, savepoints, table locks, schema changes, up to
+20,000 rows at once), repeats on PostgreSQL 15 what was acknowledged, and compares each answer and the state. Other clients flip, redefine and increment the tables. It was tried against PostgreSQL alone, but with no planted faults.
+The *third recorder* is the earlier tester's (views, several writes, table locks, schema changes, sequences, advisory locks, Iceberg). Except for 1415 and 1416, the cluster had 15 nodes from `turntable deploy`, with TLS, three proxies and two controllers.
+
+| Seed | What | Count | Verdict |
+| --- | --- | --- | --- |
+| 1411 | Twin, 45 s, no faults | 430 statements | Held |
+| 1412 | Twin, 110 s, 213 resets of TCP connections between nodes | 3,921 statements | Held |
+| 1413 | Twin, 150 s, 365 resets, cuts, freezes and kills, and forced flips | 7,161 statements | Its checks held, but it left one proxy unable to reach one engine node for good: **P70 broken** |
+| 1414 | Rolling restart of all 15 nodes, on the cluster of 1413 | 68,636 operations | **P81 broken** by that stuck link: 355 writes got `40001` while engine A's other node was away. The other 14 restarts failed nothing. |
+| 1415 | Third recorder and 7 workloads of the independent check, 130 s, 369 resets and 14 other faults | 47,958 operations | 43 held. **P52 broken:** lone reads (known), and one reader in a transaction passed `ACCESS EXCLUSIVE`; it saw no change |
+| 1416 | Clocks at different rates | 0 | Did not start: under the chosen faketime setting any Java program hangs |
+| 1417 | Twin and third recorder, 50 s, node clocks set to 0.5 to 2 times the real rate, 14 freezes and cuts | 8,240 operations and 436 statements | No lost write or wrong answer. **P52 broken:** lone reads, and `LOCK TABLE` passed one reader. **P55 broken** once: a transaction's first read got `40P01`; not repeated |
+| 1418 | Rolling restart of all 15 nodes, after all had been started afresh | 75,294 operations | No statement failed, but for 30 that were sent away by a stopping proxy. The longest wait was 1.9 s. It was ended for lack of time during its final comparison of rows, which had reported nothing so far. |
+
+### Single experiments
+
+| Promise | What was tried | Verdict |
+| --- | --- | --- |
+| P10, P3 | Stopping a proxy while lone writes wait for rows | **Broken:** 5 of 40 writes that got `57P01` were saved, and 20 of 38 with another driver |
+| P17 | 16 forms of write whose answer was lost and read back | **Broken** for one: `MERGE 1` in place of `MERGE 2` |
+| P34 | An outside engine B with two planted bugs | Held: the witness check, a verified table and a sample each caught one; all three proxies then kept the shape off B, and a migration halted. Once, on a proxy that had seen thousands of shapes, no sample came in 30 s and the wrong answer went on being served; that did not repeat. |
+| P52 | `pg_advisory_unlock` during a reset of connections | **Broken:** the lock stayed held |
+| P70 | A reset during the handshake of two nodes | **Broken:** all writes refused until the proxy was restarted |
+| P77 | A proxy frozen, and one cut off, for 16 s, under snapshots older than the retention | **Broken** by the cut. A first try held, since the leader already had a connection to that proxy. |
+| P80 | The working controller frozen in a migration, 24 times | The second took over each time. **Broken** in 4: the first woke and moved a wave after the undo |
+| P88 | Plain bytes and TLS without a certificate at all 15 internal ports; plain SQL and HTTP; 13 MB of captured traffic | Held: all refused, and a marker in the rows never showed |
+
+### Each promise
+
+| Verdict | Promises |
+| --- | --- |
+| Broken | P3, P10, P17, P51, P52, P55 (once), P62 (the `72000`), P69 (see above), P70, P77, P80, P81 |
+| Held | P1, P2, P4, P5, P7 to P9, P11 to P16, P19, P21 to P25, P27 to P30, P32 to P44, P46 to P50, P56, P58 to P61, P63, P64, P68, P71, P72, P76, P79, P82, P84, P88, P93, P94 |
+| Held, as far as the twin and the third recorder touch them | P26 (checks), P31, P45, P54 |
+| Not tried this time | P6, P18, P20, P53, P57, P65 to P67, P73 to P75, P78, P83, P85 to P87, P89 to P92, P95 to P98 |
+
+P68 held in the recorded runs, but the stuck link can take away the spare node that it relies on.
+
+The finds are [ended-during-commit](bug-ended-during-commit.md), [stuck-link](bug-stuck-link.md), [late-wave](bug-late-wave.md), [lost-release](bug-lost-release.md), the count of a `MERGE`, and the snapshots of a proxy that is cut off. All six have been fixed since.
