@@ -12,12 +12,14 @@ import turntable.sql.schema.PartitionBounds;
  * @param columns their places in the table
  * @param referenced if so, a row is a key without NULLs that went away, followed by what it was
  *     changed to unless it was deleted. Otherwise it is a key that came, and is not all NULL.
+ * @param partlyNull whether such a key also comes with each update of its row
  * @param deferred whether the checks will wait beyond the statement
  * @param partitions for those that will, if the table is divided
  */
 public record KeyWatch(
     List<Integer> columns,
     boolean referenced,
+    boolean partlyNull,
     boolean deferred,
     @Nullable PartitionBounds partitions) {
   /** For one statement, and for all that a transaction leaves to its commit. */

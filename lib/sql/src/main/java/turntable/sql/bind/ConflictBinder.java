@@ -74,6 +74,24 @@ final class ConflictBinder {
         tables.around(PartitionMoves.project(chosen, changes, old.columns(), proposed, target)));
   }
 
+  /** As in PostgreSQL, the row's lock goes by the columns that are set, whatever their values. */
+  static Program.Strength strength(
+      Modification.@Nullable ConflictClause clause, WriteTarget target) {
+    Definition.Table table = target.table();
+    Set<Integer> inKeys =
+        Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
+            .filter(key -> key.computed() == null)
+            .flatMap(key -> key.columnIds().stream())
+            .collect(Collectors.toSet());
+    return clause != null
+            && clause.updates().stream()
+                .flatMap(set -> set.columns().stream())
+                .anyMatch(
+                    column -> inKeys.contains(target.columns().get(target.indexOf(column)).id()))
+        ? Program.Strength.UPDATE
+        : Program.Strength.NO_KEY_UPDATE;
+  }
+
   /** The clause's own condition must not see a row that fails the first test. */
   private static Plan filterAfter(Expr first, Plan rows, @Nullable Expression where, Scope scope) {
     return new Plan.Filter(

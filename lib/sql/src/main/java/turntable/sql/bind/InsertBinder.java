@@ -42,7 +42,12 @@ final class InsertBinder {
             : ConflictBinder.bind(insert.onConflict(), target, tables);
     ChangedRows changed = new ChangedRows(target);
     changed.bindReturning(insert.returning(), List.of(), tables, scope.nested());
-    return target.finish(Program.Command.INSERT, tables.around(changes), onConflict, changed);
+    return target.finish(
+        Program.Command.INSERT,
+        ConflictBinder.strength(insert.onConflict(), target),
+        tables.around(changes),
+        onConflict,
+        changed);
   }
 
   static Program.Write<Plan> supplied(Relation table, List<String> names, Scope scope) {

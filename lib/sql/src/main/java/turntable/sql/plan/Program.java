@@ -108,7 +108,7 @@ public sealed interface Program<Q> {
    *     Then {@code changes} only locks, and {@code recheck} changes the rows that are picked.
    *     Before any joined values, each row ends with so many keys of WITH TIES, the limit and the
    *     offset.
-   * @param strength of the locking clause, if there is one
+   * @param strength of the locking clause, if there is one, or of the lock of DO UPDATE
    * @param enclosed whether the write is in the WITH clause of a query, which is then {@code
    *     returning} and runs even if no row changed
    */

@@ -24,8 +24,9 @@ public final class NodesInProcess implements AutoCloseable {
     this.directory = directory;
     this.wrapper = wrapper;
     names = directory.description().nodes().stream().map(NodeDescription::name).toList();
+    // Virtual threads that load classes keep their carriers, and so many can leave none free.
     names.stream()
-        .map(name -> CompletableFuture.runAsync(() -> start(name), Thread::startVirtualThread))
+        .map(name -> CompletableFuture.runAsync(() -> start(name), Thread.ofPlatform()::start))
         .toList()
         .forEach(Transport::await);
   }

@@ -112,7 +112,10 @@ public final class KeyLog implements AutoCloseable {
       boolean arrives = before == null || partition != partitionOf(run, before);
       byte[] key = Values.encode(now);
       if (hasKey
-          && (arrives || !Arrays.equals(Values.encode(key(before)), key) || own.getAsBoolean())) {
+          && (arrives
+              || (watch.partlyNull() && now.contains(null))
+              || !Arrays.equals(Values.encode(key(before)), key)
+              || own.getAsBoolean())) {
         add(key);
         follow(after, KeyReport.mark(key));
         partitions.add(partition);

@@ -26,7 +26,22 @@ public final class RowWrite {
   private final List<@Nullable Object[]> changed = new ArrayList<>();
   private final Set<Long> done = new HashSet<>();
 
-  public RowWrite(WriteRun run, LockedRows rows) {
+  /** The lock that stays on a row that an insert has met. */
+  private final LockMode keptOnConflict;
+
+  RowWrite(WriteRun run, LockedRows rows) {
+    this(run, rows, run.strength());
+  }
+
+  /**
+   * Files can stand for the lock of an update, and a stronger one would take memory for each row.
+   */
+  public static RowWrite ofChunk(WriteRun run, LockedRows rows) {
+    return new RowWrite(run, rows, LockMode.FOR_NO_KEY_UPDATE);
+  }
+
+  private RowWrite(WriteRun run, LockedRows rows, LockMode keptOnConflict) {
+    this.keptOnConflict = keptOnConflict;
     this.run = run;
     this.layout = run.layout();
     this.rows = rows;
@@ -139,9 +154,10 @@ public final class RowWrite {
       if (hint == null) {
         return null;
       }
-      LockedRows.Slot slot = rows.takeRow(layout.primaryKey(hint), hint.id(), LockMode.CHANGE);
+      LockMode mode = run.strength() == LockMode.FOR_UPDATE ? LockMode.CHANGE_KEY : LockMode.CHANGE;
+      LockedRows.Slot slot = rows.takeRow(layout.primaryKey(hint), hint.id(), mode);
       if (slot != null && key.equals(layout.key(key.constraint(), requireNonNull(slot.row())))) {
-        slot.keep(LockMode.FOR_NO_KEY_UPDATE);
+        slot.keep(keptOnConflict);
         return slot.row();
       }
       if (!tried.add(hint.stamp())) {

@@ -390,8 +390,9 @@ final class WriteRequest {
     } else {
       part = run.stage(StagedPart.Kind.BULK, base, change, new Expectations(), effect.rowDelta());
       listed = new LinkedHashMap<>(listed);
-      // Written rows show the lock of an update, but not the stronger one of its subquery.
-      if (run.program().claim() == null || run.strength() != LockMode.FOR_UPDATE) {
+      // Written rows show the lock of an update, but not a subquery's or a conflict's stronger one.
+      if ((run.program().claim() == null && run.program().onConflict() == null)
+          || run.strength() != LockMode.FOR_UPDATE) {
         listed.keySet().removeAll(effect.byKey().keySet());
       }
       if (effect.byKey().size() > MAX_SHORT_ROWS && run.request().commitId() == null) {

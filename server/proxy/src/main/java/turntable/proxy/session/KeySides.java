@@ -49,7 +49,10 @@ final class KeySides {
                 || followsRows(key, write, entries, transaction)) {
           PartitionBounds partitions =
               deferred && table.isPartitioned() ? treeOf(end, entries).allBounds() : null;
-          sides.add(new Side(key.id(), new KeyWatch(columns, referenced, deferred, partitions)));
+          sides.add(
+              new Side(
+                  key.id(),
+                  new KeyWatch(columns, referenced, mayBePartlyNull(key), deferred, partitions)));
         }
       }
     }
@@ -72,8 +75,14 @@ final class KeySides {
     }
     Item child = treeOf(key.foreignKey().child(), entries).table();
     return child.partitioning() != null
+        || mayBePartlyNull(key)
         || transaction.changesSchema()
         || transaction.hasTaken(child.id(), LockMode.ROW_EXCLUSIVE);
+  }
+
+  /** Whether old rows may break MATCH FULL, which PostgreSQL tests at each update. */
+  private static boolean mayBePartlyNull(Item key) {
+    return key.foreignKey().rules().full() && !key.foreignKey().valid();
   }
 
   private static PartitionTree treeOf(StoredObject.KeyEnd end, Entries entries) {

@@ -133,7 +133,7 @@ public final class ChunkedWrite {
       while (!rest.hasEnded()) {
         WriteRun chunk = run.against(table);
         LockedRows rows = new LockedRows(chunk, locking);
-        RowWrite next = new RowWrite(chunk, rows);
+        RowWrite next = RowWrite.ofChunk(chunk, rows);
         List<Batch> more =
             rows.unlessFailing(() -> rest.applyTo(next, this::isFirstForItsRow, true));
         finish(rows, next, more, rest.hasEnded());
@@ -196,7 +196,7 @@ public final class ChunkedWrite {
     List<Proposal> proposals =
         run.toProposals(waiting).stream().filter(this::isFirstForItsRow).toList();
     waiting.clear();
-    RowWrite write = new RowWrite(chunk, rows);
+    RowWrite write = RowWrite.ofChunk(chunk, rows);
     finish(rows, write, run.returned(rows.unlessFailing(() -> write.apply(proposals))), last);
   }
 
