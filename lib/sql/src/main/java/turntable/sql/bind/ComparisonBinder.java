@@ -385,6 +385,9 @@ final class ComparisonBinder {
     SqlType element = array.type().element();
     Comparison comparison = comparison(quantified.operator());
     if (comparison == null) {
+      if (quantified.operator().equals("@?") && array.type().array()) {
+        binding.rejectIfSent(() -> Functions.missing("@?", List.of(value.type(), element)));
+      }
       ScalarFunction operator =
           Functions.operator(quantified.operator(), List.of(value.type(), element));
       return CallBinder.apply(

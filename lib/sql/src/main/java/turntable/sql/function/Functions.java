@@ -263,7 +263,7 @@ public final class Functions {
     for (int i = 0; i < types.size(); i++) {
       String[] parts = fields[i + 1].split(":", -1);
       names.add(URLDecoder.decode(parts[0], UTF_8));
-      if (parts.length > 1) {
+      if (parts.length > 1 && types.get(i).named() == null) {
         types.set(i, types.get(i).as(new NamedType.Row(Long.parseLong(parts[1]), "")));
       }
     }

@@ -152,7 +152,8 @@ final class Spellings {
     if (expr instanceof Expr.Call call && call.arguments().stream().anyMatch(this::isOpen)) {
       char result = Types.category(call.type());
       changesValues |=
-          !(BLIND_CALLS.contains(call.function().name()) && (result == 'N' || result == 'T'));
+          !BLIND_CALLS.contains(call.function().name())
+              || !(result == 'N' || (result == 'T' && !call.type().hasModifier()));
     }
   }
 

@@ -231,6 +231,7 @@ class GuardTest {
       strings = {
         "SELECT wait, count(*) FROM @ GROUP BY wait",
         "SELECT wait::text, count(*) FROM @ GROUP BY wait",
+        "SELECT wait::interval day FROM @ GROUP BY wait",
         "SELECT DISTINCT rate FROM @",
         "SELECT wait FROM @ ORDER BY wait",
         "SELECT wait, cents FROM @ ORDER BY wait",

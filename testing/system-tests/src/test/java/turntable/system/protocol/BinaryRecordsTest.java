@@ -59,11 +59,13 @@ class BinaryRecordsTest {
         }
       }
       for (String query : QUERIES) {
+        client.must("SET turntable.engine = " + (engine.isEmpty() ? "auto" : engine));
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
             .copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)", bytes);
+        client.must("SET turntable.engine = auto");
         names.append('\n').append(query);
         for (int at :
             query.contains("ARRAY") ? List.of(FIRST_FIELD, ELEMENTS) : List.of(FIRST_FIELD)) {
