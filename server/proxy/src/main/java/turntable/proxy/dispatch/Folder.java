@@ -64,7 +64,8 @@ record Folder(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
     Request.Fold request =
         new Request.Fold(
             table.target(),
-            table.lastDefinition(),
+            // Locks are the writer's, which must not open under indexes that are not committed.
+            parts.getLast().grant() == null ? table.lastDefinition() : table.definition(),
             table.hasLocks() ? table.locks().tenure() : 0,
             parts);
     Reply reply = writer == null ? null : ask(writer, request);
