@@ -198,18 +198,14 @@ final class Lock {
     return blockers;
   }
 
-  /** The earlier requests that this one stands behind. It passes those that wait for its holder. */
+  /** The earlier requests that this one stands behind, or would if it joined the queue. */
   List<Holder> ahead(Holder holder, LockMode mode, boolean inTurn) {
     if (!inTurn || waiters.isEmpty()) {
       return List.of();
     }
-    int blockedByOwn = blockedBy(holder);
     List<Holder> ahead = new ArrayList<>(1);
     int seen = 0;
-    for (Waiter waiter : waiters) {
-      if (waiter.holder() == holder || (blockedByOwn & waiter.mode().bit()) != 0) {
-        break;
-      }
+    for (Waiter waiter : waiters.subList(0, placeInTurn(holder))) {
       // The first of each mode stands for the rest, which keeps a long queue cheap.
       if (waiter.mode().blocks(mode) && (seen & waiter.mode().bit()) == 0) {
         seen |= waiter.mode().bit();
@@ -217,6 +213,21 @@ final class Lock {
       }
     }
     return ahead;
+  }
+
+  /** Its place if it has one. Otherwise it goes before the first who waits for it. */
+  private int placeInTurn(Holder holder) {
+    int blockedByOwn = blockedBy(holder);
+    int place = waiters.size();
+    for (int i = 0; i < waiters.size(); i++) {
+      if (waiters.get(i).holder() == holder) {
+        return i;
+      }
+      if ((blockedByOwn & waiters.get(i).mode().bit()) != 0) {
+        place = Math.min(place, i);
+      }
+    }
+    return place;
   }
 
   /** Whether another is waiting for a mode that conflicts with this one. */
@@ -290,7 +301,7 @@ final class Lock {
         && ahead(waiter.holder(), waiter.mode(), waiter.inTurn()).isEmpty()) {
       waiters.addFirst(waiter);
     } else {
-      waiters.add(waiter.inTurn() ? waiters.size() : placeFor(waiter.step()), waiter);
+      waiters.add(waiter.inTurn() ? placeInTurn(waiter.holder()) : placeFor(waiter.step()), waiter);
     }
     wantedByWaiters |= waiter.mode().bit();
   }
