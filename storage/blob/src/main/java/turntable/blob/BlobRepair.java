@@ -321,10 +321,12 @@ public final class BlobRepair {
         .sum();
   }
 
+  /** A forced recovery of the catalog can forget a node, which may then hold the only copies. */
   private Map<String, BlobProtocol.Digests> digests(Placement map) {
     return nodes.ask(
         map,
-        nodes.preferAlive(map.names(), 1),
+        Stream.concat(nodes.preferAlive(map.names(), 1).stream(), nodes.outside(map).stream())
+            .toList(),
         BlobProtocol.DIGESTS,
         new BlobProtocol.Fence(map.version(), map.groups().size()),
         WAIT);
@@ -396,7 +398,7 @@ public final class BlobRepair {
     }
   }
 
-  /** Asks the node itself, at its address in {@code before}: rounds leave out one that has left. */
+  /** Asks the node itself, at its address in {@code before}: it may be outside the fleet. */
   private boolean isSilent(Placement before, String node) {
     Placement now = entry.require().placement();
     BlobProtocol.Fence fence = new BlobProtocol.Fence(now.version(), now.groups().size());

@@ -1,11 +1,14 @@
 package turntable.blob;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +31,7 @@ final class Nodes {
   private final Transport transport;
   private final Catalog catalog;
   private final Map<String, Deadline> suspects = new ConcurrentHashMap<>();
+  private final Map<String, Address> outsiders = new ConcurrentHashMap<>();
   private volatile Alive alive = new Alive(new Fleet(-1, List.of()), Map.of());
 
   private record Alive(Fleet fleet, Map<String, Address> addresses) {}
@@ -44,7 +48,20 @@ final class Nodes {
 
   Address addressOf(Placement placement, String node) {
     Address now = alive().get(node);
-    return now != null ? now : placement.node(node).orElseThrow().address();
+    return now != null
+        ? now
+        : placement
+            .node(node)
+            .map(Placement.Node::address)
+            .orElseGet(() -> requireNonNull(outsiders.get(node)));
+  }
+
+  /** The running nodes that the placement does not name. */
+  List<String> outside(Placement placement) {
+    Map<String, Address> found = new TreeMap<>(alive());
+    placement.names().forEach(found::remove);
+    outsiders.putAll(found);
+    return List.copyOf(found.keySet());
   }
 
   /** Asks several nodes at once, and gives the replies of those that answered. */

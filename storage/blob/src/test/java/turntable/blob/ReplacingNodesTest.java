@@ -42,6 +42,24 @@ final class ReplacingNodesTest {
   }
 
   @Test
+  void filesComeBackFromNodesThatAForcedRecoveryForgot() {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster);
+      Placement old = cluster.placement();
+      for (String name : List.of("b3", "b4", "b5")) {
+        cluster.add(name);
+        cluster.settle();
+      }
+      PlacementEntry entry = new PlacementEntry(cluster.catalog);
+      Placement recovered =
+          new Placement(cluster.placement().version() + 1, old.nodes(), old.groups());
+      assertThat(entry.replace(entry.require(), recovered)).isTrue();
+      cluster.settle();
+      assertThat(old.names()).allSatisfy(name -> assertThat(cluster.files(name)).hasSize(FILES));
+    }
+  }
+
+  @Test
   void aNewDiskWaitsForTheNodeThatSharedItsPuts() throws IOException {
     try (BlobCluster cluster = new BlobCluster(root, 3)) {
       cluster.stop("b2");
