@@ -14,6 +14,7 @@ import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.net.LoopQueues;
 import turntable.net.Method;
+import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
@@ -26,6 +27,9 @@ public final class Joining {
 
   private static final int PEERS_ASKED = 3;
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  /** A busy peer may drop out of the fleet for a moment, and should then get its tables back. */
+  private static final Duration PEER_AWAITED = Duration.ofSeconds(10);
 
   private final Transport transport;
   private final Catalog catalog;
@@ -45,11 +49,20 @@ public final class Joining {
 
   /** Call it some time after the constructor, and before the node joins the fleet. */
   public void begin(LoopQueues loops) {
-    long run = statements().join() - before.join();
-    if (Math.abs(run) * 1e9 > (double) IDLE_RATE * (System.nanoTime() - since)) {
+    if (peersAreBusy()) {
       Waves waves = new Waves();
       catalog.askForShare(waves.share());
       Thread.ofPlatform().name("joining").daemon().start(() -> follow(waves, loops));
+    }
+  }
+
+  private boolean peersAreBusy() {
+    try {
+      long run = Transport.await(statements()) - Transport.await(before);
+      return Math.abs(run) * 1e9 > (double) IDLE_RATE * (System.nanoTime() - since);
+    } catch (RpcException _) {
+      // It may be too busy to answer.
+      return true;
     }
   }
 
@@ -59,20 +72,18 @@ public final class Joining {
         .toList();
   }
 
-  /** A peer that answers only once looks busy, and may be. */
   private CompletableFuture<Long> statements() {
     Deadline deadline = Deadline.after(TimeLimits.SILENCE);
     return asked.stream()
         .map(peer ->
-            transport
-                .call(peer.address(), EngineProtocol.STATEMENTS, Method.NOTHING, deadline)
-                .exceptionally(_ -> 0L))
+            transport.call(peer.address(), EngineProtocol.STATEMENTS, Method.NOTHING, deadline))
         .reduce(
             CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum));
   }
 
   private void follow(Waves waves, LoopQueues loops) {
-    while (!waves.areOver() && !peers().isEmpty()) {
+    Deadline alone = Deadline.after(PEER_AWAITED);
+    while (!waves.areOver() && !alone.passed()) {
       long start = System.nanoTime();
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
       long sent = System.nanoTime();
@@ -81,6 +92,7 @@ public final class Joining {
               CompletableFuture.runAsync(EagerThreads::giveWay, EagerThreads::start))
           .join();
       long now = System.nanoTime();
+      alone = peers().isEmpty() ? alone : Deadline.after(PEER_AWAITED);
       int had = waves.share();
       waves.note(now - start, now - sent);
       catalog.askForShare(waves.share());
