@@ -9,8 +9,10 @@
 **Fix.** Such a write first only locks (`LateClaim`). Its rows carry their sort keys and the two counts, and the writer compares them one by one. If the ties go on past those of the snapshot,
 it asks for the next rows. The changes are computed last, for the rows that were picked. A write that draws from a sequence goes the same way, so it no longer draws for rows that it skips.
 
+The first version took all the rows of a subquery under `=`, where more than one is `21000`. The writer now tests that too.
+
 **Cost.** One more query, and one for each further group of ties. A write's plan has one more field.
 
-**Test.** `cases/claims.txt`. Six of its eight cases failed before.
+**Test.** `cases/claims.txt`. Six of its cases failed before.
 
 Found by: a developer, with a search against PostgreSQL.

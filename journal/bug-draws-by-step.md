@@ -13,7 +13,7 @@ A window over input that draws row by row gives each row once the rows so far se
 **Failed try.** Marking the calls in the plan before it reached the planner did nothing, as the planner drops calls that only pass a value on. The planner is now told how its query is read.
 
 **Open.** Several writes in one statement still draw one after the other. Each runs on its own table's writer, and hands all its rows to the next through the proxy.
-[Going row by row](bug-draws-ahead.md) does not reach across those requests, and neither does `SingleRows`. The same values are drawn, each once.
+[Going row by row](bug-draws-ahead.md) does not reach across those requests, and the open case still fails with `SingleRows`. A request to each writer for every row was not tried. The same values are drawn, each once.
 
 **Test.** `cases/draws.txt`, which also has the open case.
 

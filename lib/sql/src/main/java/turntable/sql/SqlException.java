@@ -27,6 +27,12 @@ public final class SqlException extends RuntimeException {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
   }
 
+  public static SqlException moreThanOneRow() {
+    return new SqlException(
+        SqlState.CARDINALITY_VIOLATION,
+        "more than one row returned by a subquery used as an expression");
+  }
+
   public SqlException with(char field, String value) {
     Map<Character, String> more = new HashMap<>(fields);
     more.put(field, value);

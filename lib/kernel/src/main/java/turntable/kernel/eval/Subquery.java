@@ -17,7 +17,6 @@ import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
 
 /** Evaluates the subqueries that did not become joins. */
@@ -44,9 +43,7 @@ final class Subquery {
     if (expr instanceof Expr.ScalarSubquery
         && first != null
         && (first.size() > 1 || stream.next() != null)) {
-      throw new SqlException(
-          SqlState.CARDINALITY_VIOLATION,
-          "more than one row returned by a subquery used as an expression");
+      throw SqlException.moreThanOneRow();
     }
     Object value =
         expr instanceof Expr.Exists

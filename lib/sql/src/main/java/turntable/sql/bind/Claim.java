@@ -40,6 +40,9 @@ final class Claim {
 
   private @Nullable Integer lateTies;
 
+  /** Whether the statement reads it as a single value. */
+  private boolean scalar;
+
   private Claim(Query query, WriteTarget target) {
     this.query = query;
     this.target = target;
@@ -60,6 +63,10 @@ final class Claim {
   /** As {@link Program.Write#lateTies}. */
   @Nullable Integer lateTies() {
     return lateTies;
+  }
+
+  boolean isScalar() {
+    return scalar;
   }
 
   void pickFirst(int ties) {
@@ -200,6 +207,7 @@ final class Claim {
   void requireJoinByKey(Expr condition, WriteTarget.OldRow old) {
     Set<Column> joined = new HashSet<>();
     for (Expr term : Exprs.conjuncts(condition)) {
+      scalar |= term instanceof Expr.Compare(_, _, Expr.ScalarSubquery _);
       switch (term) {
         case Expr.CompareSubquery(var how, var all, var values, var rows)
             when how == Expr.Comparison.EQUAL && !all ->
@@ -211,8 +219,8 @@ final class Claim {
             joined.add(
                 ownSide(
                     left,
-                    right instanceof Expr.ScalarSubquery scalar
-                        ? new Expr.Reference(scalar.query().output().getFirst())
+                    right instanceof Expr.ScalarSubquery one
+                        ? new Expr.Reference(one.query().output().getFirst())
                         : right,
                     old));
         default -> throw unsupported();

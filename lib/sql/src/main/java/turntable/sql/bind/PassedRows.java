@@ -85,7 +85,7 @@ record PassedRows(Claim claim, Scope outer) {
     return expr instanceof Expr.Call call && call.function().equals(Functions.nextValue());
   }
 
-  /** Has each row also carry the keys of WITH TIES, the limit and the offset, as {@code terms}. */
+  /** Has each row also carry what {@link Program.Write#lateTies} lists, as {@code terms}. */
   private Plan withTerms(Plan rows, List<Column> terms) {
     if (rows instanceof Plan.Project project) {
       Plan input = withTerms(project.input(), terms);
@@ -99,6 +99,7 @@ record PassedRows(Claim claim, Scope outer) {
     List<Expr> values = new ArrayList<>(limit.ties().stream().map(SortKey::value).toList());
     values.add(Objects.requireNonNullElse(limit.count(), Coercions.nullOf(SqlType.INT8)));
     values.add(Objects.requireNonNullElse(limit.offset(), NONE));
+    values.add(new Expr.Constant(claim.isScalar(), SqlType.BOOL));
     List<Plan.Assignment> all = Plans.passOn(rows.output());
     for (Expr value : values) {
       all.add(outer.binding().assignment("_term" + terms.size(), value));

@@ -106,8 +106,8 @@ public sealed interface Program<Q> {
    * @param claim for an UPDATE or DELETE whose rows a locking subquery picks, the kind of that lock
    * @param lateTies null unless the rows of that subquery are locked before any change is computed.
    *     Then {@code changes} only locks, and {@code recheck} changes the rows that are picked.
-   *     Before any joined values, each row ends with so many keys of WITH TIES, the limit and the
-   *     offset.
+   *     Before any joined values, each row ends with so many keys of WITH TIES, the limit, the
+   *     offset, and whether more than one row is an error.
    * @param strength of the locking clause, if there is one, or of the lock of DO UPDATE
    * @param enclosed whether the write is in the WITH clause of a query, which is then {@code
    *     returning} and runs even if no row changed

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.lock.LockedRows;
 import turntable.kernel.vector.BatchStream;
+import turntable.sql.SqlException;
 import turntable.sql.pack.RowCount;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
@@ -25,7 +26,7 @@ final class LateClaim {
   private final ProposalLocks locks;
   private final List<SqlType> ties;
 
-  /** Where the keys of the ties start among a proposal's columns. The two counts follow them. */
+  /** Where the keys of the ties start among a proposal's columns. Three more values follow them. */
   private final int terms;
 
   LateClaim(WriteRun run, LockedRows rows) {
@@ -34,7 +35,7 @@ final class LateClaim {
     this.locks = new ProposalLocks(run, rows, requireNonNull(run.program().claim()));
     List<SqlType> types = run.program().changes().types();
     int joined = Math.max(0, run.execution().typesOf(Source.Role.JOINED).size() - 2);
-    int counts = types.size() - joined - 2;
+    int counts = types.size() - joined - 3;
     this.ties = types.subList(counts - requireNonNull(run.program().lateTies()), counts);
     this.terms = counts - ties.size() - Proposal.firstColumn(run.layout());
   }
@@ -49,6 +50,11 @@ final class LateClaim {
     long offset = RowCount.OFFSET.toLong(first[terms + ties.size() + 1]);
     List<Proposal> given =
         ties.isEmpty() ? locks.lockPicked(atReadPoint) : throughTies(atReadPoint, offset + limit);
+    if (first[terms + ties.size() + 2] instanceof Boolean scalar
+        && scalar
+        && given.size() - offset > 1) {
+      throw SqlException.moreThanOneRow();
+    }
     given.forEach(this::keep);
     return run.changesTo(
         given.stream()

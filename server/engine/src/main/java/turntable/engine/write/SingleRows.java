@@ -97,7 +97,8 @@ public final class SingleRows {
             return null;
           }
           charge(ValueSizes.of(Arrays.asList(proposal.changed())));
-          if (test.test(proposal)) {
+          // A join may meet a row again, which would now look as if another had changed it.
+          if (test.test(proposal) && !write.done().contains(proposal.id())) {
             write.apply(List.of(proposal));
           }
         }
