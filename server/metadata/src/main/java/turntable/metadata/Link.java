@@ -38,6 +38,11 @@ public record Link(Item item, End child, End parent) {
         End.of(item.foreignKey().parent(), entries));
   }
 
+  /** For errors, which name a row's partition. */
+  public Link fromPartition(Item partition) {
+    return new Link(item, new End(partition, child.sqlName(), child.columns()), parent);
+  }
+
   public StoredObject.ForeignKey key() {
     return item.foreignKey();
   }
@@ -69,18 +74,22 @@ public record Link(Item item, End child, End parent) {
     return ofChild("MATCH FULL does not allow mixing of null and nonnull key values.", entries);
   }
 
-  /** For a parent row. {@code values} is null if they may not be shown. */
-  public SqlException stillReferenced(@Nullable String values, Entries entries) {
+  /**
+   * For a parent row in {@code holder}, to which the key refers under this name. {@code values} is
+   * null if they may not be shown.
+   */
+  public SqlException stillReferenced(
+      @Nullable String values, Item holder, String name, Entries entries) {
     String table = '"' + child.table().name() + '"';
     return violation(
         "update or delete on table \""
-            + parent.table().name()
+            + holder.name()
             + "\" violates foreign key constraint \""
-            + item.name()
+            + name
             + "\" on table "
             + table,
         shown(parent, values) + " is still referenced from table " + table + ".",
-        entries);
+        entries).with('n', name);
   }
 
   private static String shown(End end, @Nullable String values) {

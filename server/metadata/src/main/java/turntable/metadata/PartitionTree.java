@@ -1,5 +1,9 @@
 package turntable.metadata;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import turntable.sql.bind.TypeMentions;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -62,6 +66,57 @@ public record PartitionTree(Entries entries, Item table) {
         .filter(
             item -> item.partition() instanceof Partition bound && bound.parentId() == parent.id())
         .toList();
+  }
+
+  /** As PostgreSQL goes through them: by their least values, then NULL's, then the default. */
+  public List<Item> childrenByBound(Item parent) {
+    List<Definition.TableColumn> key = key(parent);
+    Function<Item, List<Partition.Datum>> least =
+        child -> {
+          Partition bound = requireNonNull(child.partition());
+          return bound.to().isEmpty()
+              ? bound.from().stream()
+                  .min((one, other) -> one.compare(other, key.getFirst().type()))
+                  .stream()
+                  .toList()
+              : bound.from();
+        };
+    return children(parent).stream()
+        .sorted(
+            Comparator.comparing(
+                least,
+                (one, other) ->
+                    one.isEmpty() || other.isEmpty()
+                        ? Boolean.compare(one.isEmpty(), other.isEmpty())
+                        : Partition.compare(one, other, key)))
+        .toList();
+  }
+
+  /**
+   * The first undivided member at or under this one that has a row of some kind. {@code anyRow} is
+   * asked whether one meets a condition.
+   */
+  public Item leafWith(Item member, Predicate<String> anyRow) {
+    List<Item> rest = member.partitioning() == null ? List.of() : childrenByBound(member);
+    while (rest.size() > 1) {
+      List<Item> first = rest.subList(0, rest.size() / 2);
+      rest =
+          anyRow.test(
+                  TypeMentions.closeExpression(Partition.any(first.stream().map(this::condition))))
+              ? first
+              : rest.subList(first.size(), rest.size());
+    }
+    return rest.isEmpty() ? member : leafWith(rest.getFirst(), anyRow);
+  }
+
+  /** The undivided member for a row that has these values in all its partitioning columns. */
+  public Item leafFor(List<Integer> columnIds, List<@Nullable Object> values) {
+    @Nullable Object[] row =
+        table.table().columns().stream()
+            .map(column -> columnIds.indexOf(column.id()))
+            .<@Nullable Object>map(place -> place < 0 ? null : values.get(place))
+            .toArray();
+    return requireNonNull(entries.byId(allBounds().router(table.table()).applyAsLong(row)));
   }
 
   public Item parent(Item partition) {

@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import turntable.metadata.PartitionTree;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -16,6 +17,7 @@ import turntable.engineapi.KeyReport;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
+import turntable.proxy.ddl.KeyCopies;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.RerunException;
 import turntable.proxy.dispatch.Result;
@@ -183,8 +185,9 @@ final class KeyEnforcer {
         keys.values().stream().collect(Collectors.partitioningBy(row -> row.contains(null)));
     if (link.key().rules().full()) {
       for (List<@Nullable Object> row : requireNonNull(withNull.get(true))) {
-        if (run(keys(link, change, List.of(row)), KeyQueries::findChildWithNulls) > 0) {
-          throw link.partlyNull(transaction.entries());
+        Keys one = keys(link, change, List.of(row));
+        if (run(one, queries -> queries.findChildWhere("true")) > 0) {
+          throw fromPartitionOf(one, link).partlyNull(transaction.entries());
         }
       }
     }
@@ -206,7 +209,7 @@ final class KeyEnforcer {
       return;
     }
     if (count == 1) {
-      throw link.notPresent(shown(link.child(), keys), transaction.entries());
+      throw fromPartitionOf(keys, link).notPresent(shown(link.child(), keys), transaction.entries());
     }
     requireParents(link, keys.part(0, count / 2));
     requireParents(link, keys.part(count / 2, count));
@@ -227,6 +230,13 @@ final class KeyEnforcer {
     }
   }
 
+  private Link fromPartitionOf(Keys one, Link link) {
+    Item table = link.child().table();
+    return link.fromPartition(
+        new PartitionTree(transaction.entries(), table)
+            .leafWith(table, rows -> run(one, queries -> queries.findChildWhere(rows)) > 0));
+  }
+
   /** With {@code orphans}, a key may have passed to another parent row. */
   private void requireNoChild(Link link, Keys keys, boolean orphans) {
     if (!hasChild(keys, orphans)) {
@@ -234,7 +244,15 @@ final class KeyEnforcer {
     }
     int count = keys.values().size();
     if (count == 1) {
-      throw link.stillReferenced(shown(link.parent(), keys), transaction.entries());
+      Entries entries = transaction.entries();
+      Item holder =
+          new PartitionTree(entries, link.parent().table())
+              .leafFor(link.key().parent().columnIds(), keys.values().getFirst());
+      throw link.stillReferenced(
+          shown(link.parent(), keys),
+          holder,
+          new KeyCopies(entries).nameTowards(holder, link),
+          entries);
     }
     requireNoChild(link, keys.part(0, count / 2), orphans);
     requireNoChild(link, keys.part(count / 2, count), orphans);

@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,13 +51,17 @@ record KeyQueries(Link link, KeyList keys) {
             + (lock ? " FOR KEY SHARE OF c" : ""));
   }
 
-  /** A row if any child has the one key, NULLs included. */
-  Sql findChildWithNulls() {
+  /** A row if any child that meets a condition has the one key, NULLs included. */
+  Sql findChildWhere(String condition) {
     return keys.sql(
         "SELECT 1 FROM "
             + link.child().sqlName()
             + " c WHERE "
-            + KeyList.each(link.child().quoted("c."), " IS NOT DISTINCT FROM $", 1, "", " AND ")
+            + condition
+            + " AND "
+            + (keys.keys().getFirst().stream().anyMatch(Objects::isNull)
+                ? KeyList.each(link.child().quoted("c."), " IS NOT DISTINCT FROM $", 1, "", " AND ")
+                : matches(link.child(), "c."))
             + " LIMIT 1");
   }
 

@@ -32,10 +32,9 @@ final class PartitionErrors {
     }
     PartitionTree tree = new PartitionTree(entries, table);
     String key = error.state() == SqlState.UNIQUE_VIOLATION ? error.fields().get('n') : null;
-    Item leaf =
-        row(values, key, table.table())
-            .map(row -> entries.byId(tree.allBounds().router(table.table()).applyAsLong(row)))
-            .orElse(table);
+    List<Integer> given = columnsGiven(key, table.table());
+    // The table may have changed since.
+    Item leaf = given.size() == values.size() ? tree.leafFor(given, values) : table;
     Map<Character, String> fields = new HashMap<>(error.fields());
     fields.put('s', entries.schemaName(leaf));
     fields.put('t', leaf.name());
@@ -59,24 +58,14 @@ final class PartitionErrors {
         error.state(), error.getMessage().replace('"' + key + '"', '"' + own + '"'), fields);
   }
 
-  /** A unique key has all the columns that decide the partition. Empty if the table has changed. */
-  private static Optional<@Nullable Object[]> row(
-      List<@Nullable Object> values, @Nullable String key, Definition.Table table) {
-    List<Integer> columns = table.columns().stream().map(Definition.TableColumn::id).toList();
-    List<Integer> given =
-        key == null
-            ? columns
-            : Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
-                .filter(each -> each.name().equals(key))
-                .flatMap(each -> each.index().parts().stream())
-                .map(Definition.IndexPart::columnId)
-                .toList();
-    return given.size() != values.size()
-        ? Optional.empty()
-        : Optional.of(
-            columns.stream()
-                .<@Nullable Object>map(
-                    id -> given.contains(id) ? values.get(given.indexOf(id)) : null)
-                .toArray());
+  /** A unique key has all the columns that decide the partition. */
+  private static List<Integer> columnsGiven(@Nullable String key, Definition.Table table) {
+    return key == null
+        ? table.columns().stream().map(Definition.TableColumn::id).toList()
+        : Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
+            .filter(each -> each.name().equals(key))
+            .flatMap(each -> each.index().parts().stream())
+            .map(Definition.IndexPart::columnId)
+            .toList();
   }
 }

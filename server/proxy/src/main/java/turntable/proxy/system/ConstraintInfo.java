@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Link;
+import turntable.proxy.ddl.KeyCopies;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.memory.Effort;
@@ -25,6 +26,7 @@ import turntable.sql.type.SqlType;
  * @param kind PostgreSQL's contype: p, u, c or f
  * @param body a CHECK's expression, or a key's lists of columns
  * @param link null unless it is a foreign key
+ * @param copy null unless that is the copy for a partition
  */
 record ConstraintInfo(
     long id,
@@ -33,10 +35,11 @@ record ConstraintInfo(
     char kind,
     List<Integer> columnIds,
     String body,
-    @Nullable Link link) {
+    @Nullable Link link,
+    KeyCopies.@Nullable Copy copy) {
   ConstraintInfo(
       long id, RelationInfo table, String name, char kind, List<Integer> columnIds, String body) {
-    this(id, table, name, kind, columnIds, body, null);
+    this(id, table, name, kind, columnIds, body, null, null);
   }
 
   static Stream<ConstraintInfo> of(RelationInfo table, Directory directory) {
@@ -106,7 +109,7 @@ record ConstraintInfo(
 
   String definition(boolean pretty, Directory directory) {
     if (link != null) {
-      return ForeignKeyCatalogs.definition(link, directory);
+      return ForeignKeyCatalogs.definition(this, directory);
     }
     return typeName()
         + " "

@@ -207,7 +207,7 @@ final class Dependencies {
 
   private static Stream<Row> ofForeignKey(ConstraintInfo key, Directory directory) {
     Link link = requireNonNull(key.link());
-    RelationInfo parent = ForeignKeyCatalogs.parent(link, directory);
+    RelationInfo parent = ForeignKeyCatalogs.parent(key, directory);
     return Stream.of(
             key.columnIds().stream()
                 .map(id -> onColumn(CONSTRAINT_CATALOG, key.id(), key.table(), id, 'a')),
@@ -218,7 +218,7 @@ final class Dependencies {
                     CONSTRAINT_CATALOG,
                     key.id(),
                     ObjectIds.CLASS_CATALOG,
-                    ForeignKeyCatalogs.index(link, directory).id(),
+                    ForeignKeyCatalogs.index(key, directory).id(),
                     0,
                     'n')))
         .flatMap(rows -> rows);

@@ -1,5 +1,7 @@
 package turntable.proxy.system;
 
+import turntable.metadata.Entries;
+import turntable.metadata.PartitionTree;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Function;
@@ -8,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
+import turntable.proxy.ddl.KeyCopies;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.KeyRules;
 import turntable.sql.schema.KeyRules.Action;
@@ -18,34 +21,55 @@ final class ForeignKeyCatalogs {
   private ForeignKeyCatalogs() {}
 
   static Stream<ConstraintInfo> of(RelationInfo table, Directory directory) {
-    return directory
-        .entries()
-        .foreignKeysFrom(table.id())
-        .map(item ->
-            new ConstraintInfo(
-                item.id(),
-                table,
-                item.name(),
-                'f',
-                item.foreignKey().child().columnIds(),
-                "",
-                Link.of(item, directory.entries())));
+    Entries entries = directory.entries();
+    Item member = table.item();
+    if (member == null) {
+      return Stream.empty();
+    }
+    return Stream.concat(
+        entries
+            .foreignKeysFrom(table.id())
+            .map(key -> describe(key.id(), table, key.name(), Link.of(key, entries), null)),
+        new KeyCopies(entries)
+            .of(member).stream()
+                .map(copy ->
+                    describe(
+                        PartIds.ofCopy(copy, directory),
+                        table,
+                        copy.name(),
+                        Link.of(copy.key(), entries),
+                        copy)));
   }
 
-  static RelationInfo parent(Link link, Directory directory) {
-    return requireNonNull(directory.relation(link.parent().table().id()));
+  private static ConstraintInfo describe(
+      long id, RelationInfo table, String name, Link link, KeyCopies.@Nullable Copy copy) {
+    return new ConstraintInfo(id, table, name, 'f', link.key().child().columnIds(), "", link, copy);
+  }
+
+  /** The table or the partition that it refers to. */
+  static RelationInfo parent(ConstraintInfo key, Directory directory) {
+    Item parent =
+        key.copy() != null ? key.copy().parent() : requireNonNull(key.link()).parent().table();
+    return requireNonNull(directory.relation(parent.id()));
+  }
+
+  static Item index(ConstraintInfo key, Directory directory) {
+    Item whole = index(requireNonNull(key.link()), directory);
+    Item parent = requireNonNull(parent(key, directory).item());
+    return PartitionTree.of(parent, directory.entries()).twin(whole, parent).orElse(whole);
   }
 
   static Item index(Link link, Directory directory) {
     return requireNonNull(directory.entries().indexBehind(link.key().parent()));
   }
 
-  static String definition(Link link, Directory directory) {
+  static String definition(ConstraintInfo key, Directory directory) {
+    Link link = requireNonNull(key.link());
     KeyRules rules = link.key().rules();
     return "FOREIGN KEY ("
         + link.child().list()
         + ") REFERENCES "
-        + directory.shortestName(parent(link, directory))
+        + directory.shortestName(parent(key, directory))
         + "("
         + link.parent().list()
         + ")"
@@ -68,11 +92,11 @@ final class ForeignKeyCatalogs {
         .with(
             "conindid",
             (c, directory) ->
-                c.link() != null ? index(c.link(), directory).id() : c.kind() == 'c' ? 0 : c.id())
+                c.link() != null ? index(c, directory).id() : c.kind() == 'c' ? 0 : c.id())
         .with("condeferrable", ConstraintInfo::deferrable)
         .with("condeferred", ConstraintInfo::initiallyDeferred)
         .with("convalidated", ConstraintInfo::validated)
-        .with("confrelid", fact(key -> key.parent().tableId(), 0))
+        .with("confrelid", (c, directory) -> c.link() == null ? 0 : parent(c, directory).id())
         .with("confupdtype", fact(key -> letter(key.rules().onUpdate()), ' '))
         .with("confdeltype", fact(key -> letter(key.rules().onDelete()), ' '))
         .with("confmatchtype", fact(key -> key.rules().full() ? 'f' : 's', ' '))
@@ -115,7 +139,7 @@ final class ForeignKeyCatalogs {
   /** A unique index that is no constraint is not shown. */
   private static Contents.Getter<ConstraintInfo> ofUnique(Contents.Getter<Item> fact) {
     return (c, directory) -> {
-      Item index = index(requireNonNull(c.link()), directory);
+      Item index = index(c, directory);
       return ((StoredObject.Index) index.object()).kind() == StoredObject.IndexKind.UNIQUE
           ? null
           : fact.get(index, directory);

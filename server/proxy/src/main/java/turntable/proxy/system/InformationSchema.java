@@ -1,5 +1,6 @@
 package turntable.proxy.system;
 
+import turntable.metadata.PartitionTree;
 import static java.util.Objects.requireNonNull;
 import static turntable.proxy.system.Contents.PER_COLUMN;
 import static turntable.proxy.system.Contents.PER_RELATION;
@@ -197,7 +198,9 @@ final class InformationSchema {
         .ofKind(Entry.Kind.CONSTRAINT)
         .map(key -> key.foreignKey().child().tableId())
         .distinct()
-        .flatMap(id -> Stream.ofNullable(directory.relation(id)))
+        .map(id -> requireNonNull(directory.entries().byId(id)))
+        .flatMap(table -> new PartitionTree(directory.entries(), table).members())
+        .flatMap(member -> Stream.ofNullable(directory.relation(member.id())))
         .filter(table -> COLUMN_RIGHT.shows(table, directory))
         .flatMap(table -> ForeignKeyCatalogs.of(table, directory));
   }
@@ -225,15 +228,16 @@ final class InformationSchema {
                 c.columnsUsed(directory).stream()
                     .map(id -> new UsedColumn(table, id, table.schema().name(), c.name()))),
         entries
-            .foreignKeysTo(table.id())
+            .foreignKeysTo(PartitionTree.of(requireNonNull(table.item()), entries).table().id())
+            .map(key -> Link.of(key, entries).child().table())
+            .distinct()
+            .flatMap(child -> new PartitionTree(entries, child).members())
+            .flatMap(child -> Stream.ofNullable(directory.relation(child.id())))
+            .flatMap(child -> ForeignKeyCatalogs.of(child, directory))
+            .filter(key -> ForeignKeyCatalogs.parent(key, directory).id() == table.id())
             .flatMap(key ->
-                key.foreignKey().parent().columnIds().stream()
-                    .map(id ->
-                        new UsedColumn(
-                            table,
-                            id,
-                            entries.schemaName(Link.of(key, entries).child().table()),
-                            key.name()))));
+                requireNonNull(key.link()).key().parent().columnIds().stream()
+                    .map(id -> new UsedColumn(table, id, key.table().schema().name(), key.name()))));
   }
 
   /** Those that the role gave or holds, and with {@code toPublic} also everyone's. */

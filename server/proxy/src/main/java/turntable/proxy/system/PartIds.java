@@ -1,5 +1,6 @@
 package turntable.proxy.system;
 
+import turntable.metadata.PartitionTree;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -13,18 +14,30 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.proxy.ddl.KeyCopies;
 import turntable.sql.schema.ObjectIds;
 
 /**
- * The oids of checks and defaults. One that cannot be packed gets a spare oid, which follows from
+ * The oids of checks, defaults and the copies of foreign keys. One that cannot be packed gets a spare oid, which follows from
  * the definitions alone, so that all proxies agree.
  */
 final class PartIds {
   private static final Cache<Entries, PartIds> KNOWN =
       Caffeine.newBuilder().weakKeys().maximumSize(4).build();
 
-  /** {@code number} is a check's place in its list, or the id of a default's column. */
-  private record Part(long holderId, int number) {}
+  /**
+   * @param number a check's place in its list, the id of a default's column, or that of a key
+   * @param partitionId for a copy of a key, the partition that it is for
+   */
+  private record Part(long holderId, int number, long partitionId) {
+    Part(long holderId, int number) {
+      this(holderId, number, 0);
+    }
+
+    Part(KeyCopies.Copy copy) {
+      this(copy.child().id(), (int) copy.key().id(), copy.partition().id());
+    }
+  }
 
   private final Map<Part, Long> oids = new HashMap<>();
   private final Map<Long, Part> parts = new HashMap<>();
@@ -38,6 +51,27 @@ final class PartIds {
             numbers(holder)
                 .filter(number -> !ObjectIds.fits(holder.id(), number))
                 .forEach(number -> add(new Part(holder.id(), number))));
+    Entries entries = directory.entries();
+    entries
+        .ofKind(Entry.Kind.CONSTRAINT)
+        .map(key -> requireNonNull(entries.byId(key.foreignKey().child().tableId())))
+        .distinct()
+        .flatMap(table -> new PartitionTree(entries, table).members())
+        .flatMap(member -> new KeyCopies(entries).of(member).stream())
+        .forEach(copy -> add(new Part(copy)));
+  }
+
+  static long ofCopy(KeyCopies.Copy copy, Directory directory) {
+    return requireNonNull(of(directory).oids.get(new Part(copy)));
+  }
+
+  /** The oid of the key, or of the copy, that a copy was made from. */
+  static long ofOriginal(KeyCopies.Copy copy, Directory directory) {
+    Item above = PartitionTree.of(copy.partition(), directory.entries()).parent(copy.partition());
+    long holder = copy.child().partition() != null ? above.id() : copy.child().id();
+    return above.partition() == null
+        ? copy.key().id()
+        : requireNonNull(of(directory).oids.get(new Part(holder, (int) copy.key().id(), above.id())));
   }
 
   static long ofCheck(RelationInfo holder, int place, Directory directory) {
@@ -78,7 +112,8 @@ final class PartIds {
   /** Chosen by a hash, so that it seldom depends on the other parts. */
   private void add(Part part) {
     SplittableRandom choices =
-        new SplittableRandom(part.holderId() << Integer.SIZE | part.number());
+        new SplittableRandom(
+(part.holderId() << Integer.SIZE | part.number()) + (part.partitionId() << Short.SIZE));
     long oid;
     do {
       oid = ObjectIds.spare(choices.nextLong());

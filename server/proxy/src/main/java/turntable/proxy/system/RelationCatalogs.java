@@ -264,6 +264,9 @@ final class RelationCatalogs {
   }
 
   private static long parentOf(ConstraintInfo constraint, Directory directory) {
+    if (constraint.copy() != null) {
+      return PartIds.ofOriginal(constraint.copy(), directory);
+    }
     return constraint.kind() != 'c'
             && directory.relation(constraint.id()) instanceof RelationInfo index
         ? PartitionCatalogs.parent(index, directory)
@@ -315,7 +318,10 @@ final class RelationCatalogs {
   }
 
   private static boolean hasTriggers(RelationInfo relation, Directory directory) {
-    return directory.entries().hasForeignKeys(relation.id());
+    return relation.item() instanceof Item item
+        && directory
+            .entries()
+            .hasForeignKeys(PartitionTree.of(item, directory.entries()).table().id());
   }
 
   private static boolean hasIndex(RelationInfo relation, Directory directory) {

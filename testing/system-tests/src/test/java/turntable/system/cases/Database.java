@@ -14,7 +14,6 @@ import turntable.system.transactions.Client;
 
 /** A database that lasts for one script, and what it holds. */
 final class Database implements AutoCloseable {
-  /** A partition has no entries for the copies of its table's foreign keys. */
   private static final List<String> OBJECTS =
       List.of(
           "SELECT " + NAME + ", relkind" + RELATIONS + " AND relkind NOT IN ('i', 'I')",
@@ -27,6 +26,7 @@ final class Database implements AutoCloseable {
           "SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE conrelid IN (SELECT c.oid"
               + RELATIONS
               + " AND NOT relispartition) AND conparentid = 0",
+          "SELECT conrelid::regclass::text, confrelid::regclass::text, conparentid = 0, count(*) FROM pg_constraint WHERE contype = 'f' GROUP BY 1, 2, 3",
           "SELECT objid::regclass::text, refobjid::regclass::text, attname, deptype FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid"
               + " WHERE classid = 'pg_class'::regclass AND objid IN (SELECT c.oid"
               + RELATIONS
