@@ -82,14 +82,15 @@ public record Link(Item item, End child, End parent) {
       @Nullable String values, Item holder, String name, Entries entries) {
     String table = '"' + child.table().name() + '"';
     return violation(
-        "update or delete on table \""
-            + holder.name()
-            + "\" violates foreign key constraint \""
-            + name
-            + "\" on table "
-            + table,
-        shown(parent, values) + " is still referenced from table " + table + ".",
-        entries).with('n', name);
+            "update or delete on table \""
+                + holder.name()
+                + "\" violates foreign key constraint \""
+                + name
+                + "\" on table "
+                + table,
+            shown(parent, values) + " is still referenced from table " + table + ".",
+            entries)
+        .with('n', name);
   }
 
   private static String shown(End end, @Nullable String values) {

@@ -1,16 +1,16 @@
 package turntable.metadata;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import turntable.sql.bind.TypeMentions;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.PartitionBounds;

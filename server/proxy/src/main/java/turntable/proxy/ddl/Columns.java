@@ -73,7 +73,12 @@ final class Columns {
                 name,
                 column.type(),
                 editor.workspace().names());
-    if (column.generated()) {
+    if (new PartitionTree(editor.entries(), table)
+        .members()
+        .allMatch(member -> member.partitioning() != null)) {
+      // It has no place for a row, so PostgreSQL computes nothing.
+      draft.save();
+    } else if (column.generated()) {
       String computed = requireNonNull(draft.definition().column(column.id()).defaultExpression());
       constraints.rewrite(
           table, draft, Map.of(column.id(), TypeMentions.closeExpression(computed)));

@@ -2,15 +2,15 @@ package turntable.proxy.ddl;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import turntable.sql.schema.Definition;
-import turntable.metadata.Entries;
 import java.util.HashSet;
-import turntable.metadata.Item;
 import java.util.List;
-import turntable.metadata.PartitionTree;
 import java.util.Set;
 import java.util.stream.Stream;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.metadata.Link;
+import turntable.metadata.PartitionTree;
+import turntable.sql.schema.Definition;
 
 /**
  * The copies of a foreign key that PostgreSQL has for the partitions of its two tables. One key
@@ -30,7 +30,8 @@ public record KeyCopies(Entries entries) {
     }
     return entries
         .foreignKeysFrom(PartitionTree.of(member, entries).table().id())
-        .map(key -> new Copy(key, member, key.name(), member, Link.of(key, entries).parent().table()))
+        .map(key ->
+            new Copy(key, member, key.name(), member, Link.of(key, entries).parent().table()))
         .toList();
   }
 

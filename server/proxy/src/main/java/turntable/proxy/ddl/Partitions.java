@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -332,6 +334,9 @@ final class Partitions {
         new Constraints(editor)
             .addKey(editor.get(table.id()), index.name(), kind, Indexes.shape(index), true);
       }
+      new Indexes(editor)
+          .takeLabels(
+              requireNonNull(editor.entries().byName(index.entry().name())), Indexes.index(index));
     }
     editor
         .workspace()

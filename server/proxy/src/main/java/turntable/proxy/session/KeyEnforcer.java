@@ -1,6 +1,5 @@
 package turntable.proxy.session;
 
-import turntable.metadata.PartitionTree;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -17,6 +16,7 @@ import turntable.engineapi.KeyReport;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.KeyCopies;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.RerunException;
@@ -209,7 +209,8 @@ final class KeyEnforcer {
       return;
     }
     if (count == 1) {
-      throw fromPartitionOf(keys, link).notPresent(shown(link.child(), keys), transaction.entries());
+      throw fromPartitionOf(keys, link)
+          .notPresent(shown(link.child(), keys), transaction.entries());
     }
     requireParents(link, keys.part(0, count / 2));
     requireParents(link, keys.part(count / 2, count));

@@ -1,15 +1,15 @@
 package turntable.proxy.system;
 
-import turntable.metadata.Entries;
-import turntable.metadata.PartitionTree;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.KeyCopies;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.KeyRules;

@@ -1,6 +1,5 @@
 package turntable.proxy.system;
 
-import turntable.metadata.PartitionTree;
 import static java.util.Objects.requireNonNull;
 import static turntable.proxy.system.Contents.PER_COLUMN;
 import static turntable.proxy.system.Contents.PER_RELATION;
@@ -20,6 +19,7 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.bind.Binder;
 import turntable.sql.schema.Access;
@@ -237,7 +237,8 @@ final class InformationSchema {
             .filter(key -> ForeignKeyCatalogs.parent(key, directory).id() == table.id())
             .flatMap(key ->
                 requireNonNull(key.link()).key().parent().columnIds().stream()
-                    .map(id -> new UsedColumn(table, id, key.table().schema().name(), key.name()))));
+                    .map(
+                        id -> new UsedColumn(table, id, key.table().schema().name(), key.name()))));
   }
 
   /** Those that the role gave or holds, and with {@code toPublic} also everyone's. */

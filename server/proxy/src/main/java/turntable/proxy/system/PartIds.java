@@ -1,6 +1,5 @@
 package turntable.proxy.system;
 
-import turntable.metadata.PartitionTree;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -14,12 +13,13 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.KeyCopies;
 import turntable.sql.schema.ObjectIds;
 
 /**
- * The oids of checks, defaults and the copies of foreign keys. One that cannot be packed gets a spare oid, which follows from
- * the definitions alone, so that all proxies agree.
+ * The oids of checks, defaults and the copies of foreign keys. One that cannot be packed gets a
+ * spare oid, which follows from the definitions alone, so that all proxies agree.
  */
 final class PartIds {
   private static final Cache<Entries, PartIds> KNOWN =
@@ -71,7 +71,8 @@ final class PartIds {
     long holder = copy.child().partition() != null ? above.id() : copy.child().id();
     return above.partition() == null
         ? copy.key().id()
-        : requireNonNull(of(directory).oids.get(new Part(holder, (int) copy.key().id(), above.id())));
+        : requireNonNull(
+            of(directory).oids.get(new Part(holder, (int) copy.key().id(), above.id())));
   }
 
   static long ofCheck(RelationInfo holder, int place, Directory directory) {
@@ -113,7 +114,7 @@ final class PartIds {
   private void add(Part part) {
     SplittableRandom choices =
         new SplittableRandom(
-(part.holderId() << Integer.SIZE | part.number()) + (part.partitionId() << Short.SIZE));
+            (part.holderId() << Integer.SIZE | part.number()) + (part.partitionId() << Short.SIZE));
     long oid;
     do {
       oid = ObjectIds.spare(choices.nextLong());
