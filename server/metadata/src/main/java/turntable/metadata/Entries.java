@@ -89,6 +89,18 @@ public final class Entries {
     return byId.get(id);
   }
 
+  /** By its id, or by its {@link Item#oid}. */
+  public @Nullable Item byOid(long oid) {
+    Item item = byId(oid);
+    return item != null ? item : dependents(Item.idOfFormer(oid)).findFirst().orElse(null);
+  }
+
+  /** The {@link Item#oid} of an entry. Any other number stays as it is. */
+  public long oidOf(long id) {
+    Item item = byId(id);
+    return item == null ? id : item.oid();
+  }
+
   public @Nullable Item byName(Entry.Name name) {
     return byName.get(name);
   }
@@ -302,7 +314,7 @@ public final class Entries {
             .toList();
     return dependents(parent.tableId())
         .filter(item -> item.kind() == Entry.Kind.INDEX && names.contains(item.name()))
-        .findFirst()
+        .min(Comparator.comparing(item -> !((StoredObject.Index) item.object()).isValid()))
         .orElse(null);
   }
 

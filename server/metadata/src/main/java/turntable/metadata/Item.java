@@ -76,6 +76,16 @@ public final class Item {
     return entry.id();
   }
 
+  /** The id that clients know it by, which outlasts the new entry of an ATTACH or a DETACH. */
+  public long oid() {
+    return decoded() instanceof Rel rel && rel.formerId() != 0 ? rel.formerId() : id();
+  }
+
+  /** Stands for a former id. It is no entry's id. */
+  static long idOfFormer(long oid) {
+    return Long.MIN_VALUE / 4 + oid;
+  }
+
   public String name() {
     return decoded() instanceof StoredObject.ForeignKey key ? key.name() : entry.name().name();
   }
@@ -211,6 +221,7 @@ public final class Item {
     }
     if (decoded() instanceof Rel rel) {
       ids.addAll(rel.typeIds());
+      ids.add(rel.formerId() == 0 ? 0 : idOfFormer(rel.formerId()));
     }
     namedRelations().forEach(name -> ids.add(idOfName(name)));
     ids.removeIf(id -> id == 0);

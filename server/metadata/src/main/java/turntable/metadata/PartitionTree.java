@@ -173,15 +173,37 @@ public record PartitionTree(Entries entries, Item table) {
     return entries.dependents(member.id()).filter(item -> item.kind() == Entry.Kind.INDEX).toList();
   }
 
-  /**
-   * The index of a member that stands for this one. Where several have the same definition, they
-   * pair off in order of age.
-   */
+  /** The index of a member that this one is attached under, or that is attached under this one. */
   public Optional<Item> twin(Item index, Item member) {
-    Item own = requireNonNull(entries.byId(((StoredObject.Index) index.object()).tableId()));
-    return alike(index, member)
-        .skip(alike(index, own).filter(each -> each.id() < index.id()).count())
-        .findFirst();
+    return lineage(index)
+        .filter(each -> stored(each).tableId() == member.id())
+        .findFirst()
+        .or(() ->
+            indexes(member).stream()
+                .filter(each -> lineage(each).anyMatch(above -> above.id() == index.id()))
+                .findFirst());
+  }
+
+  /** From an index up. */
+  public Stream<Item> lineage(Item index) {
+    return Stream.concat(Stream.of(index), attachedTo(index).stream().flatMap(this::lineage));
+  }
+
+  /** Older indexes have no record of it, and those of one definition pair off in order of age. */
+  public Optional<Item> attachedTo(Item index) {
+    if (stored(index).standing() instanceof StoredObject.Standing standing) {
+      return Optional.ofNullable(entries.byId(standing.parentId()));
+    }
+    Item own = requireNonNull(entries.byId(stored(index).tableId()));
+    return own.partition() == null
+        ? Optional.empty()
+        : alike(index, parent(own))
+            .skip(alike(index, own).filter(each -> each.id() < index.id()).count())
+            .findFirst();
+  }
+
+  private static StoredObject.Index stored(Item index) {
+    return (StoredObject.Index) index.object();
   }
 
   /** The indexes of a member that have the same definition as this one. */

@@ -119,7 +119,7 @@ final class Slots {
         return null;
       }
       dependOn(relation);
-      return relation.id();
+      return namespace.oidOf(relation);
     } catch (SqlException _) {
       return null;
     }

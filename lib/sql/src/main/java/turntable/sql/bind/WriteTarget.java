@@ -282,6 +282,15 @@ final class WriteTarget {
                         !binding.slots().namespace().isPlainIndex(relation.schema(), key.name()))));
   }
 
+  /** A unique key's index as the partition that is written has it; null if that does not. */
+  Definition.@Nullable Index indexOf(Definition.Key key) {
+    Definition.Reach reach = key.reach();
+    ViewRows rows = through == null ? null : through.partition();
+    return reach == null
+        ? key.computed()
+        : rows != null && reach.partitionIds().contains(rows.view().id()) ? reach.index() : null;
+  }
+
   private Optional<Definition.View> partition() {
     return Optional.ofNullable(through)
         .map(ViewRows::partition)

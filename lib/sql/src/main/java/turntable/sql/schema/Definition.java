@@ -266,8 +266,17 @@ public sealed interface Definition {
    *
    * @param columnIds its columns, or if it is {@code computed} all those that it reads
    * @param computed for a unique index that is partial or on an expression
+   * @param reach set while only some partitions have it, which makes it partial
    */
-  record Key(String name, List<Integer> columnIds, @Since(2) @Nullable Index computed) {
+  record Key(
+      String name,
+      List<Integer> columnIds,
+      @Since(2) @Nullable Index computed,
+      @Since(6) @Nullable Reach reach) {
+    public Key(String name, List<Integer> columnIds, @Nullable Index computed) {
+      this(name, columnIds, computed, null);
+    }
+
     public Key(String name, List<Integer> columnIds) {
       this(name, columnIds, null);
     }
@@ -280,6 +289,9 @@ public sealed interface Definition {
               columnIds.stream().map(id -> new IndexPart(id, null, false, false)).toList(), null);
     }
   }
+
+  /** The partitions that a key holds for, and what it is to them. */
+  record Reach(List<Long> partitionIds, Index index) {}
 
   /**
    * What an index sorts by, and the condition on the rows that it holds.

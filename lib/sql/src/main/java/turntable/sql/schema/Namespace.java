@@ -52,6 +52,11 @@ public interface Namespace {
     return this;
   }
 
+  /** The id that clients know a relation by. */
+  default long oidOf(Relation relation) {
+    return relation.id();
+  }
+
   /** Whether a partition is itself partitioned. */
   default boolean isDivided(Relation partition) {
     return false;

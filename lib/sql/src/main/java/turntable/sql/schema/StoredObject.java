@@ -3,11 +3,13 @@ package turntable.sql.schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Since;
 import turntable.sql.parse.Parser;
 import turntable.sql.syntax.IndexShape;
+import turntable.sql.syntax.Sourced;
 
 /** What a catalog entry's bytes say. docs/formats/definitions.md gives the layout. */
 public sealed interface StoredObject {
@@ -19,8 +21,9 @@ public sealed interface StoredObject {
     }
   }
 
+  /** Whether it is from before names in strings were tied to their objects. */
   static boolean hasOlderFormat(byte[] bytes) {
-    return bytes[0] < StoredObjectFormat.VERSION;
+    return bytes[0] < 5;
   }
 
   /**
@@ -56,6 +59,8 @@ public sealed interface StoredObject {
      * Accepted, and gains nothing, so there is no reason to turn it on. Sharing a busy row held
      * 80,000 statements/s against 25,000, but lost writes. See journal/bug-merged-increments.md.
      */
+    private static final String FORMER_ID = "former id ";
+
     public static final String MERGE_INCREMENTS = "merge_increments";
 
     public Rel(
@@ -113,6 +118,21 @@ public sealed interface StoredObject {
               .toList());
     }
 
+    /** The id that it had before it was first attached or detached, or 0. */
+    public long formerId() {
+      for (String option : options) {
+        if (option.startsWith(FORMER_ID)) {
+          return Long.parseLong(option.substring(FORMER_ID.length()));
+        }
+      }
+      return 0;
+    }
+
+    /** For the entry that takes the place of the one with this id. */
+    public Rel succeeding(long id) {
+      return formerId() == 0 ? marked(FORMER_ID + id, true) : this;
+    }
+
     public boolean isRegrouped() {
       return options.stream().anyMatch(option -> option.startsWith(REGROUPED));
     }
@@ -155,14 +175,52 @@ public sealed interface StoredObject {
    * @param text what follows the table's name in its CREATE INDEX, such as {@code USING btree (a)}
    * @param formerLabels those of its columns before a rename, which PostgreSQL goes on using; or
    *     none
+   * @param standing null for one that is valid, and that pairs off with the like indexes of a
+   *     partition's parent in order of age
    */
   record Index(
       long tableId,
       IndexKind kind,
       List<Integer> columnIds,
       String text,
-      @Since(5) List<String> formerLabels)
+      @Since(5) List<String> formerLabels,
+      @Since(6) @Nullable Standing standing)
       implements StoredObject {
+    public Index(
+        long tableId, IndexKind kind, List<Integer> columnIds, String text, List<String> labels) {
+      this(tableId, kind, columnIds, text, labels, null);
+    }
+
+    public Index with(@Nullable Standing changed) {
+      return new Index(tableId, kind, columnIds, text, formerLabels, changed);
+    }
+
+    public boolean isValid() {
+      return standing == null || standing.valid();
+    }
+
+    /** The condition on the rows that it holds for, unless that is all. */
+    public @Nullable String reach() {
+      return standing == null ? null : standing.reach();
+    }
+
+    /** Its shape, with its reach as part of the condition. */
+    public IndexShape enforced() {
+      IndexShape shape = Parser.parseIndexShape(text);
+      String reach = reach();
+      return reach == null ? shape : within(shape, reach);
+    }
+
+    public static IndexShape within(IndexShape shape, String rows) {
+      return Parser.parseIndexShape(
+          shape.where() == null
+              ? shape.text() + " WHERE " + rows
+              : shape.text(
+                  Sourced::text,
+                  where -> "(" + rows + ") AND (" + where.text() + ")",
+                  UnaryOperator.identity()));
+    }
+
     public Index(long tableId, IndexKind kind, List<Integer> columnIds, String text) {
       this(tableId, kind, columnIds, text, List.of());
     }
@@ -173,7 +231,7 @@ public sealed interface StoredObject {
 
     /** After something in it has been renamed. */
     public Index withText(String changed) {
-      return new Index(tableId, kind, columnIds, changed, labels());
+      return new Index(tableId, kind, columnIds, changed, labels(), standing);
     }
 
     /** The same, for a table that has the same columns under these ids. */
@@ -201,7 +259,7 @@ public sealed interface StoredObject {
       if (kind == IndexKind.PRIMARY_KEY) {
         return null;
       }
-      IndexShape shape = Parser.parseIndexShape(text);
+      IndexShape shape = enforced();
       if (kind != IndexKind.PLAIN && !shape.computes()) {
         return new Definition.Key("", columnIds).index().including(shape.included());
       }
@@ -231,6 +289,16 @@ public sealed interface StoredObject {
           .toList();
     }
   }
+
+  /**
+   * An index's place among those of a partitioned table.
+   *
+   * @param parentId the index that it is attached to, or 0
+   * @param valid false from when it is made with ONLY until each partition has attached one
+   * @param reach for an index of the table itself, the rows of the partitions that have one like
+   *     it. Null if that is all, or if the index keeps no row out.
+   */
+  record Standing(long parentId, boolean valid, @Nullable String reach) {}
 
   enum IndexKind {
     PRIMARY_KEY,

@@ -46,6 +46,6 @@ final class StoredObjectTest {
     checksum.update(6);
     byte[] newer = ByteBuffer.allocate(5).put((byte) 6).putInt((int) checksum.getValue()).array();
     assertThatThrownBy(() -> StoredObject.fromBytes(newer))
-        .hasMessageContaining("format version 6");
+        .hasMessageContaining("format version 7");
   }
 }

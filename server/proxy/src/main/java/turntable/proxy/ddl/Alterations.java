@@ -162,7 +162,7 @@ final class Alterations {
   }
 
   private void apply(Item item, Alteration alteration, boolean only) {
-    if (item.partition() != null && alterPartition(item, alteration)) {
+    if (item.partition() != null && alterPartition(item, alteration, only)) {
       return;
     }
     if (item.kind() == Entry.Kind.TYPE
@@ -195,7 +195,8 @@ final class Alterations {
       case AddIdentity add -> new Columns(editor, item).addIdentity(add);
       case DropIdentity drop -> new Columns(editor, item).dropIdentity(drop);
       case AddConstraint add ->
-          new Constraints(editor).add(Editor.ofKind(item, Entry.Kind.TABLE), add.constraint());
+          new Constraints(editor)
+              .add(Editor.ofKind(item, Entry.Kind.TABLE), add.constraint(), only);
       case DropConstraint drop -> {
         if (hasConstraint(item, drop.name(), drop.ifExists())) {
           new Constraints(editor).dropWithViews(item, drop.name(), drop.cascade());
@@ -252,20 +253,24 @@ final class Alterations {
   }
 
   /** Whether the alteration is one that means something else for a partition, and is now done. */
-  private boolean alterPartition(Item partition, Alteration alteration) {
+  private boolean alterPartition(Item partition, Alteration alteration, boolean only) {
     switch (alteration) {
       case SetRowSecurity set -> setRowSecurity(partition, set);
       case SetEngine _ ->
           apply(PartitionTree.of(partition, editor.entries()).table(), alteration, false);
       case AddConstraint(SchemaChange.KeyConstraint key) ->
-          new PartitionUpkeep(editor)
-              .add(
+          new PartitionIndexes(editor)
+              .create(
                   partition,
                   key.name(),
                   key.primary()
                       ? StoredObject.IndexKind.PRIMARY_KEY
                       : StoredObject.IndexKind.UNIQUE_CONSTRAINT,
-                  key.shape());
+                  key.shape(),
+                  only);
+      case DropConstraint drop -> {
+        return new PartitionIndexes(editor).dropKey(partition, drop);
+      }
       case SetDefault set when !Editor.column(partition, set.column()).generated() -> {
         Definition.TableColumn column = Editor.column(partition, set.column());
         Definition.TableColumn changed =

@@ -47,6 +47,10 @@ final class Constraints {
   }
 
   void add(Item table, Constraint constraint) {
+    add(table, constraint, false);
+  }
+
+  void add(Item table, Constraint constraint, boolean only) {
     switch (constraint) {
       case SchemaChange.ForeignKeyConstraint key -> new ForeignKeys(editor).add(table, key, false);
       case KeyConstraint key ->
@@ -54,7 +58,8 @@ final class Constraints {
               table,
               key.name(),
               key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
-              key.shape());
+              key.shape(),
+              !(only && table.partitioning() != null));
       case CheckConstraint written -> {
         TableDraft draft = TableDraft.of(editor, table);
         Definition.Check check = draft.addCheck(written);

@@ -36,7 +36,9 @@ public final class Drops {
       }
       if (item.object() instanceof StoredObject.Index index) {
         requireFree(item, index, editor);
-        if (drop.concurrently() && editor.get(index.tableId()).partitioning() != null) {
+        if (drop.concurrently()
+            && editor.get(index.tableId()).partitioning() != null
+            && !editor.isTemporary(item)) {
           throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED,
               "cannot drop partitioned index \"" + item.name() + "\" concurrently");
@@ -106,6 +108,9 @@ public final class Drops {
     }
     for (Item index : set.entries(Entry.Kind.INDEX)) {
       Item table = editor.get(Indexes.index(index).tableId());
+      if (table.partition() != null && !set.has(table)) {
+        new PartitionIndexes(editor).noteChanged(index);
+      }
       if (set.has(table) || table.partition() != null) {
         editor.drop(index);
       } else {

@@ -8,8 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
@@ -100,7 +102,10 @@ final class ForeignKeys {
   private String name(Item table, ForeignKeyConstraint written) {
     TableDraft draft = TableDraft.of(editor, table);
     if (written.name() == null) {
-      Set<String> copies = namesOfCopies(table);
+      // A dump must leave PostgreSQL the names of its copies.
+      Set<String> copies =
+          new KeyCopies(editor.entries())
+              .of(table).stream().map(KeyCopies.Copy::name).collect(Collectors.toSet());
       return GeneratedNames.choose(
           table.name(),
           written.columns(),
@@ -109,35 +114,6 @@ final class ForeignKeys {
     }
     draft.requireFreeConstraintName(written.name());
     return written.name();
-  }
-
-  /**
-   * PostgreSQL copies a key for each partition that it refers to, so a dump must leave it those
-   * names.
-   */
-  private Set<String> namesOfCopies(Item table) {
-    Set<String> names = new HashSet<>();
-    List<Item> keys = editor.entries().foreignKeysFrom(table.id()).toList();
-    for (Item key : keys) {
-      List<String> columns =
-          key.foreignKey().child().columnsIn(table.table()).stream()
-              .map(TableColumn::name)
-              .toList();
-      new PartitionTree(editor.entries(), editor.get(key.foreignKey().parent().tableId()))
-          .partitions()
-          .forEach(_ ->
-              names.add(
-                  GeneratedNames.choose(
-                      table.name(),
-                      columns,
-                      "fkey",
-                      name ->
-                          names.contains(name)
-                              || keys.stream()
-                                  .takeWhile(each -> each.id() <= key.id())
-                                  .anyMatch(each -> each.name().equals(name)))));
-    }
-    return names;
   }
 
   private static List<Integer> ids(Item table, List<String> columns) {
@@ -155,7 +131,7 @@ final class ForeignKeys {
   private KeyEnd referenced(Item parent, List<String> columns) {
     Definition.Key primary = parent.table().primaryKey();
     if (columns.isEmpty()) {
-      if (primary == null) {
+      if (primary == null || !hasValidIndex(new KeyEnd(parent.id(), primary.columnIds(), true))) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT,
             "there is no primary key for referenced table \"" + parent.name() + '"');
@@ -168,7 +144,7 @@ final class ForeignKeys {
           SqlState.INVALID_FOREIGN_KEY,
           "foreign key referenced-columns list must not contain duplicates");
     }
-    if (editor.entries().indexBehind(end) == null) {
+    if (!hasValidIndex(end)) {
       throw new SqlException(
           SqlState.INVALID_FOREIGN_KEY,
           "there is no unique constraint matching given keys for referenced table \""
@@ -176,6 +152,11 @@ final class ForeignKeys {
               + '"');
     }
     return end;
+  }
+
+  private boolean hasValidIndex(KeyEnd end) {
+    Item index = editor.entries().indexBehind(end);
+    return index != null && Indexes.index(index).isValid();
   }
 
   private static void requireSettable(List<TableColumn> columns, KeyRules rules) {
@@ -200,7 +181,7 @@ final class ForeignKeys {
       requireComparable(link.child().columns().get(i), link.parent().columns().get(i), item.name());
     }
     if (rows) {
-      requireParents(link, link.child().sqlName());
+      requireParents(link, link.child().table());
     }
   }
 
@@ -211,7 +192,7 @@ final class ForeignKeys {
     for (Item key : editor.entries().foreignKeysFrom(table.id()).toList()) {
       Link link = Link.of(key, editor.entries());
       editor.workspace().lock(link.parent().table(), LockMode.SHARE_ROW_EXCLUSIVE, false);
-      requireParents(link, editor.entries().sqlName(partition));
+      requireParents(link, partition);
     }
   }
 
@@ -259,41 +240,45 @@ final class ForeignKeys {
     return type.isDomain() && !type.array() && type.kind() == TypeKind.ENUM;
   }
 
-  private void requireParents(Link link, String children) {
+  private void requireParents(Link link, Item children) {
     Workspace workspace = editor.workspace();
     workspace.lock(link.child().table());
     workspace.lock(link.parent().table(), LockMode.ROW_SHARE, false);
     List<String> columns = link.child().quoted("c.");
-    String select =
-        "SELECT concat_ws(', ', " + String.join(", ", columns) + ") FROM " + children + " c WHERE ";
     String present = String.join(" IS NOT NULL AND ", columns) + " IS NOT NULL";
-    List<Item> tables = List.of(link.child().table(), link.parent().table());
-    if (link.key().rules().full()
-        && workspace.firstText(
-                tables,
-                select
-                    + "NOT ("
-                    + present
-                    + ") AND ("
-                    + String.join(" IS NOT NULL OR ", columns)
-                    + " IS NOT NULL) LIMIT 1")
-            != null) {
-      throw link.partlyNull(editor.entries());
+    String partly =
+        "NOT (" + present + ") AND (" + String.join(" IS NOT NULL OR ", columns) + " IS NOT NULL)";
+    if (link.key().rules().full() && firstKey(link, children, partly) != null) {
+      throw link.fromPartition(leafWith(link, children, partly)).partlyNull(editor.entries());
     }
     String orphan =
-        workspace.firstText(
-            tables,
-            select
-                + present
-                + " AND NOT EXISTS (SELECT 1 FROM "
-                + link.parent().sqlName()
-                + " p WHERE "
-                + link.join()
-                + ") LIMIT 1");
-    if (orphan != null) {
-      throw link.notPresent(
-          editor.rights().readsAllOf(link.child().table()) ? orphan : null, editor.entries());
+        "%s AND NOT EXISTS (SELECT 1 FROM %s p WHERE %s)"
+            .formatted(present, link.parent().sqlName(), link.join());
+    String key = firstKey(link, children, orphan);
+    if (key != null) {
+      Item leaf = leafWith(link, children, orphan);
+      String own = leaf.equals(children) ? key : firstKey(link, leaf, orphan);
+      throw link.fromPartition(leaf)
+          .notPresent(
+              editor.rights().readsAllOf(link.child().table()) ? own : null, editor.entries());
     }
+  }
+
+  private Item leafWith(Link link, Item children, String condition) {
+    return PartitionTree.of(children, editor.entries())
+        .leafWith(children, rows -> firstKey(link, children, rows + " AND " + condition) != null);
+  }
+
+  private @Nullable String firstKey(Link link, Item children, String condition) {
+    return editor
+        .workspace()
+        .firstText(
+            List.of(link.child().table(), link.parent().table()),
+            "SELECT concat_ws(', ', %s) FROM %s c WHERE %s LIMIT 1"
+                .formatted(
+                    String.join(", ", link.child().quoted("c.")),
+                    editor.entries().sqlName(children),
+                    condition));
   }
 
   /** After these columns of a table have been given new types and values. */

@@ -59,18 +59,24 @@ public final class Indexes {
         of(table, entries).stream().sorted(Comparator.comparingLong(Item::id)).map(Indexes::index));
   }
 
-  /** A computed key as its entry now puts it, whose columns may have been renamed. */
+  /** A key as its entry now puts it, whose columns may have been renamed, or its reach changed. */
   static Definition.Key current(Definition.Key key, Item table, Editor editor) {
-    return key.computed() == null
-        ? key
-        : new Definition.Key(
-            key.name(),
-            key.columnIds(),
-            of(table, editor).stream()
-                .filter(item -> item.name().equals(key.name()))
-                .findFirst()
-                .map(item -> index(item).kept())
-                .orElseThrow());
+    if (key.computed() == null && table.partitioning() == null) {
+      return key;
+    }
+    Item item =
+        of(table, editor).stream()
+            .filter(each -> each.name().equals(key.name()))
+            .findFirst()
+            .orElseThrow();
+    StoredObject.Index index = index(item);
+    return new Definition.Key(
+        key.name(),
+        key.columnIds(),
+        index.enforced().computes() || !index.columnIds().equals(key.columnIds())
+            ? index.kept()
+            : null,
+        PartitionIndexes.reachOf(item, new PartitionTree(editor.entries(), table)));
   }
 
   static StoredObject.Index index(Item item) {
@@ -82,7 +88,9 @@ public final class Indexes {
   }
 
   void create(CreateIndex create) {
-    create(create, true);
+    Item named = editor.relation(create.table());
+    // With ONLY, it holds just for the partitions that have the same already.
+    create(create, !create.table().only() || named.partitioning() == null);
   }
 
   /** Null if it exists already. Without {@code check}, the caller answers for the table's rows. */
@@ -147,22 +155,21 @@ public final class Indexes {
         checked(create.shape(), PartitionTree.of(partition, editor.entries()).table());
     if (create.name() == null
         || editor.claim(partition.parent(), create.name(), create.ifNotExists())) {
-      PartitionUpkeep upkeep = new PartitionUpkeep(editor);
-      Item made =
-          upkeep.add(
+      new PartitionIndexes(editor)
+          .create(
               partition,
               create.name(),
               create.unique() ? IndexKind.UNIQUE : IndexKind.PLAIN,
-              shape);
-      if (!create.table().only()) {
-        upkeep.passDown(made, partition);
-      }
+              shape,
+              create.table().only());
     }
   }
 
   void takeLabels(Item copy, StoredObject.Index source) {
     if (!source.formerLabels().isEmpty()) {
-      editor.replace(copy, source.on(index(copy).tableId(), index(copy).columnIds()));
+      editor.replace(
+          copy,
+          source.on(index(copy).tableId(), index(copy).columnIds()).with(index(copy).standing()));
     }
   }
 
@@ -232,6 +239,16 @@ public final class Indexes {
         .toList();
   }
 
+  /** The columns that it reads or includes. */
+  Stream<String> named(Item index, Item table) {
+    IndexShape shape = shape(index);
+    return Stream.concat(
+        shape.included().stream(),
+        shape.computes()
+            ? columnsRead(index, table).stream().map(TableColumn::name)
+            : shape.keys().stream().map(key -> requireNonNull(key.column())));
+  }
+
   private List<TableColumn> columnsRead(Item index, Item table) {
     IndexShape shape = shape(index);
     return Stream.concat(
@@ -282,7 +299,8 @@ public final class Indexes {
     if (shape.computes() || !index.formerLabels().isEmpty()) {
       // A cast that did nothing has gone, and may have left a plain column.
       List<Integer> ids = columnIds(Parser.parseIndexShape(text), table);
-      editor.replace(item, new StoredObject.Index(table.id(), index.kind(), ids, text));
+      editor.replace(
+          item, new StoredObject.Index(table.id(), index.kind(), ids, text).with(index.standing()));
     }
   }
 
@@ -373,7 +391,7 @@ public final class Indexes {
   void putComputations(TableDraft draft, Item table) {
     String all =
         sound(table)
-            .flatMap(item -> Stream.ofNullable(computation(shape(item), table)))
+            .flatMap(item -> Stream.ofNullable(computation(index(item).enforced(), table)))
             .collect(Collectors.joining(" AND "));
     draft.removeConstraint(Definition.Check.OF_INDEXES);
     if (!all.isEmpty()) {

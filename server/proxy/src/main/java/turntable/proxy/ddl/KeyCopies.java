@@ -18,9 +18,7 @@ import turntable.sql.schema.Definition;
  */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public record KeyCopies(Entries entries) {
-  /**
-   * @param partition what it is the copy for: the child if it has the key's name, else the parent
-   */
+  /** It is the copy for {@code partition}, which is either its child or its parent. */
   public record Copy(Item key, Item partition, String name, Item child, Item parent) {}
 
   /** Those that a table or a partition has among its constraints. */

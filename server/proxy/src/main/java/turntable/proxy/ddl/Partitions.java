@@ -111,17 +111,19 @@ final class Partitions {
     PartitionUpkeep upkeep = new PartitionUpkeep(editor);
     Item partition =
         editor.create(name, Entry.Kind.VIEW, rel.with(upkeep.view(parent, bound, columns)));
-    indexes.forEach(index -> upkeep.mirror(index, partition, index.name()));
-    tree(parent).indexes(parent).stream()
-        .filter(index -> tree(parent).twin(index, partition).isEmpty())
-        .forEach(index -> upkeep.mirror(index, partition, null));
+    PartitionIndexes parts = new PartitionIndexes(editor);
+    indexes.forEach(index -> parts.mirror(index, partition, index.name()));
+    tree(parent).indexes(parent).forEach(index -> parts.passTo(partition, index));
+    for (Item own : Indexes.of(partition, editor)) {
+      parts.requireEnforced(own);
+    }
     editor.noteRepartitioned(tree(parent).table());
   }
 
   void attach(Item parent, SchemaChange.Attach attach) {
     Item table = editor.relation(attach.partition());
     if (attach.bound() == null) {
-      requireTwins(parent, Editor.ofKind(table, Entry.Kind.INDEX));
+      new PartitionIndexes(editor).attach(Editor.ofKind(parent, Entry.Kind.INDEX), table);
       return;
     }
     requireDivided(parent, SqlState.INVALID_OBJECT_DEFINITION);
@@ -167,6 +169,7 @@ final class Partitions {
         table
             .rel()
             .withOptions(StatisticsTargets.renumbered(table, storedId::apply))
+            .succeeding(table.id())
             .withComments(
                 table.rel().comments().entrySet().stream()
                     .filter(each ->
@@ -192,23 +195,6 @@ final class Partitions {
     new ForeignKeys(editor).requireParents(tree.table(), editor.relation(attach.partition()));
     editor.drop(editor.get(rows.id()));
     noteRegrouped(tree.table());
-  }
-
-  /** A partition's index is attached as soon as its parent has the same. */
-  private void requireTwins(Item parent, Item index) {
-    Item partition = editor.get(Indexes.index(index).tableId());
-    if (partition.partition() == null
-        || tree(partition)
-            .alike(index, tree(partition).parent(partition))
-            .noneMatch(parent::equals)) {
-      throw new SqlException(
-          SqlState.INVALID_OBJECT_DEFINITION,
-          "cannot attach index \""
-              + index.name()
-              + "\" as a partition of index \""
-              + parent.name()
-              + '"');
-    }
   }
 
   private void requireAlike(Item table, PartitionTree tree) {
@@ -297,8 +283,9 @@ final class Partitions {
     tree.indexes(tree.table()).stream()
         .filter(index ->
             Indexes.index(index).kind() != StoredObject.IndexKind.PLAIN
+                && Indexes.index(index).isValid()
                 && tree.twin(index, partition).isEmpty())
-        .forEach(index -> new PartitionUpkeep(editor).mirror(index, partition, null));
+        .forEach(index -> new PartitionIndexes(editor).mirror(index, partition, null));
     List<Item> indexes = Indexes.of(partition, editor);
     indexes.forEach(editor::drop);
     editor.drop(partition);
@@ -309,6 +296,7 @@ final class Partitions {
             Entry.Kind.TABLE,
             partition
                 .rel()
+                .succeeding(partition.id())
                 .regrouped(editor.workspace().newId())
                 .with(
                     new Definition.Table(

@@ -381,8 +381,8 @@ final class TableDraft {
     if (primaryKey != null && primaryKey.name().equals(from)) {
       primaryKey = new Key(to, primaryKey.columnIds());
     }
-    uniqueKeys.replaceAll(
-        key -> key.name().equals(from) ? new Key(to, key.columnIds(), key.computed()) : key);
+    uniqueKeys.replaceAll(key ->
+        key.name().equals(from) ? new Key(to, key.columnIds(), key.computed(), key.reach()) : key);
     checks.replaceAll(check -> check.name().equals(from) ? check.withName(to) : check);
   }
 

@@ -53,7 +53,8 @@ record TypeChange(Map<List<String>, SqlType> before, NamedType.Declared newer) {
             .map(key ->
                 key.computed() == null
                     ? key
-                    : new Definition.Key(key.name(), key.columnIds(), of(key.computed())))
+                    : new Definition.Key(
+                        key.name(), key.columnIds(), of(key.computed()), key.reach()))
             .toList(),
         table.checks().stream().map(this::of).toList(),
         table.nextColumnId(),

@@ -78,6 +78,11 @@ public final class Names implements Namespace {
   }
 
   @Override
+  public long oidOf(Relation relation) {
+    return entries.oidOf(relation.id());
+  }
+
+  @Override
   public boolean isDivided(Relation partition) {
     Item item = entries.byId(partition.id());
     return item != null && item.partitioning() != null;

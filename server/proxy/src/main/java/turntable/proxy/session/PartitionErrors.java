@@ -49,7 +49,7 @@ final class PartitionErrors {
         tree.indexes(table).stream()
             .filter(index -> index.name().equals(key))
             .findFirst()
-            .flatMap(index -> tree.twin(index, leaf))
+            .flatMap(index -> tree.twin(index, leaf).or(() -> tree.alike(index, leaf).findFirst()))
             .map(Item::name)
             .orElse(key);
     fields.put('n', own);

@@ -208,6 +208,7 @@ final class SchemaCommands {
   private Answer stage(
       List<SqlType> types, Call call, LockMode tableMode, Function<Editor, String> change) {
     boolean alone = (call.last() || transaction.endsWithStatement()) && transaction.untouched();
+    transaction.thinOutStaged();
     for (int failures = 0; ; ) {
       Runnable undo = transaction.undoPoint();
       try {

@@ -38,7 +38,10 @@ final class SessionMemory {
     require();
   }
 
-  /** Every version of a definition is kept, for savepoints and for the commit. */
+  void freeStaged(long bytes) {
+    stagedBytes -= bytes;
+  }
+
   void chargeStaged(@Nullable Entry entry) {
     stagedBytes += BYTES_PER_RECORD + (entry == null ? 0 : entry.definition().length);
     require();

@@ -1,10 +1,14 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -19,6 +23,11 @@ import turntable.sql.schema.StoredObject;
 
 /** A transaction's changes to definitions, and how they look over the committed ones. */
 final class StagedDefinitions {
+  /** Holds the place of a change that is no longer needed. It requires nothing. */
+  private static final EntryChange SUPERSEDED = new EntryChange.RequireUnchanged(Long.MAX_VALUE);
+
+  private static final long SMALL_BYTES = 1 << 20;
+
   private final List<EntryChange> changes = new ArrayList<>();
 
   /** Keeps the transaction's own copy of the changes in step. */
@@ -32,6 +41,9 @@ final class StagedDefinitions {
 
   private @Nullable Entries overlayBase;
   private boolean overtaken;
+
+  /** What may yet be staged before superseded versions are looked for. */
+  private long allowance = SMALL_BYTES;
 
   /** The committed entries that the changes were last carried over to. */
   private Entries stagedOn = Entries.EMPTY;
@@ -68,8 +80,50 @@ final class StagedDefinitions {
   }
 
   void restage(UnaryOperator<EntryChange> renewed) {
-    changes.replaceAll(renewed);
-    restageWork.accept(renewed);
+    IdentityHashMap<EntryChange, EntryChange> done = new IdentityHashMap<>();
+    changes.replaceAll(change -> done.computeIfAbsent(change, renewed));
+    restageWork.accept(change -> done.computeIfAbsent(change, renewed));
+  }
+
+  boolean isWorthThinning() {
+    return allowance < 0;
+  }
+
+  /**
+   * Lets go of each version of a definition that neither the commit nor a savepoint needs. Those
+   * that give an entry its place or a new name stay. Returns their bytes.
+   *
+   * @param savepoints how many changes there were at each
+   */
+  long thinOut(Set<Integer> savepoints) {
+    Set<EntryChange> unneeded = Collections.newSetFromMap(new IdentityHashMap<>());
+    Map<Long, Entry.Name> names = new HashMap<>();
+    Map<Long, EntryChange> spare = new HashMap<>();
+    long bytes = 0;
+    long freed = 0;
+    for (int i = 0; i < changes.size(); i++) {
+      if (savepoints.contains(i)) {
+        spare = new HashMap<>();
+      }
+      Entry entry = Rebase.entryOf(changes.get(i));
+      if (entry != null) {
+        bytes += entry.definition().length;
+        EntryChange earlier = spare.remove(entry.id());
+        if (earlier != null) {
+          unneeded.add(earlier);
+          freed += requireNonNull(Rebase.entryOf(earlier)).definition().length;
+        }
+        if (entry.name().equals(names.put(entry.id(), entry.name()))
+            && changes.get(i) instanceof EntryChange.Replace) {
+          spare.put(entry.id(), changes.get(i));
+        }
+      }
+    }
+    if (!unneeded.isEmpty()) {
+      restage(change -> unneeded.contains(change) ? SUPERSEDED : change);
+    }
+    allowance = Math.max(SMALL_BYTES, bytes - freed);
+    return freed;
   }
 
   void add(EntryChange change, Entries committed) {
@@ -77,6 +131,8 @@ final class StagedDefinitions {
       stagedOn = committed;
     }
     changes.add(change);
+    Entry entry = Rebase.entryOf(change);
+    allowance -= entry == null ? 0 : entry.definition().length;
     if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
       alterations.computeIfAbsent(id, _ -> new ArrayList<>()).add(alteration);
     }
@@ -132,7 +188,8 @@ final class StagedDefinitions {
             .flatMap(change -> Stream.ofNullable(Rebase.entryOf(change)))
             .filter(entry -> entry.kind() == Entry.Kind.INDEX)
             .map(entry -> (StoredObject.Index) StoredObject.fromBytes(entry.definition()))
-            .filter(index -> index.kept() != null)
+            // One that partitions are still joining is built when the last has.
+            .filter(index -> index.kept() != null && index.reach() == null)
             .map(StoredObject.Index::tableId)
             .distinct()
             .toList();

@@ -2,10 +2,12 @@ package turntable.proxy.session;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -68,6 +70,7 @@ final class TransactionState {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final StagedDefinitions staged =
       new StagedDefinitions(renewed -> work().restage(renewed));
+  private long filling;
   private final List<Deferred> atCommit = new ArrayList<>();
   private final List<QualifiedName> truncated = new ArrayList<>();
   private final RelationsRead reads = new RelationsRead();
@@ -522,11 +525,25 @@ final class TransactionState {
     }
   }
 
-  /** The snapshot's entries with this transaction's changes; null if those are the newest. */
+  /** The entries that the catalogs show, with this transaction's changes; null for the newest. */
   @Nullable Entries olderEntries() {
-    return snapshot == null || snapshot.entries().equals(services.mirror().current())
-        ? null
-        : snapshot.entries().with(staged.changes());
+    Entries older =
+        snapshot == null || snapshot.entries().equals(services.mirror().current())
+            ? null
+            : snapshot.entries().with(staged.changes());
+    return filling == 0
+        ? older
+        : (older == null ? entries() : older).with(List.of(new EntryChange.Drop(filling, 0)));
+  }
+
+  /** Runs the query for a new table, whose snapshot is from before that was made. */
+  <T> T filling(Item table, Supplier<T> query) {
+    filling = table.id();
+    try {
+      return query.get();
+    } finally {
+      filling = 0;
+    }
   }
 
   Entries confirmedEntries() {
@@ -559,6 +576,14 @@ final class TransactionState {
     Entries committed = services.mirror().current();
     work().stage(change);
     staged.add(change, committed);
+  }
+
+  /** Between statements only, as it knows of no {@link #undoPoint}. */
+  void thinOutStaged() {
+    if (staged.isWorthThinning()) {
+      memory.freeStaged(
+          staged.thinOut(savepoints.stream().map(Savepoint::staged).collect(Collectors.toSet())));
+    }
   }
 
   List<Long> alterationsOf(long sequenceId) {
@@ -710,6 +735,9 @@ final class TransactionState {
   }
 
   private void completeChanges() {
+    if (!staged.isEmpty()) {
+      staged.thinOut(Set.of());
+    }
     List<Long> locked = work().heldExclusively();
     if (!locked.isEmpty() || !staged.isEmpty()) {
       ExclusiveCommits.recording(locked, staged.changes(), services).forEach(work()::stage);

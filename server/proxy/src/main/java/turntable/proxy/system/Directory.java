@@ -61,7 +61,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
   }
 
   @Nullable RelationInfo relation(long id) {
-    return id < Numbers.FIRST_STORED_ID ? layouts.find(id) : describe(entries.byId(id));
+    return id < Numbers.FIRST_STORED_ID ? layouts.find(id) : describe(entries.byOid(id));
   }
 
   /** Whether the name of a relation from older definitions now belongs to another. */

@@ -74,20 +74,38 @@ final class PartitionCatalogs {
     }
     PartitionTree tree = tree(table, directory);
     return relation.kind() == 'i'
-        ? tree.twin(requireNonNull(relation.item()), tree.parent(table)).map(Item::id).orElse(0L)
+        ? tree.attachedTo(requireNonNull(relation.item())).map(Item::id).orElse(0L)
         : bound.parentId();
   }
 
+  static boolean hasChildren(RelationInfo relation, Directory directory) {
+    if (!(directory.tableOf(relation).item() instanceof Item table)
+        || table.partitioning() == null) {
+      return false;
+    }
+    PartitionTree tree = tree(table, directory);
+    return tree.children(table).stream()
+        .anyMatch(child ->
+            relation.kind() != 'i'
+                || tree.twin(requireNonNull(relation.item()), child).isPresent());
+  }
+
   static List<Long> ancestors(long id, Directory directory) {
-    return directory.entries().byId(id) instanceof Item item
-            && directory.entries().isHere(item)
-            && (item.partition() != null || item.partitioning() != null)
-        ? tree(item, directory).ancestors(item).map(Item::id).toList()
-        : List.of();
+    if (!(directory.relation(id) instanceof RelationInfo relation)
+        || !(directory.tableOf(relation).item() instanceof Item table)
+        || (table.partitioning() == null && parent(relation, directory) == 0)) {
+      return List.of();
+    }
+    PartitionTree tree = tree(table, directory);
+    return (relation.kind() == 'i'
+            ? tree.lineage(requireNonNull(relation.item()))
+            : tree.ancestors(table))
+        .map(Item::id)
+        .toList();
   }
 
   static @Nullable String key(long id, Directory directory) {
-    return directory.entries().byId(id) instanceof Item item
+    return directory.entries().byOid(id) instanceof Item item
             && directory.entries().isHere(item)
             && item.partitioning() instanceof Partition.Key key
         ? tree(item, directory).key(item).stream()

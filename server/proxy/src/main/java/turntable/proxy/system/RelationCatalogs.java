@@ -145,12 +145,7 @@ final class RelationCatalogs {
         .with("relkind", PartitionCatalogs::kind)
         .with("relispartition", (r, directory) -> PartitionCatalogs.parent(r, directory) != 0)
         .with("relpartbound", PartitionCatalogs::bound)
-        .with(
-            "relhassubclass",
-            (r, directory) ->
-                r.item() instanceof Item item
-                    && item.partitioning() != null
-                    && !PartitionTree.of(item, directory.entries()).children(item).isEmpty())
+        .with("relhassubclass", PartitionCatalogs::hasChildren)
         .with("relnatts", r -> r.columns().size())
         .with("relchecks", r -> r.checks().size())
         .with("relhasrules", r -> r.kind() == 'v' || r.kind() == 'm')
@@ -206,7 +201,8 @@ final class RelationCatalogs {
         .with("indnkeyatts", r -> index(r).columnIds().size())
         .with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
         .with("indisprimary", r -> index(r).kind() == IndexKind.PRIMARY_KEY)
-        .constant("indimmediate indisvalid indisready indislive", true)
+        .constant("indimmediate indisready indislive", true)
+        .with("indisvalid", r -> index(r).isValid())
         .with("indkey", r -> longs(r.indexedIds()))
         .with(
             "indcollation",

@@ -56,6 +56,16 @@ final class RandomSchema {
                     + ++names
                     + " "
                     + pick.one("UNIQUE (id, %s)", "UNIQUE (%s)", "PRIMARY KEY (%s)")),
+        () ->
+            "CREATE %s INDEX i%d ON %s%s (id)"
+                .formatted(
+                    pick.one("", "UNIQUE", "UNIQUE"),
+                    ++names,
+                    pick.one("", "ONLY "),
+                    pick.relation("rp", "(relispartition OR relkind = 'p')")),
+        () ->
+            "ALTER INDEX %s ATTACH PARTITION %s"
+                .formatted(pick.relation("I"), pick.relation("iI", "relname LIKE 'i%'")),
         () -> table() + " PARTITION BY RANGE (id)",
         () ->
             "CREATE TABLE %s PARTITION OF %s FOR VALUES FROM %s"
