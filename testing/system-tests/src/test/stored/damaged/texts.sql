@@ -20,6 +20,12 @@ INSERT INTO sizes SELECT id, CASE id WHEN 1 THEN 2.5 ELSE 100 END FROM generate_
 CREATE INDEX ON sizes (pg_size_pretty(n));
 VACUUM sizes;
 
+CREATE TYPE digit AS ENUM ('1');
+CREATE SEQUENCE own;
+CREATE TABLE parted (k int, a int, b bigint) PARTITION BY LIST (k);
+CREATE TABLE part PARTITION OF parted DEFAULT;
+ALTER TABLE part ALTER a SET DEFAULT '1'::digit::text::int, ALTER b SET DEFAULT nextval('own');
+
 CREATE SCHEMA before;
 CREATE SEQUENCE before.shared;
 CREATE TABLE before.older AS SELECT 5 AS n;

@@ -222,7 +222,8 @@ public final class Entries {
 
   /** A table, view or sequence as a binder sees it. */
   public Relation asRelation(Item item) {
-    return new Relation(item.id(), schemaName(item), item.name(), item.rel().definition());
+    return new Relation(
+        item.id(), schemaName(item), item.name(), item.rel().definition(), item.oid());
   }
 
   /** The default of a column that takes its values from this sequence. */

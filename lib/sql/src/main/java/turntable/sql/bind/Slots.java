@@ -119,7 +119,7 @@ final class Slots {
         return null;
       }
       dependOn(relation);
-      return namespace.oidOf(relation);
+      return relation.oid();
     } catch (SqlException _) {
       return null;
     }
@@ -140,7 +140,11 @@ final class Slots {
   private @Nullable Relation findForView(String schema, String name) {
     for (Definition.Dependency seen : seenByView()) {
       if (seen.schema().equals(schema) && seen.name().equals(name)) {
-        return namespace.find(seen.presentSchema(), seen.presentName());
+        Relation named = namespace.find(seen.presentSchema(), seen.presentName());
+        // A transaction's own rename reaches another's new view only at the commit.
+        Relation same =
+            named != null && named.id() == seen.id() ? named : namespace.find(seen.id());
+        return same != null ? same : named;
       }
     }
     return null;

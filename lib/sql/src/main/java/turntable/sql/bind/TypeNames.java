@@ -90,12 +90,12 @@ final class TypeNames {
 
   private static @Nullable SqlType declared(String schema, String word, Namespace namespace) {
     if (namespace.findType(schema, word)
-        instanceof Relation(_, _, _, Definition.Type(SqlType type))) {
+        instanceof Relation(_, _, _, Definition.Type(SqlType type), long _)) {
       return type;
     }
     return word.startsWith("_")
             && namespace.findType(schema, word.substring(1))
-                instanceof Relation(_, _, _, Definition.Type(SqlType element))
+                instanceof Relation(_, _, _, Definition.Type(SqlType element), long _)
         ? element.asArray()
         : null;
   }

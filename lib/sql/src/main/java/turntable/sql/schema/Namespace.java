@@ -52,9 +52,9 @@ public interface Namespace {
     return this;
   }
 
-  /** The id that clients know a relation by. */
-  default long oidOf(Relation relation) {
-    return relation.id();
+  /** Finds a stored relation under whatever name it has. */
+  default @Nullable Relation find(long id) {
+    return null;
   }
 
   /** Whether a partition is itself partitioned. */

@@ -5,7 +5,12 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /** A named relation. Its id is never reused. */
-public record Relation(long id, String schema, String name, Definition definition) {
+public record Relation(long id, String schema, String name, Definition definition, long oid) {
+  /** {@code oid} is the id that clients know it by, which differs once it has been attached. */
+  public Relation(long id, String schema, String name, Definition definition) {
+    this(id, schema, name, definition, id);
+  }
+
   /** It has the one table whose keys are locks, and belongs to no database. */
   public static final String ADVISORY_SCHEMA = "pg_advisory";
 

@@ -101,6 +101,11 @@ public record StandInA(Resources resources) implements QueryEngine {
     }
 
     @Override
+    public @Nullable Relation find(long id) {
+      return relations.stream().filter(each -> each.id() == id).findFirst().orElse(null);
+    }
+
+    @Override
     public @Nullable Relation find(String schema, String name) {
       for (Relation relation : relations) {
         boolean inSchema =

@@ -15,6 +15,7 @@ import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.bind.StoredText;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.bind.ViewNeeds;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Parser;
@@ -88,11 +89,30 @@ public final class BareNames {
                   case Definition.Type(SqlType type) -> new Definition.Type(tied(type));
                   case Definition other -> other;
                 });
+    if (item.partition() != null) {
+      rel = rel.withTypeIds(withTypesInDefaults(rel));
+    }
     return item.partition() == null
             && rel.view() instanceof Definition.View view
             && MAY_NAME.matcher(view.query()).find()
         ? rel.withView(withNamed(view, home))
         : rel;
+  }
+
+  /** A partition did not list the types that only its own defaults name. */
+  private List<Long> withTypesInDefaults(Rel partition) {
+    return Stream.concat(
+            partition.typeIds().stream(),
+            requireNonNull(partition.view()).columns().stream()
+                .flatMap(column -> Stream.ofNullable(column.defaultExpression()))
+                .flatMap(text -> TypeMentions.in(Parser.parseExpression(text)).stream())
+                .flatMap(name ->
+                    Stream.ofNullable(entries.relation(requireNonNull(name.schema()), name.name())))
+                .filter(type -> type.kind() == Entry.Kind.TYPE)
+                .flatMap(type -> type.type().declared().stream())
+                .map(NamedType::entryId))
+        .distinct()
+        .toList();
   }
 
   private List<TableColumn> tied(List<TableColumn> columns, String home) {

@@ -21,7 +21,10 @@ import turntable.sql.schema.StoredObject;
  * on, and whoever changes that relation removes the claims that it has seen and commits only if
  * none is left.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class Claims {
+  private static final String PREFIX = "claim/";
+
   private Claims() {}
 
   static void make(Item dependent, Editor editor) {
@@ -63,6 +66,13 @@ public final class Claims {
         relyOnName(
             support.kind() == Entry.Kind.SCHEMA ? support : editor.entries().byId(support.parent()),
             editor);
+      }
+      if (support != null
+          && support.kind() == Entry.Kind.TYPE
+          && editor.entries().byName(name(id, dependent)) instanceof Item claim
+          && claim.entry().definedAt() == 0) {
+        // The earlier condition may have been carried over a change that this copy lacks.
+        editor.relyOn(support);
       }
       if (support != null
           && support.entry().name().space() == Entry.Space.RELATION
@@ -128,11 +138,19 @@ public final class Claims {
             Stream.of(new EntryChange.RequireNoChildren(relation.id())));
   }
 
+  /** The ids of the dependents whose claims on a relation are committed, and not yet settled. */
+  static Stream<Long> committedOn(Item relation, Entries entries) {
+    return entries
+        .recordsUnder(relation.id())
+        .filter(claim -> claim.entry().definedAt() != 0 && claim.name().startsWith(PREFIX))
+        .map(claim -> Long.valueOf(claim.name().substring(PREFIX.length())));
+  }
+
   private static EntryChange drop(Item claim) {
     return new EntryChange.Drop(claim.id(), EntryChange.Drop.IF_PRESENT);
   }
 
   private static Entry.Name name(long support, Item dependent) {
-    return new Entry.Name(Entry.Space.RECORD, support, "claim/" + dependent.id());
+    return new Entry.Name(Entry.Space.RECORD, support, PREFIX + dependent.id());
   }
 }

@@ -36,6 +36,7 @@ public final class Rebase {
   private final Entries then;
   private final Entries now;
   private final SchemaRenames renames;
+  private final TypeChanges types;
 
   /** {@code then} and {@code now} are committed entries, without the staged changes. */
   public Rebase(List<EntryChange> staged, Entries then, Entries now) {
@@ -47,9 +48,35 @@ public final class Rebase {
             Stream.ofNullable(
                 change instanceof EntryChange.RequireName required ? renamed(required) : null))
         .distinct()
-        .filter(schema -> !anyHasTypesOf(schema, staged))
         .forEach(schema -> names.put(get(then, schema.id()).name(), schema.name()));
     this.renames = new SchemaRenames(names);
+    this.types = typeChanges(staged);
+  }
+
+  private TypeChanges typeChanges(List<EntryChange> staged) {
+    boolean any =
+        staged.stream()
+            .anyMatch(change ->
+                change instanceof EntryChange.Require(long id, long expected)
+                    && isOvertaken(id, expected)
+                    && get(then, id).kind() == Entry.Kind.TYPE);
+    TypeChanges changes = any ? TypeChanges.between(then, now) : null;
+    // A label could stand under a cast to one of the transaction's own domains.
+    return changes == null
+            || (!changes.keepMeanings()
+                && staged.stream()
+                    .flatMap(change -> Stream.ofNullable(entryOf(change)))
+                    .anyMatch(entry -> entry.kind() == Entry.Kind.TYPE))
+        ? TypeChanges.NONE
+        : changes;
+  }
+
+  private boolean followsAny() {
+    return !renames.names().isEmpty() || !types.steps().isEmpty();
+  }
+
+  private StoredObject followed(StoredObject object) {
+    return types.applyTo(renames.applyTo(object));
   }
 
   /** Whether statements would see wrong definitions through the change, which can never commit. */
@@ -73,13 +100,6 @@ public final class Rebase {
         : null;
   }
 
-  private boolean anyHasTypesOf(Item schema, List<EntryChange> staged) {
-    return staged.stream()
-        .flatMap(change -> Stream.ofNullable(entryOf(change)))
-        .filter(entry -> entry.kind() != Entry.Kind.RECORD)
-        .anyMatch(entry -> SchemaRenames.needsTypesFollowed(objectOf(entry), schema.id(), then));
-  }
-
   public static @Nullable Entry entryOf(EntryChange change) {
     return change instanceof EntryChange.Create create
         ? create.entry()
@@ -89,7 +109,7 @@ public final class Rebase {
   public EntryChange of(EntryChange change) {
     try {
       return switch (change) {
-        case EntryChange.Create create when !renames.names().isEmpty() ->
+        case EntryChange.Create create when followsAny() ->
             new EntryChange.Create(followed(create.entry()), create.engine());
         case EntryChange.Replace(Entry entry, long expected) ->
             replace(followed(entry), expected, change);
@@ -97,10 +117,15 @@ public final class Rebase {
             new EntryChange.Drop(id, definedAtIfAlike(id));
         case EntryChange.Require(long id, long expected) when isOvertaken(id, expected) ->
             new EntryChange.Require(
-                id, isOnlyIndexed(id) ? get(now, id).entry().definedAt() : definedAtIfAlike(id));
+                id,
+                isOnlyIndexed(id) || isFollowedType(id)
+                    ? get(now, id).entry().definedAt()
+                    : definedAtIfAlike(id));
         case EntryChange.RequireName required
             when renamed(required) != null && renames.names().containsKey(required.name().name()) ->
             new EntryChange.RequireName(required.id(), get(now, required.id()).entry().name());
+        case EntryChange.RequireName(long id, var _) when isFollowedType(id) ->
+            new EntryChange.RequireName(id, get(now, id).entry().name());
         default -> change;
       };
     } catch (Conflict _) {
@@ -119,18 +144,18 @@ public final class Rebase {
   }
 
   private Entry followed(Entry entry) {
-    return renames.names().isEmpty() || entry.kind() == Entry.Kind.RECORD
+    return !followsAny() || entry.kind() == Entry.Kind.RECORD
         ? entry
-        : with(entry, entry.name(), entry.definedAt(), renames.applyTo(objectOf(entry)));
+        : with(entry, entry.name(), entry.definedAt(), followed(objectOf(entry)));
   }
 
   private EntryChange replace(Entry own, long expected, EntryChange staged) {
     if (!isOvertaken(own.id(), expected)) {
-      return renames.names().isEmpty() ? staged : new EntryChange.Replace(own, expected);
+      return followsAny() ? new EntryChange.Replace(own, expected) : staged;
     }
     Item base = get(then, own.id());
     Item theirs = get(now, own.id());
-    StoredObject original = renames.applyTo(base.object());
+    StoredObject original = followed(base.object());
     StoredObject mine = objectOf(own);
     StoredObject other = theirs.object();
     boolean slight =
@@ -160,6 +185,11 @@ public final class Rebase {
     return (Table) ((Rel) table).definition();
   }
 
+  private boolean isFollowedType(long id) {
+    return types.steps().stream().anyMatch(step -> step.newer().entryId() == id)
+        && TypeChanges.admitsAsMuch(get(then, id), get(now, id));
+  }
+
   /** What rests on a table does not mind new indexes. */
   private boolean isOnlyIndexed(long id) {
     Item before = get(then, id);
@@ -176,7 +206,7 @@ public final class Rebase {
     Item after = get(now, id);
     require(
         before.entry().name().equals(after.entry().name())
-            && essence(renames.applyTo(before.object())).equals(essence(after.object()))
+            && essence(followed(before.object())).equals(essence(after.object()))
             && hasNoNewDependent(id));
     return after.entry().definedAt();
   }

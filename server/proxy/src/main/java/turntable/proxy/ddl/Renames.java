@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.sql.parse.RelationLiterals;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
@@ -15,6 +17,11 @@ import turntable.sql.schema.StoredObject;
  * @param ofLiteral for a name with its schema in a default or a check
  */
 record Renames(UnaryOperator<Definition.Dependency> ofRead, UnaryOperator<String> ofLiteral) {
+  static Definition.Dependency asNow(Definition.Dependency read, Entries entries) {
+    Item now = entries.byId(read.id());
+    return now == null ? read : read.movedTo(entries.schemaName(now), now.name());
+  }
+
   StoredObject.Rel applyTo(StoredObject.Rel rel) {
     StoredObject.Rel changed = rel;
     if (rel.definition() instanceof Definition.Table table) {

@@ -29,12 +29,7 @@ public final class StrandedNames {
   public static StoredObject.Rel mended(Item item, StoredObject.Rel rel, Entries all) {
     Entries entries = all.in(requireNonNull(all.byId(item.parent())).parent());
     Item table = item.partition() == null ? item : PartitionTree.of(item, entries).table();
-    return new Renames(
-            read ->
-                entries.byId(read.id()) instanceof Item now
-                    ? read.movedTo(entries.schemaName(now), now.name())
-                    : read,
-            name -> meant(name, table, entries))
+    return new Renames(read -> Renames.asNow(read, entries), name -> meant(name, table, entries))
         .applyTo(rel);
   }
 

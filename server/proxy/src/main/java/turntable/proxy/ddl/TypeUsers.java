@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
@@ -107,16 +108,19 @@ final class TypeUsers {
         Editor.relationName(
             requireNonNull(editor.entries().schema(newer.schema())).id(), newer.name()),
         type.rel().with(new Definition.Type(newer.type())));
-    for (Item listed : of(type)) {
-      for (Item index : Indexes.of(listed, editor)) {
-        StoredObject followed = change.of(index.object());
-        if (listed.partition() == null && !followed.equals(index.object())) {
-          editor.replace(index, followed);
-        }
+    of(type).forEach(user -> follow(user, change::of));
+  }
+
+  /** Changes a user of a type, and its indexes. */
+  void follow(Item user, UnaryOperator<StoredObject> change) {
+    for (Item index : Indexes.of(user, editor)) {
+      StoredObject followed = change.apply(index.object());
+      if (user.partition() == null && !followed.equals(index.object())) {
+        editor.replace(index, followed);
       }
-      Item user = editor.get(listed.id());
-      editor.replace(user, change.of(user.object()));
     }
+    Item newest = editor.get(user.id());
+    editor.replace(newest, change.apply(newest.object()));
   }
 
   static boolean isMadeOf(SqlType type, Item declared) {

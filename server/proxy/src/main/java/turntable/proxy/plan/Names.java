@@ -63,7 +63,8 @@ public final class Names implements Namespace {
             item.id(),
             schema,
             name,
-            item.partition() == null ? item.rel().definition() : withKeys(item, schema));
+            item.partition() == null ? item.rel().definition() : withKeys(item, schema),
+            item.oid());
   }
 
   private Definition withKeys(Item partition, String schema) {
@@ -78,8 +79,9 @@ public final class Names implements Namespace {
   }
 
   @Override
-  public long oidOf(Relation relation) {
-    return entries.oidOf(relation.id());
+  public @Nullable Relation find(long id) {
+    Item item = entries.byId(id);
+    return item == null ? null : find(entries.schemaName(item), item.name());
   }
 
   @Override

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import turntable.catalog.api.Engine;
-import turntable.catalog.api.EntryChange;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -14,8 +13,8 @@ import turntable.proxy.ddl.DefinitionLock;
 import turntable.proxy.ddl.Drops;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Enums;
+import turntable.proxy.ddl.LateDependents;
 import turntable.proxy.ddl.SchemaChanges;
-import turntable.proxy.ddl.SchemaRenames;
 import turntable.proxy.ddl.TableLocks;
 import turntable.proxy.ddl.Vacuums;
 import turntable.proxy.dispatch.RerunException;
@@ -130,12 +129,8 @@ final class SchemaCommands {
       }
     }
     if (transaction.changesSchema()) {
+      followLateDependents();
       editAtCommit(editor -> new Enums(editor).releaseNewLabels());
-    }
-    for (EntryChange.RequireUnchangedUnder rename : transaction.renames()) {
-      Entries committed = RetryBudget.waitFor(session.services().mirror()::confirmed);
-      editAtCommit(
-          editor -> transaction.renew(rename, SchemaRenames.catchUp(rename, committed, editor)));
     }
     List<Long> indexed = transaction.newlyIndexed();
     transaction.commit();
@@ -148,6 +143,15 @@ final class SchemaCommands {
       }
     }
     awaitIndexes(indexed);
+  }
+
+  private void followLateDependents() {
+    Entries committed = RetryBudget.waitFor(session.services().mirror()::confirmed);
+    editAtCommit(editor -> {
+      int count = transaction.stagedChanges().size();
+      transaction.renew(
+          count, new LateDependents(transaction.stagedChanges(), committed, editor).catchUp());
+    });
   }
 
   private void dropAtCommit(long tableId) {

@@ -371,7 +371,7 @@ final class SessionWorkspace implements Workspace {
   public long fill(Item table, String query) {
     Planned read = planning.plan(Recipe.of(query, types));
     if (requireNonNull(read.plan()).needsProxy()) {
-      return fillFromHere(table, read);
+      return transaction.filling(table, () -> fillFromHere(table, read));
     }
 
     Planned insert =

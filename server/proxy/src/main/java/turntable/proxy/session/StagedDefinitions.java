@@ -23,9 +23,6 @@ import turntable.sql.schema.StoredObject;
 
 /** A transaction's changes to definitions, and how they look over the committed ones. */
 final class StagedDefinitions {
-  /** Holds the place of a change that is no longer needed. It requires nothing. */
-  private static final EntryChange SUPERSEDED = new EntryChange.RequireUnchanged(Long.MAX_VALUE);
-
   private static final long SMALL_BYTES = 1 << 20;
 
   private final List<EntryChange> changes = new ArrayList<>();
@@ -120,7 +117,7 @@ final class StagedDefinitions {
       }
     }
     if (!unneeded.isEmpty()) {
-      restage(change -> unneeded.contains(change) ? SUPERSEDED : change);
+      restage(change -> unneeded.contains(change) ? EntryChange.NOTHING : change);
     }
     allowance = Math.max(SMALL_BYTES, bytes - freed);
     return freed;

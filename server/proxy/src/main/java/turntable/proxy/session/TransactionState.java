@@ -1,7 +1,10 @@
 package turntable.proxy.session;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -419,16 +422,18 @@ final class TransactionState {
     return staged.over(services.mirror().current());
   }
 
-  /** The conditions of its renames of schemas. */
-  List<EntryChange.RequireUnchangedUnder> renames() {
-    return staged.changes().stream()
-        .filter(EntryChange.RequireUnchangedUnder.class::isInstance)
-        .map(EntryChange.RequireUnchangedUnder.class::cast)
-        .toList();
+  List<EntryChange> stagedChanges() {
+    return staged.changes();
   }
 
-  void renew(EntryChange condition, EntryChange renewed) {
-    staged.restage(change -> change.equals(condition) ? renewed : change);
+  /** Gives some of the first {@code count} staged changes others in their place. */
+  void renew(int count, Map<EntryChange, EntryChange> renewed) {
+    Set<EntryChange> first = Collections.newSetFromMap(new IdentityHashMap<>());
+    first.addAll(staged.changes().subList(0, count));
+    staged.restage(change ->
+        first.contains(change) && Rebase.entryOf(change) == null
+            ? renewed.getOrDefault(change, change)
+            : change);
   }
 
   Entries entriesAt(ReadPoint point) {

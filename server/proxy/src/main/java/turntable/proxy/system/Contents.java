@@ -189,8 +189,10 @@ final class Contents<R> {
       return (_, _) -> absent;
     }
     boolean yesOrNo = column.type().kind() == TypeKind.VARCHAR;
+    boolean ids = column.type().kind() == TypeKind.OID || column.type().kind() == TypeKind.REGCLASS;
     return (row, directory) ->
         switch (getter.get(row, directory)) {
+          case Long id when ids -> directory.entries().oidOf(id);
           case Integer number -> Long.valueOf(number);
           case Character letter -> letter.toString();
           case Boolean flag when yesOrNo -> flag ? "YES" : "NO";

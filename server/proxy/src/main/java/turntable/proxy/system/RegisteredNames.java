@@ -50,7 +50,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
   @Override
   public long oidOf(TypeKind kind, String name) {
     return switch (kind) {
-      case REGCLASS -> relation(name).id();
+      case REGCLASS -> directory.entries().oidOf(relation(name).id());
       case REGTYPE ->
           typeId(Parser.parseTypeName(name, directory.session().namespace().database()));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
@@ -109,7 +109,9 @@ record RegisteredNames(Directory directory) implements ObjectNames {
 
   @Override
   public List<Long> ancestors(long oid) {
-    return PartitionCatalogs.ancestors(oid, directory);
+    return PartitionCatalogs.ancestors(oid, directory).stream()
+        .map(directory.entries()::oidOf)
+        .toList();
   }
 
   /** A bare name needs no check, as the search path holds only schemas that the role may use. */

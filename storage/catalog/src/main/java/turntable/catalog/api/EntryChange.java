@@ -2,6 +2,9 @@ package turntable.catalog.api;
 
 /** A change to the entries. Each is rejected unless the entry is still as the sender saw it. */
 public sealed interface EntryChange {
+  /** Holds the place of a change that is no longer needed. */
+  EntryChange NOTHING = new RequireUnchanged(Long.MAX_VALUE);
+
   /**
    * The name must be free and its parent, unless 0, must exist. A table starts on {@code engine} at
    * epoch 1.

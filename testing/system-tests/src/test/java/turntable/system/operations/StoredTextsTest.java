@@ -10,6 +10,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.transactions.Client;
@@ -93,6 +95,12 @@ class StoredTextsTest {
     assertThat(client.run("INSERT INTO lost DEFAULT VALUES")).isEqualTo("error 42P01");
     client.must("ROLLBACK", "BEGIN", "ALTER TABLE lost ALTER id SET DEFAULT nextval('renamed')");
     assertThat(client.run("INSERT INTO lost DEFAULT VALUES RETURNING id")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TYPE digit", "SEQUENCE own"})
+  void aPartitionsDefaultKeepsWhatItNames(String object) {
+    assertThat(client.run("DROP " + object)).isEqualTo("error 2BP01");
   }
 
   @Test

@@ -84,14 +84,17 @@ class RenameRacesTest extends TwoClients {
     one.must("BEGIN", sql(VIEW));
     other.must("BEGIN", sql(RENAME));
     one.must("COMMIT");
-    assertThat(other.run("COMMIT")).isEqualTo("error 40001");
+    other.must("COMMIT");
+    assertThat(one.must("SELECT count(*) FROM v")).isEqualTo("0");
   }
 
   @Test
   void aCopyOfATypeIsNotStranded() {
     one.must(sql("CREATE TYPE @.e AS ENUM ('a')"), "BEGIN", sql("CREATE TABLE n (k @.e)"));
     other.must(sql(RENAME));
-    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    one.must("COMMIT");
+    assertThat(other.must("INSERT INTO n VALUES ('a') RETURNING pg_typeof(k)"))
+        .isEqualTo(sql("@_new.e"));
   }
 
   private String afterWaitingFor(String first, String second) {
