@@ -17,8 +17,13 @@ whose name has been given to another sequence cannot be told from one that means
 
 **Both now commit.** That `40001` came with no fault, as did one for a comment beside a grant, or two changes to one role's groups. A rename now waits for what is being made in the schema itself, as in
 PostgreSQL 15.20. For the rest, a transaction carries its staged changes over each commit that it hears of (`Rebase`): it puts a schema's new name into them, and merges an entry's parts. One that
-renames follows, at its commit, what others have made meanwhile (`SchemaRenames`). Tests: `cases/definitions-side-by-side.txt`, and `RenameRacesTest`, which now uses what was made where it had expected the refusal.
+renames follows, at its commit, what others have made meanwhile (`LateDependents`). Tests: `cases/definitions-side-by-side.txt`, and `RenameRacesTest`, which now uses what was made where it had expected the refusal.
 
-**Open.** Three forms keep the `40001`, which a retry cures. A table holds a copy of each type that it uses, and its staged rows are laid out under that, so the merge leaves types alone. It at least refuses the
-next statement, which used to miss a new label and give `22P02`. And if the renamer has given the old name to another schema, its own statements may have taken one object for the other, which no rewriting at the commit can undo.
-And a rename redefines the schema's views and partitioned tables, so a later view of one leaves a claim that the rename has already said is not there.
+**Types too.** `Rebase` puts a changed type into what is staged, and `LateDependents` does so for what others have committed (`TypeChanges`). A view finds what it reads by id, so two schemas can
+trade names beside it. The cost is one more look at the newest definitions before a commit that changes any.
+
+**Open.** `rename-beside-definition`: three forms keep the `40001`, which a retry cures, because carrying the change over would store what is wrong. A domain that gains a check has not seen the other's rows, and PostgreSQL
+commits them although they break it. A transaction that has renamed a label or changed a domain may have written to the other's new table under that table's older copy. And a default has no ids, so if
+the renamer has given the old name to another schema, its own statements may have drawn from the wrong sequence.
+
+Found by: the tester of schemas.

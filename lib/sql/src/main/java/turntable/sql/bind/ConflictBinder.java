@@ -117,7 +117,14 @@ final class ConflictBinder {
               .filter(key -> key.name().equals(name) && key.computed() == null)
               .findFirst();
       if (named.isPresent()) {
-        return named.get().columnIds();
+        List<Integer> arbiter = new ArrayList<>(named.get().columnIds());
+        for (int place = 0; place < table.uniqueKeys().size(); place++) {
+          Definition.Key key = table.uniqueKeys().get(place);
+          if (key.reach() != null && named.get().index().equals(target.indexOf(key) instanceof Definition.Index own ? own.including(List.of()) : null)) {
+            arbiter.add(~place);
+          }
+        }
+        return arbiter;
       }
       throw table.checks().stream().anyMatch(check -> check.name().equals(name))
           ? new SqlException(
@@ -171,7 +178,7 @@ final class ConflictBinder {
             : RowExpression.overPlaces(clause.predicate(), true, target.aliased());
     Definition.Table table = target.table();
     for (int place = 0; place < table.uniqueKeys().size(); place++) {
-      Definition.Index index = table.uniqueKeys().get(place).computed();
+      Definition.Index index = target.indexOf(table.uniqueKeys().get(place));
       if (index != null) {
         String where = index.where();
         Set<Integer> itsIds = new HashSet<>();
