@@ -8,7 +8,7 @@ were matched by place alone, and `pg_depend` binds every older view and check. B
 reads by it missed rows.
 
 **Fix.** Such a key holds no row in storage, and the binder refuses inserts and updates, naming the index, until it is dropped. An older view keeps one column
-for each record. Any view whose query has another number of columns is refused. The catalogs list what they cannot bind without its columns. An index that calls
+for each record, and does not see the column that `turntable.routes` has gained, which a second tester found. Any view whose query has another number of columns is refused. The catalogs list what they cannot bind without its columns. An index that calls
 a function has a new fingerprint. A partition is given the types that its own defaults name, which kept no `DROP TYPE` off. The refused forms stay refused in views and checks, since they gave wrong answers.
 
 **Cost.** Indexes that call a function, operators and casts included, are built again after the upgrade; until then reads scan.

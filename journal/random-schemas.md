@@ -2,7 +2,7 @@
 
 `RandomSchemasTest` plays seeded scripts of 80 changes and writes beside PostgreSQL. On bb3bc28b, 20 of the first 24 scripts fail.
 
-It found [two faults of indexes and one of identities](bug-small-combinations.md), and [a foreign key](bug-partition-gaps.md) whose dump did not restore.
+It found [two faults of indexes and one of identities](bug-small-combinations.md), and [a foreign key](bug-domain-over-enum.md) whose dump did not restore.
 
 Three things that it first compared are not fixed by SQL, or fail in PostgreSQL too:
 

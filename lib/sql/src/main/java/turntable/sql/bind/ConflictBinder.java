@@ -120,7 +120,8 @@ final class ConflictBinder {
         List<Integer> arbiter = new ArrayList<>(named.get().columnIds());
         for (int place = 0; place < table.uniqueKeys().size(); place++) {
           Definition.Key key = table.uniqueKeys().get(place);
-          if (key.reach() != null && named.get().index().equals(target.indexOf(key) instanceof Definition.Index own ? own.including(List.of()) : null)) {
+          Definition.Index own = key.reach() == null ? null : target.indexOf(key);
+          if (own != null && own.including(List.of()).equals(named.get().index())) {
             arbiter.add(~place);
           }
         }

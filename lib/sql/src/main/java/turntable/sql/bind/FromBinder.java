@@ -146,7 +146,13 @@ final class FromBinder {
         withId.add(binding.assignment("tableoid", new Expr.Constant(relation.id(), SqlType.OID)));
         yield rows(
             new Plan.Project(Slots.scan(slot, columns), withId),
-            Range.ofRelation(relation, table.alias(), Field.of(columns))
+            Range.ofRelation(
+                    relation,
+                    table.alias(),
+                    Field.of(columns).stream()
+                        .filter(
+                            field -> !binding.slots().inOlderView() || !isNewer(relation, field))
+                        .toList())
                 .hiding(new Field("tableoid", new Expr.Reference(withId.getLast().column()))),
             false,
             scope);
@@ -191,6 +197,13 @@ final class FromBinder {
             scope);
       }
     };
+  }
+
+  /** The column of a system view that a star in an older view does not stand for. */
+  private static boolean isNewer(Relation system, Field column) {
+    return system.schema().equals("turntable")
+        && system.name().equals("routes")
+        && column.name().equals("merge_increments");
   }
 
   static Plan viewQuery(Relation view, Binding binding) {

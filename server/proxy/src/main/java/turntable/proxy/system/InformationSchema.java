@@ -228,7 +228,10 @@ final class InformationSchema {
                 c.columnsUsed(directory).stream()
                     .map(id -> new UsedColumn(table, id, table.schema().name(), c.name()))),
         entries
-            .foreignKeysTo(PartitionTree.of(requireNonNull(table.item()), entries).table().id())
+            .foreignKeysTo(
+                table.item() == null
+                    ? table.id()
+                    : PartitionTree.of(table.item(), entries).table().id())
             .map(key -> Link.of(key, entries).child().table())
             .distinct()
             .flatMap(child -> new PartitionTree(entries, child).members())

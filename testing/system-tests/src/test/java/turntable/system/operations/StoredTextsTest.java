@@ -68,6 +68,12 @@ class StoredTextsTest {
   }
 
   @Test
+  void aStarLeavesOutWhatASystemViewHasGained() {
+    assertThat(client.run("SELECT engine, fee FROM routed WHERE table_name = 'pay'"))
+        .isEqualTo("a|7");
+  }
+
+  @Test
   void anIndexHoldsWhatItsFunctionNowGives() {
     assertThat(client.run("SELECT id FROM sizes WHERE pg_size_pretty(n) = '2.50 bytes'"))
         .isEqualTo("1");

@@ -93,8 +93,8 @@ class RenameRacesTest extends TwoClients {
     one.must(sql("CREATE TYPE @.e AS ENUM ('a')"), "BEGIN", sql("CREATE TABLE n (k @.e)"));
     other.must(sql(RENAME));
     one.must("COMMIT");
-    assertThat(other.must("INSERT INTO n VALUES ('a') RETURNING pg_typeof(k)"))
-        .isEqualTo(sql("@_new.e"));
+    assertThat(other.must(sql("INSERT INTO n VALUES ('a'::@_new.e) RETURNING k"))).isEqualTo("a");
+    assertThat(other.must("SELECT pg_typeof(k)::text FROM n")).isEqualTo(sql("@_new.e"));
   }
 
   private String afterWaitingFor(String first, String second) {
