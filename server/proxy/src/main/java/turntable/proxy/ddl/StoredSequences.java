@@ -211,7 +211,6 @@ public final class StoredSequences {
     SequenceRef sequence = ((Sequence) item.rel().definition()).ref(item.id(), item.name());
     long value = editor.workspace().session().sequences().alter(sequence, options, restart).last();
     editor.workspace().requireUnchanged(item);
-    forgetValues(item);
     if (value < options.min() || value > options.max()) {
       throw invalid(
           "RESTART value ("
@@ -222,6 +221,7 @@ public final class StoredSequences {
               + options.max()
               + ")");
     }
+    forgetValues(item);
   }
 
   /** As in PostgreSQL, ALTER SEQUENCE costs its own session's cache, even if it is undone. */
