@@ -14,6 +14,7 @@ INSERT INTO fee VALUES (7);
 CREATE VIEW whole AS SELECT * FROM unnest(ARRAY(SELECT pay FROM pay)) r, fee;
 CREATE VIEW numbered AS SELECT n, 'fee'::regclass::text FROM unnest(ARRAY(SELECT pay FROM public.pay)) WITH ORDINALITY r (x, n);
 CREATE VIEW routed AS SELECT r.*, fee FROM turntable.routes r, fee;
+CREATE VIEW bare AS SELECT r::text FROM unnest(ARRAY[ROW(1, 2)]) r;
 CREATE MATERIALIZED VIEW fees AS SELECT fee FROM whole;
 
 CREATE TABLE sizes (id int PRIMARY KEY, n numeric(6, 2));

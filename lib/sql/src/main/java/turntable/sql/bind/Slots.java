@@ -199,11 +199,11 @@ final class Slots {
     return !openViews.isEmpty();
   }
 
-  /** Whether the text at hand is that of a stored view from before needs were recorded. */
+  /** Whether the text at hand may be that of a stored view from before needs were recorded. */
   boolean inOlderView() {
     return inView()
-        && openViews.getLast().id() != 0
-        && seenByView().stream().anyMatch(read -> read.needs() == null);
+        && openViews.getLast().id() >= ObjectIds.FIRST_STORED
+        && (seenByView().isEmpty() || seenByView().stream().anyMatch(read -> read.needs() == null));
   }
 
   /** The relation that the statement reads, and whose row type this is. */

@@ -74,6 +74,11 @@ class StoredTextsTest {
   }
 
   @Test
+  void aViewThatReadsNothingKeepsItsRecords() {
+    assertThat(client.run("TABLE bare")).isEqualTo("(1,2)");
+  }
+
+  @Test
   void anIndexHoldsWhatItsFunctionNowGives() {
     assertThat(client.run("SELECT id FROM sizes WHERE pg_size_pretty(n) = '2.50 bytes'"))
         .isEqualTo("1");
