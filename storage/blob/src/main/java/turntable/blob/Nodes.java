@@ -19,6 +19,7 @@ import turntable.catalog.api.Member;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
+import turntable.net.RpcException;
 import turntable.net.Transport;
 
 /** Calls blob nodes by name, and remembers which have been slow. It guides progress only. */
@@ -32,6 +33,7 @@ final class Nodes {
   private final Catalog catalog;
   private final Map<String, Deadline> suspects = new ConcurrentHashMap<>();
   private final Map<String, Address> outsiders = new ConcurrentHashMap<>();
+  private final Map<Address, String> lastAt = new ConcurrentHashMap<>();
   private volatile Alive alive = new Alive(new Fleet(-1, List.of()), Map.of());
 
   private record Alive(Fleet fleet, Map<String, Address> addresses) {}
@@ -43,7 +45,12 @@ final class Nodes {
 
   <Q, R> CompletableFuture<R> call(
       Placement placement, String node, Method<Q, R> method, Q request, Deadline deadline) {
-    return transport.call(addressOf(placement, node), method, request, deadline);
+    Address address = addressOf(placement, node);
+    // One disk must not count as two, where a new node has a dead one's address.
+    return alive().containsKey(node) || node.equals(lastAt.getOrDefault(address, node))
+        ? transport.call(address, method, request, deadline)
+        : CompletableFuture.failedFuture(
+            new RpcException(RpcException.Reason.NOT_SENT, "another node has the address of " + node));
   }
 
   Address addressOf(Placement placement, String node) {
@@ -129,6 +136,7 @@ final class Nodes {
               fleet,
               fleet.withRole(Member.Role.BLOB).stream()
                   .collect(Collectors.toMap(Member::name, Member::address, (_, later) -> later)));
+      known.addresses().forEach((name, address) -> lastAt.put(address, name));
       alive = known;
     }
     return known.addresses();

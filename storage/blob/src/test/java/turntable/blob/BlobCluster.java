@@ -45,7 +45,11 @@ final class BlobCluster implements AutoCloseable {
   }
 
   void start(String name, long reserveBytes) {
-    Network network = Network.listen(new Address("127.0.0.1", 0), SECRET);
+    start(name, reserveBytes, new Address("127.0.0.1", 0));
+  }
+
+  void start(String name, long reserveBytes, Address address) {
+    Network network = Network.listen(address, SECRET);
     running.put(
         name,
         new Running(

@@ -1,7 +1,9 @@
 package turntable.blob;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import turntable.net.Address;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -56,6 +58,18 @@ final class ReplacingNodesTest {
       assertThat(entry.replace(entry.require(), recovered)).isTrue();
       cluster.settle();
       assertThat(old.names()).allSatisfy(name -> assertThat(cluster.files(name)).hasSize(FILES));
+    }
+  }
+
+  @Test
+  void aNodeAtADeadOnesAddressDoesNotAnswerForIt() {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      Address freed = cluster.placement().node("b2").orElseThrow().address();
+      cluster.stop("b2");
+      cluster.start("b3", 0, freed);
+      cluster.stop("b1");
+      assertThatThrownBy(() -> cluster.store.put("tables/0", new byte[1]))
+          .hasMessageContaining("too few blob nodes answered");
     }
   }
 
