@@ -50,7 +50,8 @@ final class Nodes {
     return alive().containsKey(node) || node.equals(lastAt.getOrDefault(address, node))
         ? transport.call(address, method, request, deadline)
         : CompletableFuture.failedFuture(
-            new RpcException(RpcException.Reason.NOT_SENT, "another node has the address of " + node));
+            new RpcException(
+                RpcException.Reason.NOT_SENT, "another node has the address of " + node));
   }
 
   Address addressOf(Placement placement, String node) {

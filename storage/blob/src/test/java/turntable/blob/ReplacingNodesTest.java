@@ -3,7 +3,6 @@ package turntable.blob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import turntable.net.Address;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.api.Catalog;
+import turntable.net.Address;
 
 /** Once a node is said to be refilled or removed, the next disk may go. */
 @Timeout(60)

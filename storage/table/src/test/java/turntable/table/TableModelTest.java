@@ -20,6 +20,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.kernel.Restriction;
@@ -33,6 +35,7 @@ import turntable.table.upkeep.TableCheck;
 import turntable.table.upkeep.TableCleanUp;
 
 /** Random histories of one table, checked against a sorted map. */
+@Execution(ExecutionMode.CONCURRENT)
 class TableModelTest {
   private static final Comparator<List<Object>> KEY_ORDER =
       Comparator.<List<Object>, Long>comparing(key -> (Long) key.get(0))

@@ -12,6 +12,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -64,11 +67,19 @@ class CasesTest {
   void sessionsSeeWhatTheyWouldInPostgres(Case played) throws Exception {
     assumeTrue(postgres.minorVersion() >= played.leastMinor(), "the oracle is too old");
     String database = "case_" + ++databases;
-    List<String> expected = play(postgres, database, played);
+    List<String> expected;
+    Future<List<String>> seenOnA;
+    Future<List<String>> seenOnB;
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      seenOnA = threads.submit(() -> play(onA, database, played));
+      seenOnB = threads.submit(() -> play(onB, database, played));
+      expected = play(postgres, database, played);
+    }
     if (Boolean.getBoolean("show")) {
       System.out.println("== " + played.name() + "\n" + String.join("\n", expected));
     }
-    Throwable failure = catchThrowable(() -> compare(database, played, expected));
+    Throwable failure =
+        catchThrowable(() -> compare(List.of(seenOnA.get(), seenOnB.get()), expected));
     if (played.openBug() == null) {
       if (failure != null) {
         throw new AssertionError(played.name() + ": " + failure.getMessage(), failure);
@@ -82,16 +93,14 @@ class CasesTest {
     abort("known issue " + played.openBug() + ": " + failure.getMessage());
   }
 
-  private static void compare(String database, Case played, List<String> expected)
-      throws Exception {
+  private static void compare(List<List<String>> onEngines, List<String> expected) {
     List<String> differences = new ArrayList<>();
-    for (Server cluster : List.of(onA, onB)) {
-      List<String> seen = play(cluster, database, played);
+    for (int engine = 0; engine < onEngines.size(); engine++) {
+      List<String> seen = onEngines.get(engine);
+      String name = engine == 0 ? "A  " : "B  ";
       IntStream.range(0, seen.size())
           .filter(i -> !seen.get(i).equals(expected.get(i)))
-          .mapToObj(i ->
-              "\n  on %s %s\n  oracle %s"
-                  .formatted(cluster == onA ? "A  " : "B  ", seen.get(i), expected.get(i)))
+          .mapToObj(i -> "\n  on %s %s\n  oracle %s".formatted(name, seen.get(i), expected.get(i)))
           .forEach(differences::add);
     }
     if (!differences.isEmpty()) {

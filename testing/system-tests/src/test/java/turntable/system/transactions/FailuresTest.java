@@ -96,13 +96,28 @@ class FailuresTest extends TappedCluster {
   }
 
   @Test
-  void aWriteFrozenAcrossAFlipIsFencedAndRunOnceOnTheNewOwner() {
+  void aWriteFrozenOnItsWayAcrossAFlipIsRunOnceOnTheNewOwner() {
     Tap.Trap frozen = tap("proxy-1").holdRequest(requestOf(Request.Write.class));
     CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v");
     frozen.awaitSprung();
     two.must("ALTER TABLE t SET ENGINE b");
-    long fencedBefore = fenced();
     frozen.open();
+    assertThat(write.join()).isEqualTo("1");
+    assertThat(history()).isEqualTo("route|b|2, update|b|2");
+  }
+
+  /** An owner that has heard of the flip sends nothing, so this one is frozen as it commits. */
+  @Test
+  void aWriteFrozenAcrossAFlipIsFencedAndRunOnceOnTheNewOwner() {
+    List<Tap.Trap> frozen =
+        ENGINE_A.stream()
+            .map(node -> tap(node).holdRequest(sent -> sent.toString().contains("Part[")))
+            .toList();
+    CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v");
+    CompletableFuture.anyOf(frozen.getFirst().sprung(), frozen.getLast().sprung()).join();
+    two.must("ALTER TABLE t SET ENGINE b");
+    long fencedBefore = fenced();
+    frozen.forEach(Tap.Trap::open);
     assertThat(write.join()).isEqualTo("1");
     assertThat(fenced()).isEqualTo(fencedBefore + 1);
     assertThat(history()).isEqualTo("route|b|2, update|b|2");
