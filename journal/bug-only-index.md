@@ -11,6 +11,6 @@ A partition's rows are checked as it joins, and no statement waits for the build
 
 **Test.** `cases/partition-indexes.txt`. `RandomSchemasTest` now makes and attaches such indexes.
 
-**Open.** `only-primary-key`: a primary key still holds for all partitions at once.
+**Open.** `only-primary-key`: a primary key still holds for all partitions at once, since the table's files are sorted by it.
 
 Found by: a developer.

@@ -19,11 +19,14 @@ whose name has been given to another sequence cannot be told from one that means
 PostgreSQL 15.20. For the rest, a transaction carries its staged changes over each commit that it hears of (`Rebase`): it puts a schema's new name into them, and merges an entry's parts. One that
 renames follows, at its commit, what others have made meanwhile (`LateDependents`). Tests: `cases/definitions-side-by-side.txt`, and `RenameRacesTest`, which now uses what was made where it had expected the refusal.
 
-**Types too.** `Rebase` puts a changed type into what is staged, and `LateDependents` does so for what others have committed (`TypeChanges`). A view finds what it reads by id, so two schemas can
+**Types too.** `Rebase` puts a changed type into what is staged, and `LateDependents` gives new labels to what others have committed (`TypeChanges`). A view finds what it reads by id, so two schemas can
 trade names beside it. The cost is one more look at the newest definitions before a commit that changes any.
 
+**A try that failed.** `LateDependents` at first also passed on a type's new name. A tester showed that the renamer's own statements had by then read the other's new default by the old name, which
+could be another type's, and stored a wrong value; and that partitions' indexes kept the old name. That is undone. Tests: two in `RenameRacesTest`.
+
 **Open.** `rename-beside-definition`: three forms keep the `40001`, which a retry cures, because carrying the change over would store what is wrong. A domain that gains a check has not seen the other's rows, and PostgreSQL
-commits them although they break it. A transaction that has renamed a label or changed a domain may have written to the other's new table under that table's older copy. And a default has no ids, so if
+commits them although they break it. A transaction that has renamed a type, its schema or a label, or changed a domain, may have written to the other's new table under that table's older copy. And a default has no ids, so if
 the renamer has given the old name to another schema, its own statements may have drawn from the wrong sequence.
 
 Found by: the tester of schemas.

@@ -12,13 +12,15 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /**
- * Before a commit, gives the transaction's renamed schemas and changed types to what others have
- * made of them meanwhile. Where that is in doubt it does nothing, and the catalog refuses the
- * commit.
+ * Before a commit, gives the transaction's renamed schemas and new labels to what others have made
+ * of them meanwhile. Where that is in doubt it does nothing, and the catalog refuses the commit.
  */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class LateDependents {
@@ -93,6 +95,27 @@ public final class LateDependents {
         item.access().owner());
   }
 
+  /**
+   * Whether it is an enum that has at no time had another name, or other labels but new ones. Its
+   * own statements may have used a late user, whose texts and copies know only the committed form.
+   */
+  private boolean hasOnlyGrown(Item type) {
+    return committed.byId(type.id()) instanceof Item was
+        && was.type().named() instanceof NamedType.Enumeration old
+        && stagedEntries()
+            .filter(entry -> entry.id() == type.id())
+            .allMatch(entry ->
+                StoredObject.fromBytes(entry.definition()) instanceof StoredObject.Rel rel
+                    && rel.definition() instanceof Definition.Type(SqlType version)
+                    && version.named() instanceof NamedType.Enumeration now
+                    && now.with(old.labels()).equals(old)
+                    && TypeChanges.keepsLabels(old, now));
+  }
+
+  private Stream<Entry> stagedEntries() {
+    return staged.stream().flatMap(change -> Stream.ofNullable(Rebase.entryOf(change)));
+  }
+
   /** Says whether all that has claimed these may stay. */
   private boolean followTypes(List<Item> claimed) {
     List<Item> users =
@@ -104,7 +127,9 @@ public final class LateDependents {
             .toList();
     TypeChanges changes = users.isEmpty() ? TypeChanges.NONE : TypeChanges.between(committed, own);
     if (changes == null
-        || !changes.keepMeanings()
+        || !claimed.stream()
+            .filter(item -> item.kind() == Entry.Kind.TYPE)
+            .allMatch(this::hasOnlyGrown)
         || !users.stream().allMatch(user -> user.equals(committed.byId(user.id())))) {
       return false;
     }
@@ -135,7 +160,11 @@ public final class LateDependents {
             .toList();
     SchemaRenames rename = new SchemaRenames(Map.of(oldName, schema.name()));
     // A default has no id, so its own statements may have taken one object for another.
-    boolean reused = entries.schema(oldName) != null;
+    boolean reused =
+        entries.schema(oldName) != null
+            || stagedEntries()
+                .anyMatch(entry ->
+                    entry.id() != schema.id() && entry.name().equals(entries.schemaEntry(oldName)));
     for (Item item : late) {
       boolean named =
           item.namedRelations().stream().anyMatch(name -> !rename.inLiteral(name).equals(name));

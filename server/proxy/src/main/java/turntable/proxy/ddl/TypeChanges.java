@@ -75,6 +75,13 @@ record TypeChanges(List<TypeChange> steps) {
         || ((was.notNull() || !now.notNull()) && was.checks().containsAll(now.checks()));
   }
 
+  static boolean keepsLabels(NamedType.Enumeration older, NamedType.Enumeration newer) {
+    return older.labels().stream()
+        .allMatch(label ->
+            newer.find(label.text()) instanceof NamedType.Label same
+                && same.rank() == label.rank());
+  }
+
   /** Whether a statement did the same under the older copies as it would under the newer. */
   boolean keepMeanings() {
     return steps.stream()
@@ -87,10 +94,7 @@ record TypeChanges(List<TypeChange> steps) {
                   .orElseThrow();
           return (was instanceof NamedType.Enumeration labels
                   && step.newer() instanceof NamedType.Enumeration now)
-              ? labels.labels().stream()
-                  .allMatch(label ->
-                      now.find(label.text()) instanceof NamedType.Label same
-                          && same.rank() == label.rank())
+              ? keepsLabels(labels, now)
               : was.at(step.newer().schema(), step.newer().name()).equals(step.newer());
         });
   }

@@ -97,6 +97,29 @@ class RenameRacesTest extends TwoClients {
     assertThat(other.must("SELECT pg_typeof(k)::text FROM n")).isEqualTo(sql("@_new.e"));
   }
 
+  @Test
+  void aRenamerStoresNothingThroughAnothersNewDefault() {
+    one.must(
+        sql("CREATE DOMAIN @.d AS numeric(10, 2)"),
+        "BEGIN",
+        sql("ALTER DOMAIN @.d RENAME TO old; CREATE DOMAIN @.d AS numeric(10, 0)"));
+    other.must(sql("CREATE TABLE n (x numeric DEFAULT 1.55::@.d)"));
+    one.must("INSERT INTO n DEFAULT VALUES");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(other.must("SELECT count(*) FROM n")).isEqualTo("0");
+  }
+
+  @Test
+  void aPartitionsIndexKeepsNoOldNameOfAType() {
+    one.must(sql("CREATE TYPE @.e AS ENUM ('a')"), "BEGIN", sql(RENAME));
+    other.must(
+        sql("CREATE TABLE n (m int, k @.e) PARTITION BY LIST (m)"),
+        "CREATE TABLE n1 PARTITION OF n DEFAULT",
+        "CREATE UNIQUE INDEX ON n (m) WHERE k = 'a'");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    one.must(sql(RENAME), "ALTER TABLE n DETACH PARTITION n1");
+  }
+
   private String afterWaitingFor(String first, String second) {
     one.must("BEGIN", sql(first));
     CompletableFuture<String> answer = other.start(sql(second));
