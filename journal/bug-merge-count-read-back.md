@@ -6,6 +6,8 @@
 
 **Fix.** A writer commits by itself only if its rows show its count. Otherwise the proxy commits, with the answer in hand.
 
+An independent try found that returned rows could come in another order, as when an update shifts keys. So their order must show too.
+
 **Cost.** Such a statement takes two more round trips.
 
 **Test.** `LostAnswerTest`, which got `1 rows` before.

@@ -7,8 +7,8 @@ Also, a child with no parent waited for a later child's parent before it failed.
 
 **Fix.** A statement for several parents does not wait (`NOWAIT`). If one is locked, the keys are halved until it is alone. The answer to its wait is final, and later keys get a new snapshot, as in PostgreSQL.
 
-**Cost.** Up to 26 more statements for each parent that has to be waited for.
+**Cost.** Up to 50 more statements for each parent that has to be waited for. A `lock_timeout` on the parents' table can be waited out twice.
 
-**Test.** Three cases about parents at the end of `cases/rechecks.txt`. All failed before.
+**Test.** The cases about parents at the end of `cases/rechecks.txt`. The first three failed before.
 
 Found by: a developer, with a search against PostgreSQL.

@@ -65,14 +65,11 @@ final class ProposalLocks {
   }
 
   /**
-   * The row that a write finds for one that its subquery has locked. Null if that has a new key,
+   * The row that a write finds in its snapshot for one that its subquery has locked. Null if that has a new key,
    * which the snapshot lacks.
    */
   @Nullable Row foundAs(Proposal locked) {
-    if (moved.contains(locked.id())) {
-      return null;
-    }
-    return isStale(locked) ? stale.get(locked.id()) : locked.oldKey().findIn(run.view().own());
+    return moved.contains(locked.id()) ? null : locked.oldKey().findIn(run.view().own());
   }
 
   /** The subquery takes its own locks first. The write then waits for those that it needs. */

@@ -24,6 +24,7 @@ public final class RowWrite {
   private final Layout layout;
   private final LockedRows rows;
   private final List<@Nullable Object[]> changed = new ArrayList<>();
+  private final List<Long> ids = new ArrayList<>();
   private final Set<Long> done = new HashSet<>();
 
   /** The lock that stays on a row that an insert has met. */
@@ -95,6 +96,11 @@ public final class RowWrite {
     return changed;
   }
 
+  /** Of the rows that it has written, in that order. */
+  List<Long> ids() {
+    return ids;
+  }
+
   int count() {
     return changed.size();
   }
@@ -114,6 +120,7 @@ public final class RowWrite {
       rows.update(proposal.oldKey(), proposal.toRow(proposal.id(), run.stamp(), layout));
     }
     changed.add(proposal.changed());
+    ids.add(proposal.id());
   }
 
   private void insert(Proposal proposal) {
@@ -121,6 +128,7 @@ public final class RowWrite {
     Program.OnConflict<PlannedQuery> onConflict = run.program().onConflict();
     if (onConflict == null || !resolvesConflict(onConflict, row, proposal)) {
       rows.insert(row);
+      ids.add(row.id());
       changed.add(proposal.changed());
     }
   }

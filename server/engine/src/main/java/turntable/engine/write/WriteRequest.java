@@ -345,7 +345,10 @@ final class WriteRequest {
     Reply.Written answer = new Reply.Written(write.count(), returned, null);
     CommitId commitId = run.request().commitId();
     CommitId own =
-        small && commitId != null && !effect.rows().isEmpty() && effect.shows(write.count())
+        small
+                && commitId != null
+                && !effect.rows().isEmpty()
+                && canBeReadBack(write, effect, change)
             ? run.job().startCommit(commitId)
             : null;
     if (own != null) {
@@ -370,6 +373,13 @@ final class WriteRequest {
             ? null
             : Sealing.ahead(run, locking, part, change, effect.expectations().hashes());
     return now(new Reply.Written(write.count(), returned, part, sealed));
+  }
+
+  /** Otherwise the proxy commits it, with the answer in hand. Files have their rows by key. */
+  private boolean canBeReadBack(RowWrite write, LockedRows.Effect effect, Change change) {
+    return (run.program().returning() == null || write.count() == 1)
+        ? effect.ids().size() == write.count()
+        : change instanceof Change.Rows && effect.ids().equals(write.ids());
   }
 
   /** Null if the statement leaves the transaction as it was. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
@@ -147,6 +148,13 @@ public record WriteRun(
    * that no longer applies.
    */
   public List<@Nullable Proposal> recheck(List<Proposal> outdated, List<Row> newest) {
+    if (program.lateTies() != null
+        && outdated.stream().allMatch(each -> each.action() == Program.Action.LOCK)) {
+      Map<Long, Row> byId = newest.stream().collect(Collectors.toMap(Row::id, row -> row));
+      return outdated.stream()
+          .<@Nullable Proposal>map(each -> recheckLock(each, byId.get(each.id())))
+          .toList();
+    }
     PlannedQuery query = Objects.requireNonNullElse(program.recheck(), program.changes());
     DataSource target = changes.only(newest);
     List<@Nullable Proposal> revised =
@@ -176,6 +184,32 @@ public record WriteRun(
       }
     }
     return revised;
+  }
+
+  /**
+   * It stops at the row's lock, so that the change which follows is not computed before its time.
+   */
+  private @Nullable Proposal recheckLock(Proposal outdated, @Nullable Row newest) {
+    if (newest == null) {
+      return null;
+    }
+    Map<Source.Role, DataSource> given =
+        Map.of(
+            Source.Role.TARGET,
+            changes.only(List.of(newest)),
+            Source.Role.JOINED,
+            Objects.requireNonNullElse(
+                pairsOf(List.of(outdated), execution), new MemorySource(List.of())));
+    try (BatchStream rows = execution.open(requireNonNull(program.recheck()), given)) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        for (Proposal now : proposals(Batches.stream(List.of(batch)))) {
+          if (now.action() == Program.Action.LOCK) {
+            return now;
+          }
+        }
+      }
+    }
+    return null;
   }
 
   /** The proposals as the JOINED slot holds them. Null if the write has none. */

@@ -212,8 +212,12 @@ final class KeyEnforcer {
       throw fromPartitionOf(keys, link)
           .notPresent(shown(link.child(), keys), transaction.entries());
     }
-    requireParents(link, keys.part(0, count / 2));
-    requireParents(link, keys.part(count / 2, count));
+    // The first goes alone, so that a wait for the whole table does not time out once for each
+    // half.
+    int middle = Math.max(1, count / 2);
+    Stream.of(keys.part(0, 1), keys.part(1, middle), keys.part(middle, count))
+        .filter(part -> !part.values().isEmpty())
+        .forEach(part -> requireParents(link, part));
   }
 
   /**

@@ -11,22 +11,31 @@ import turntable.engineapi.Reply;
 class LostAnswerTest extends TappedCluster {
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
 
-  @Test
-  void aMergeCountsTheRowWhoseKeyItFilledAgain() {
+  private String answerAfterCrash(String sql) {
     List<Tap.Trap> answers =
         ENGINE_A.stream()
             .map(node -> tap(node).holdReply(Reply.Written.class::isInstance))
             .toList();
-    CompletableFuture<String> merge =
-        one.start(
-            """
-            MERGE INTO t USING (VALUES (2), (99)) s (i) ON id = i
-            WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (2, 7)\
-            """);
-    CompletableFuture.anyOf(answers.getFirst().sprung(), answers.getLast().sprung(), merge).join();
+    CompletableFuture<String> write = one.start(sql);
+    CompletableFuture.anyOf(answers.getFirst().sprung(), answers.getLast().sprung(), write).join();
     ENGINE_A.forEach(cluster::stop);
     ENGINE_A.forEach(cluster::start);
-    assertThat(merge.join()).isEqualTo("2 rows");
+    return write.join();
+  }
+
+  @Test
+  void aMergeCountsTheRowWhoseKeyItFilledAgain() {
+    String merge =
+        """
+        MERGE INTO t USING (VALUES (2), (99)) s (i) ON id = i
+        WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (2, 7)\
+        """;
+    assertThat(answerAfterCrash(merge)).isEqualTo("2 rows");
     assertThat(two.must("SELECT * FROM t ORDER BY id")).isEqualTo("1|0, 2|7");
+  }
+
+  @Test
+  void rowsAreReturnedInTheOrderOfTheirChanges() {
+    assertThat(answerAfterCrash("UPDATE t SET id = id - 1 RETURNING id")).isEqualTo("0, 1");
   }
 }

@@ -385,11 +385,11 @@ public final class LockedRows {
       Map<RowKey, LockMode> locks,
       boolean beyondRows) {
     /**
-     * Whether a lost count could be read back from its rows. They lack a deleted row whose key has
+     * The rows that a lost answer would be read back from. They lack a deleted row whose key has
      * passed to another.
      */
-    public boolean shows(int count) {
-      return rows.stream().mapToLong(Row::id).distinct().count() == count;
+    public List<Long> ids() {
+      return rows.stream().map(Row::id).distinct().toList();
     }
   }
 
