@@ -65,8 +65,8 @@ final class ProposalLocks {
   }
 
   /**
-   * The row that a write finds in its snapshot for one that its subquery has locked. Null if that has a new key,
-   * which the snapshot lacks.
+   * The row that a write finds in its snapshot for one that its subquery has locked. Null if that
+   * has a new key, which the snapshot lacks.
    */
   @Nullable Row foundAs(Proposal locked) {
     return moved.contains(locked.id()) ? null : locked.oldKey().findIn(run.view().own());

@@ -127,6 +127,13 @@ public final class LockedRows {
     if (slot == null) {
       slot = new Slot(key, newest.look(key), mode);
       slots.put(key, slot);
+    } else if (!slot.held.blocks(LockMode.CHANGE)) {
+      // That lock has let others change the row since it was looked at.
+      Slot shared = slot;
+      slot = new Slot(key, newest.look(key), shared.held.and(mode));
+      slot.wanted = shared.wanted;
+      slot.needed = shared.needed;
+      slots.put(key, slot);
     } else {
       slot.held = slot.held.and(mode);
     }
