@@ -16,11 +16,20 @@ final class Effects {
 
   private Effects() {}
 
-  /** The changes of one thing come one after another, and none follows one that is in doubt. */
+  /**
+   * A thing is made once, and then dropped until that is not refused. Times do not show this order,
+   * as an operation may begin long before it picks its thing.
+   */
+  private static int turnOf(Change change) {
+    return !change.things().containsValue(false)
+        ? 0
+        : change.call().outcome() == Call.Outcome.NO_EFFECT ? 1 : 2;
+  }
+
   static void check(List<Change> changes, List<Inventory> inventories, Verdict verdict) {
     Map<String, Expected> things = new LinkedHashMap<>();
     for (Change change :
-        changes.stream().sorted(Comparator.comparingLong(each -> each.call().start())).toList()) {
+        changes.stream().sorted(Comparator.comparingInt(Effects::turnOf)).toList()) {
       Call call = change.call();
       change
           .things()

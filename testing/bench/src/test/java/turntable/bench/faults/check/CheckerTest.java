@@ -287,6 +287,15 @@ class CheckerTest {
   }
 
   @Test
+  void aDropFollowsItsThingEvenIfItsOperationBeganFirst() {
+    Event.Change drop = change(0, Outcome.DONE, false);
+    Event.Change made = change(2, Outcome.DONE, true);
+    assertThat(broken(drop, made)).isEmpty();
+    assertThat(broken(drop, made, new Event.Inventory(List.of("index"))))
+        .containsExactly(Promise.DURABLE);
+  }
+
+  @Test
   void catchesAnErrorOutsideTheContract() {
     assertThat(broken(new Read(call(1, 0, 1, Outcome.UNKNOWN, "XX000"), List.of())))
         .containsExactly(Promise.SQLSTATE);
