@@ -202,22 +202,24 @@ public final class Transactions {
 
   /**
    * For a transaction whose proxy is silent, and may only lack processor time. It keeps its locks
-   * until another proxy's client wants one.
+   * until another proxy's client wants one of that proxy's in one of its tables.
    */
   public void lapse(long owner) {
     OpenTransaction transaction = open.get(owner);
     if (transaction == null) {
       return;
     }
-    Runnable free = () -> Thread.startVirtualThread(() -> abandon(owner));
     transaction
         .holders()
         .forEach((writer, holder) -> {
-          writer.locks().lapse(holder, free);
+          writer.locks().lapse(holder, () -> Thread.startVirtualThread(() -> {
+                writer.locks().forfeitAllOf(transaction.caller());
+                abandon(owner);
+              }));
           writer.gate().leave(owner);
           // The next turns depend on its commit without waiting for any lock.
           if (holder.hasPassedTurns()) {
-            free.run();
+            Thread.startVirtualThread(() -> abandon(owner));
           }
         });
   }

@@ -158,7 +158,9 @@ class ClusterSimulationTest {
             "NOWAIT after a flip: got 1 at once, the holder 40001",
             "SKIP LOCKED: got 2 at once, the holder 40001",
             "another advisory lock: got t at once, the holder commits",
-            "its advisory lock: got t at once, the holder 40001");
+            "its advisory lock: got t at once, the holder 40001",
+            "many holders, short write: 100 at once",
+            "many holders, large write: 5000 at once");
   }
 
   private List<String> simulate(Class<?> main, long first, long count)

@@ -23,6 +23,24 @@ public final class Silences {
         other -> other.run("SELECT n FROM t FOR UPDATE SKIP LOCKED").count());
     play(arguments, "another advisory lock", false, other -> tryLock(other, 2));
     play(arguments, "its advisory lock", false, other -> tryLock(other, 1));
+    Scenarios.play(arguments, "many holders, short write", bed -> passMany(bed, 100));
+    Scenarios.play(arguments, "many holders, large write", bed -> passMany(bed, 5_000));
+  }
+
+  private static String passMany(Testbed bed, int rows) {
+    Client other = bed.client(2);
+    Scenarios.createCounter(other, "t");
+    other.run("INSERT INTO t SELECT g, 0 FROM generate_series(2, $1) g", rows);
+    for (int key = 1; key <= 30; key++) {
+      Client holder = bed.client(1);
+      holder.run("BEGIN");
+      holder.run("UPDATE t SET n = 1 WHERE k = $1", key);
+    }
+    bed.client(1).proxy.process.freeze();
+    bed.pause(SILENT_MILLIS);
+    long start = bed.world().now();
+    String outcome = bed.meanwhile(() -> other.run("UPDATE t SET n = n + 1").count()).join();
+    return outcome + (bed.world().now() - start < 200_000_000 ? " at once" : " late");
   }
 
   private static String tryLock(Client client, int key) {

@@ -113,7 +113,7 @@ final class Claims {
       Obstacle obstacle = obstacleOrGrant(claim, waiting);
       while (obstacle != null
           && patient
-          && Futures.awaitFor(obstacle.gone(), giveUp.remainingNanos())) {
+          && goesInTime(obstacle, holder, giveUp)) {
         obstacle = obstacleOrGrant(claim, waiting);
       }
       if (obstacle == null) {
@@ -125,6 +125,11 @@ final class Claims {
       }
       locks.awaitEnd(holder, obstacle.gone(), obstacle.holder(), waiting);
     }
+  }
+
+  private static boolean goesInTime(Obstacle obstacle, Holder claimant, Deadline giveUp) {
+    boolean _ = obstacle.holder().makesWayFor(claimant.caller);
+    return Futures.awaitFor(obstacle.gone(), giveUp.remainingNanos());
   }
 
   private @Nullable Claim rivalOrAnnounce(Claim claim) {

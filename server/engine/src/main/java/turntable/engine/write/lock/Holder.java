@@ -99,7 +99,7 @@ public final class Holder {
     return leaving;
   }
 
-  private synchronized void forfeit() {
+  synchronized void forfeit() {
     Runnable free = onDemand;
     if (free != null) {
       forfeited = true;

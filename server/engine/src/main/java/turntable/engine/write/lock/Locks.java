@@ -21,6 +21,7 @@ import turntable.engine.run.AgainException;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
+import turntable.net.Address;
 import turntable.net.TimeLimits;
 
 /**
@@ -435,6 +436,13 @@ public final class Locks {
   public synchronized void lapse(Holder holder, Runnable free) {
     holder.lapse(free);
     interrupt(holder);
+  }
+
+  /** Whoever wanted one of that proxy's lapsed locks would otherwise meet the rest one by one. */
+  public synchronized void forfeitAllOf(Address proxy) {
+    holders.stream()
+        .filter(holder -> holder.hasLapsed() && !holder.leaving && holder.caller.equals(proxy))
+        .forEach(Holder::forfeit);
   }
 
   /** Frees all that a transaction held, although it may yet try to commit. */
