@@ -26,3 +26,12 @@ That word now holds for one version of the fleet, so a node that has limped gets
 
 **An independent try,** the promise check with four nodes joining, got one `40001` with no fault, in the second of a last wave. A node that a proxy chose before it had itself heard of the wave
 took itself for a stand-in, and asked for no locks. While any node of its engine is taking tables, and for 30 s after, it now always asks. The scenario delays the engines' news, and failed before.
+
+**Two more holes** showed in a later run of that case. The new node took all its tables for good when its busy peer dropped out of the fleet for a moment. By reading, it also skipped the waves if the peer was too busy to
+answer at all. `JoiningTest` has both.
+
+**Open: `cold-cluster`.** The case still fails, but before its kill. On seven cores of a busy machine the new cluster was over 25 s behind by the end of its warm-up, and bb3bc28b answered under a third of that warm-up's statements.
+At 1,000 statements a second the generator waited 10.7 s in the warm-up, and at most 1.7 s from the kill on. Nodes that have not compiled their code carry a fraction of their rate, and when all are cold no peer can take their work.
+Single statements ended within 9.7 s; the rest was the generator's own queue. `ColdStartTest` shows it.
+
+Found by: a developer, on many machines.

@@ -212,10 +212,15 @@ public final class Transactions {
     transaction
         .holders()
         .forEach((writer, holder) -> {
-          writer.locks().lapse(holder, () -> Thread.startVirtualThread(() -> {
-                writer.locks().forfeitAllOf(transaction.caller());
-                abandon(owner);
-              }));
+          writer
+              .locks()
+              .lapse(
+                  holder,
+                  () ->
+                      Thread.startVirtualThread(() -> {
+                        writer.locks().forfeitAllOf(transaction.caller());
+                        abandon(owner);
+                      }));
           writer.gate().leave(owner);
           // The next turns depend on its commit without waiting for any lock.
           if (holder.hasPassedTurns()) {

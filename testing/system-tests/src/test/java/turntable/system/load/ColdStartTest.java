@@ -12,7 +12,9 @@ import turntable.net.TimeLimits;
 import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 
-/** Its outcome depends on the machine, so it runs only with a rate, as in {@code -Dcold.rate=6000}. */
+/**
+ * Its outcome depends on the machine, so it runs only with a rate, as in {@code -Dcold.rate=6000}.
+ */
 @EnabledIfSystemProperty(named = "cold.rate", matches = "\\d+")
 class ColdStartTest {
   private static final Pattern LONGEST_WAIT = Pattern.compile("Longest wait[^:]*: ([0-9.]+) ms");
@@ -32,7 +34,7 @@ class ColdStartTest {
       assertThat(
               Double.parseDouble(
                   LONGEST_WAIT.matcher(report).results().findFirst().orElseThrow().group(1)))
-          .isLessThanOrEqualTo(TimeLimits.PROMISED.toMillis());
+          .isLessThanOrEqualTo((double) TimeLimits.PROMISED.toMillis());
     }
   }
 }

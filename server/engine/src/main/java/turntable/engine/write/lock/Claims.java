@@ -111,9 +111,7 @@ final class Claims {
       withdraw(each -> each != claim && each.region.equals(region));
       Deadline giveUp = Deadline.after(patience);
       Obstacle obstacle = obstacleOrGrant(claim, waiting);
-      while (obstacle != null
-          && patient
-          && goesInTime(obstacle, holder, giveUp)) {
+      while (obstacle != null && patient && goesInTime(obstacle, holder, giveUp)) {
         obstacle = obstacleOrGrant(claim, waiting);
       }
       if (obstacle == null) {
