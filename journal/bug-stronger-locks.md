@@ -15,11 +15,21 @@
 
 **Test.** `cases/lock-modes.txt`. Of its first 17 cases, 16 failed before the fix.
 
+**Bugs in the fix,** which the tester of the fixes found.
+
+- A grant that committed while a change waited made that run again, from the end of the queue: a later `INSERT` got ahead of a `TRUNCATE`. A run that is repeated now keeps its locks (`Attempts`).
+- A new index cost a row's waiters their order, and a locking read its snapshot. Both now pass on to the new definition.
+- A comment on a partitioned table was refused beside a grant on a partition. It no longer saves the partitions again.
+
+**The search.** 330 random pairs of 37 statements, each in an open transaction, were compared with PostgreSQL in their waits and in what they left. 19 differed. In 16 a key was renamed, which locked like a new
+foreign key and could refuse a new view. Names of keys now make no new schema version. The other three wait in PostgreSQL, and not here, for a change that rewrites the table.
+
 **Open.** These still lock more than PostgreSQL does. No answer is wrong.
 
 | What | Why |
 | --- | --- |
 | A partition is locked with its table | See below |
+| Renaming a unique index waits for other changes to its table, and `ALTER CONSTRAINT` for the parent's writers | The name is in the table's entry, and the parent's writers check the key |
 | A change to a type or a schema's name keeps writers off the tables that use it | A table's definition has its types in full, and its writer checks rows by that |
 | A write after the transaction's own `CREATE UNIQUE INDEX` waits for all row locks | The writer knows only committed keys, so the transaction must have the table alone |
 | A long write locks a row that has replaced one of its own | Its files already cover that key. Only writing the new row again on top undoes that, and a written row must be locked. |

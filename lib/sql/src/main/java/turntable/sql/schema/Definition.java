@@ -40,6 +40,17 @@ public sealed interface Definition {
       return new Table(columns, primaryKey, uniqueKeys, checks, nextColumnId, others);
     }
 
+    /** Only errors show the names of its keys. */
+    public Table withoutKeyNames() {
+      return new Table(
+          columns,
+          primaryKey == null ? null : primaryKey.unnamed(),
+          uniqueKeys.stream().map(Key::unnamed).toList(),
+          checks,
+          nextColumnId,
+          indexes);
+    }
+
     public boolean isPartitioned() {
       return checks.stream().anyMatch(check -> check.name().equals(Check.HAS_PARTITION));
     }
@@ -279,6 +290,10 @@ public sealed interface Definition {
 
     public Key(String name, List<Integer> columnIds) {
       this(name, columnIds, null);
+    }
+
+    Key unnamed() {
+      return new Key("", columnIds, computed, reach);
     }
 
     /** What storage keeps for it. Keys that have the same are the same but for their names. */

@@ -51,8 +51,13 @@ public final class Constraints {
   private static void checkLength(WriteRun run, RowKey key) {
     if (key.values() instanceof PackedValues packed
         && packed.bytes().length > KeyLimit.COMPRESSED_BYTES) {
-      throw KeyLimit.tooLong(packed.bytes().length, run.layout().constraint(key.constraint()));
+      throw KeyLimit.tooLong(packed.bytes().length, asNamedNow(run, key));
     }
+  }
+
+  /** A writer outlasts the renaming of a key. */
+  private static Definition.@Nullable Key asNamedNow(WriteRun run, RowKey key) {
+    return new Layout((Definition.Table) run.table().definition()).constraint(key.constraint());
   }
 
   /** Whether rows that have no new nulls pass every check. */
@@ -170,7 +175,7 @@ public final class Constraints {
   }
 
   public static SqlException duplicate(WriteRun run, RowKey key) {
-    String name = requireNonNull(run.layout().constraint(key.constraint())).name();
+    String name = requireNonNull(asNamedNow(run, key)).name();
     List<Definition.TableColumn> parts = run.layout().keyParts(key.constraint());
     String names =
         parts.stream().map(Definition.TableColumn::name).collect(Collectors.joining(", "));

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Holder;
+import turntable.engine.write.lock.Places;
 import turntable.engine.write.lock.Regrant;
 import turntable.engine.write.lock.Waiting;
 import turntable.engineapi.EngineProtocol;
@@ -199,13 +201,7 @@ final class TableWriters {
         List<StagedPart> parts = redefined ? outlasting(holding) : holding.parts();
         whole &= parts.isEmpty() || regrant(writer, holding, parts, target.position());
       }
-      writer
-          .locks()
-          .places()
-          .keep(
-              locks.places().stream().filter(place -> !redefined || place.key() == null).toList(),
-              writer.layout(),
-              redefined ? PLACES_AT_NEW_DEFINITION : TimeLimits.SILENCE);
+      keepPlaces(writer, locks, redefined);
       if (whole) {
         if (locks.epoch() == writer.epoch()) {
           catchUp(writer);
@@ -215,6 +211,24 @@ final class TableWriters {
       }
     }
     return target.position();
+  }
+
+  private static void keepPlaces(
+      TableWriter writer, EngineProtocol.TableLocks locks, boolean redefined) {
+    Places places = writer.locks().places();
+    Map<Boolean, List<EngineProtocol.Place>> forRows =
+        locks.places().stream().collect(Collectors.partitioningBy(place -> place.key() != null));
+    places.keep(
+        requireNonNull(forRows.get(false)),
+        writer.layout(),
+        redefined ? PLACES_AT_NEW_DEFINITION : TimeLimits.SILENCE);
+    // Rows have the same keys under a definition that was made beside their locks.
+    if (!redefined
+        || locks.holdings().stream()
+            .flatMap(holding -> outlasting(holding).stream())
+            .anyMatch(part -> requireNonNull(part.grant()).table() == LockMode.ROW_SHARE)) {
+      places.keep(requireNonNull(forRows.get(true)), writer.layout(), TimeLimits.SILENCE);
+    }
   }
 
   /** One who holds more has made the new definition, or can no longer commit. */

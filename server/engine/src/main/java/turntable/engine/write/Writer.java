@@ -126,7 +126,10 @@ public final class Writer {
       if (!keepLocks && !goesOn && request.commitId() != null) {
         transactions.endLone(locking.transaction());
       } else if (!keepLocks) {
-        locking.releaseStep();
+        // A locking read's table has yet to pass on from a writer that a new index has retired.
+        if (!goesOn || tableMode != LockMode.ROW_SHARE || !writer.locks().retired()) {
+          locking.releaseStep();
+        }
         writer.gate().leave(job.owner());
       }
     }
@@ -171,11 +174,11 @@ public final class Writer {
    */
   private boolean missesLockedWork(Request.Write request, Locking locking, boolean held) {
     TableWriter writer = locking.writer();
-    boolean drafted = request.draft() != null;
+
     // Locks that keep only writers off come and go while a locking read has the table.
     boolean suspect =
         request.plannedAt() < writer.locks().lockedUntil()
-            && !(held && drafted && locking.tableMode() == LockMode.ROW_SHARE);
+            && !(held && locking.tableMode() == LockMode.ROW_SHARE);
     if (!suspect && request.target().position() == request.plannedAt()) {
       return false;
     }

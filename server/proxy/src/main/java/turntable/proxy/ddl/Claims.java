@@ -116,15 +116,18 @@ public final class Claims {
 
   /** Whether nothing that rests on the relation can mind the change, seen or not. */
   static boolean isHarmless(Item old, Entry.Name name, StoredObject changed) {
+    if ((old.kind() == Entry.Kind.TABLE || old.kind() == Entry.Kind.VIEW)
+        && TableChanges.isAnnotated(old, name, (StoredObject.Rel) changed)) {
+      return true;
+    }
     return old.kind() == Entry.Kind.TABLE
         && name.equals(old.entry().name())
         && changed instanceof StoredObject.Rel rel
-        && (old.partitioning() == null
-            || (!rel.equals(old.rel()) && TableChanges.onlyAnnotates(old.rel(), rel)))
+        && old.partitioning() == null
         && rel.definition() instanceof Definition.Table table
         && table.columns().equals(old.table().columns())
         && table.indexes().containsAll(old.table().indexes())
-        && table.uniqueKeys().containsAll(old.table().uniqueKeys())
+        && TableChanges.keepsUniqueKeys(old.table(), table)
         && Arrays.equals(Outlines.of(rel), Outlines.of(old.rel()));
   }
 

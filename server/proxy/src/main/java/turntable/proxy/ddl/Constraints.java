@@ -236,7 +236,7 @@ final class Constraints {
     Optional<Item> foreign = foreignKeys.find(table, from);
     if (foreign.isPresent()) {
       TableDraft.of(editor, table).requireFreeConstraintName(to);
-      foreignKeys.replace(foreign.get(), foreign.get().foreignKey().withName(to));
+      editor.replace(foreign.get(), foreign.get().foreignKey().withName(to));
       return;
     }
     indexOfKey(table, from)

@@ -364,7 +364,7 @@ public final class Editor {
       if (needed != null) {
         workspace.lock(item, needed, false);
       }
-      if (rel.partitioning() != null) {
+      if (rel.partitioning() != null && !TableChanges.isAnnotated(item, name, rel)) {
         noteRepartitioned(item);
       }
     }

@@ -273,7 +273,8 @@ final class ForeignKeys {
     return editor
         .workspace()
         .firstText(
-            List.of(link.child().table(), link.parent().table()),
+            // No later statement needs the rows of its snapshot to keep the key.
+            List.of(),
             "SELECT concat_ws(', ', %s) FROM %s c WHERE %s LIMIT 1"
                 .formatted(
                     String.join(", ", link.child().quoted("c.")),

@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
@@ -86,7 +87,8 @@ final class PartitionIndexes {
   void noteChanged(Item index) {
     PartitionTree tree = tree(memberOf(index));
     if (tree.alike(index, tree.table()).anyMatch(whole -> !Indexes.index(whole).isValid())) {
-      editor.workspace().lock(tree.table());
+      // Two changes to one reach could not be merged.
+      editor.workspace().lock(tree.table(), LockMode.SHARE_ROW_EXCLUSIVE, false);
       editor.noteRepartitioned(tree.table());
     }
   }

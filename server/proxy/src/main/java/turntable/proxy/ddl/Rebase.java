@@ -197,7 +197,7 @@ public final class Rebase {
     return before.kind() == Entry.Kind.TABLE
         && before.entry().name().equals(after.entry().name())
         && TableChanges.onlyIndexes(before.rel(), after.rel())
-        && after.table().uniqueKeys().containsAll(before.table().uniqueKeys());
+        && TableChanges.keepsUniqueKeys(before.table(), after.table());
   }
 
   /** The entry may differ only in what nothing rests on. */

@@ -6,7 +6,9 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
 import turntable.engineapi.LockMode;
+import turntable.metadata.Item;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Check;
@@ -32,12 +34,20 @@ final class TableChanges {
   }
 
   private static Table validated(Table table) {
-    return with(table, table.uniqueKeys(), table.checks().stream().map(Check::validated).toList());
+    return with(table, table.uniqueKeys(), table.checks().stream().map(Check::validated).toList())
+        .withoutKeyNames();
   }
 
   /** Whether they differ in no more than grants, comments and options. */
   static boolean onlyAnnotates(Rel old, Rel changed) {
     return unannotated(old).equals(unannotated(changed)) && !changed.regroupedSince(old);
+  }
+
+  /** A table that is saved as it was is not: that stands for a change elsewhere. */
+  static boolean isAnnotated(Item old, Entry.Name name, Rel changed) {
+    return name.equals(old.entry().name())
+        && !changed.equals(old.rel())
+        && onlyAnnotates(old.rel(), changed);
   }
 
   /** As {@link #onlyAnnotates}, or in indexes. */
@@ -47,6 +57,10 @@ final class TableChanges {
         changed.with(unindexed((Table) changed.definition())));
   }
 
+  static boolean keepsUniqueKeys(Table old, Table changed) {
+    return changed.withoutKeyNames().uniqueKeys().containsAll(old.withoutKeyNames().uniqueKeys());
+  }
+
   private static Rel unannotated(Rel rel) {
     return rel.with(Access.ownedBy(rel.access().owner()))
         .withComments(Map.of())
@@ -54,7 +68,9 @@ final class TableChanges {
   }
 
   private static Table unindexed(Table table) {
-    return with(table, List.of(), statedChecks(table).toList()).withIndexes(List.of());
+    return with(table, List.of(), statedChecks(table).toList())
+        .withIndexes(List.of())
+        .withoutKeyNames();
   }
 
   /** For two changes of {@code base} that {@link #onlyIndexes} holds of. */

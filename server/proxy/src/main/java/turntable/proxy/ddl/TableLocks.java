@@ -108,7 +108,10 @@ public final class TableLocks {
                     .map(TableLocks::modeFor)
                     .max(Comparator.naturalOrder())
                     .orElseThrow();
-            case INDEX -> LockMode.SHARE_ROW_EXCLUSIVE;
+            case INDEX ->
+                alter.alterations().getFirst() instanceof SchemaChange.RenameTo
+                    ? LockMode.SHARE_UPDATE_EXCLUSIVE
+                    : LockMode.SHARE_ROW_EXCLUSIVE;
             default -> LockMode.EXCLUSIVE;
           };
       default -> LockMode.EXCLUSIVE;

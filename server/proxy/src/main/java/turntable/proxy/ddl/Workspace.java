@@ -75,7 +75,10 @@ public interface Workspace {
   /** Whether a query over a locked table has any row. */
   boolean anyRow(Item table, String query);
 
-  /** The one column, as text, of a query's first row. The tables are locked; no right is needed. */
+  /**
+   * The one column, as text, of the first row of a query over locked tables. No right is needed.
+   * Later statements may rely on the answer for all rows of {@code tables}.
+   */
   @Nullable String firstText(List<Item> tables, String query);
 
   /** Inserts a query's rows, under the statement's parameters, and returns how many. */

@@ -135,7 +135,7 @@ public final class FleetDispatcher implements Dispatcher {
           .result();
     } catch (TableGrantedException late) {
       holder = new StagedTransaction(links, Transaction.Isolation.READ_COMMITTED, owner);
-      holder.keepOnly(late.granted, statement, 0);
+      holder.keepOnly(late.granted, 0);
       throw new RerunException.TableWasLocked(holder);
     } finally {
       if (holder == null) {

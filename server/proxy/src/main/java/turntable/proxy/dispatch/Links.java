@@ -10,6 +10,8 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.metadata.Mirror;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -20,6 +22,7 @@ import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Overdue;
+import turntable.sql.schema.Definition;
 
 /** What every part of a dispatcher uses to reach the rest of the cluster. */
 record Links(
@@ -36,6 +39,15 @@ record Links(
 
   @Nullable Member writerOf(StagedTable table) {
     return nodes.writer(table.target().head().route().engine(), table.id());
+  }
+
+  /** Null if the table's entry has changed since the point, or is gone. */
+  Definition.@Nullable Table definitionAt(ReadPoint point, long tableId) {
+    Entries entries = RetryBudget.waitFor(deadline -> mirror.atLeast(point, deadline));
+    Item item = entries.byId(tableId);
+    return item != null && point.hasAsDefinedAt(tableId, item.entry().definedAt())
+        ? StagedTransaction.definitionOf(entries.asRelation(item))
+        : null;
   }
 
   long newId() {

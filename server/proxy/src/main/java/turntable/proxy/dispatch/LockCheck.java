@@ -8,9 +8,8 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
-import turntable.metadata.Entries;
-import turntable.metadata.Item;
 import turntable.net.Deadline;
+import turntable.sql.schema.Definition;
 
 /**
  * Gives a transaction read points at which it still has all its locks. A table's writer is asked
@@ -75,13 +74,11 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
     if (!kept) {
       throw table.overtaken();
     }
-    Entries entries = RetryBudget.waitFor(deadline -> links.mirror().atLeast(point, deadline));
-    Item item = entries.byId(table.id());
-    if (item == null || !point.hasAsDefinedAt(table.id(), item.entry().definedAt())) {
-      return false;
+    Definition.Table definition = links.definitionAt(point, table.id());
+    if (definition != null) {
+      table.adopt(definition);
     }
-    table.adopt(StagedTransaction.definitionOf(entries.asRelation(item)));
-    return true;
+    return definition != null;
   }
 
   private boolean reclaim(StagedTable table, Member writer, boolean rivalled, RetryBudget budget) {

@@ -31,7 +31,8 @@ record LockRequest(
     boolean nowait,
     boolean loose) {
   /** A lock that is held under its owner's last step. */
-  record Granted(Request.Target target, StagedPart lock, Member writer) {}
+  record Granted(
+      Request.Target target, Definition.Table definition, StagedPart lock, Member writer) {}
 
   /**
    * Null for a loose lock on a table that has no writer, where no other can take a lock either.
@@ -57,7 +58,7 @@ record LockRequest(
         Request.Target target = new Request.Target(head, point.position());
         asked = true;
         if (ask(node, target, cancellation, budget) instanceof Reply.Written written) {
-          return new Granted(target, requireNonNull(written.staged()), node);
+          return new Granted(target, definition, requireNonNull(written.staged()), node);
         }
       } else if (what.isKey() && links.nodes().writer(other, id) != null) {
         // A view must not depend on an engine that none of its tables uses.

@@ -25,6 +25,7 @@ public final class Outlines {
     Definition definition =
         rel.definition() instanceof Definition.Table table
             ? new Definition.Table(table.columns(), table.primaryKey(), List.of(), List.of(), 0)
+                .withoutKeyNames()
             : rel.definition();
     StoredObject outline =
         new StoredObject.Rel(

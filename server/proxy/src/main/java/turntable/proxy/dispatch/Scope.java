@@ -37,8 +37,11 @@ record Scope(
   }
 
   static boolean sameDefinitions(Statement statement, ReadPoint one, ReadPoint other) {
-    return Arrays.stream(statement.tableIds())
-        .allMatch(id -> definedAt(one, id) == definedAt(other, id));
+    return Arrays.stream(statement.tableIds()).allMatch(id -> sameDefinition(id, one, other));
+  }
+
+  static boolean sameDefinition(long tableId, ReadPoint one, ReadPoint other) {
+    return definedAt(one, tableId) == definedAt(other, tableId);
   }
 
   private static long definedAt(ReadPoint point, long tableId) {

@@ -249,7 +249,7 @@ final class StagedTransaction implements Transaction {
               .run(early);
       if (done.staged() != null) {
         budget.forgiveWork();
-        stage(done.target(), requireNonNull(statement.target()), done.staged(), done.writer())
+        stage(done.target(), done.definition(), done.staged(), done.writer())
             .sealedAhead(done.sealed());
       }
       return done.result();
@@ -258,7 +258,7 @@ final class StagedTransaction implements Transaction {
       settle(work.incremented(), invocation.cancellation());
       throw new RerunException.IncrementsAdded();
     } catch (TableGrantedException late) {
-      keepOnly(late.granted, statement, before.step());
+      keepOnly(late.granted, before.step());
       throw new RerunException.TableWasLocked(null);
     } catch (RuntimeException failure) {
       undoAfter(before);
@@ -277,12 +277,13 @@ final class StagedTransaction implements Transaction {
   /**
    * An answer that tells of commits after its read point needs the locks to have lasted until then.
    */
-  private StagedTable stage(Request.Target target, Relation table, StagedPart part, Member writer) {
+  private StagedTable stage(
+      Request.Target target, Definition.Table table, StagedPart part, Member writer) {
     boolean heldOthers = holdsLocks();
-    StagedTable staged = work.add(owner.step(), target, definitionOf(table), part, writer);
+    StagedTable staged = work.add(owner.step(), target, table, part, writer);
     Grant grant = part.grant();
     if (grant != null && (staged.locks().inDoubt() || (heldOthers && isAheadOfReadPoint(grant)))) {
-      readPoint(new long[] {table.id()});
+      readPoint(new long[] {target.head().id()});
     }
     return staged;
   }
@@ -293,14 +294,10 @@ final class StagedTransaction implements Transaction {
   }
 
   /** Of what a write has taken since that step, keeps only the lock on its table. */
-  void keepOnly(LockRequest.Granted granted, Statement write, int step) {
+  void keepOnly(LockRequest.Granted granted, int step) {
     owner.release(step + 1, owner.step() - 1);
     work.add(
-        owner.step(),
-        granted.target(),
-        definitionOf(requireNonNull(write.target())),
-        granted.lock(),
-        granted.writer());
+        owner.step(), granted.target(), granted.definition(), granted.lock(), granted.writer());
   }
 
   static Definition.Table definitionOf(Relation table) {
@@ -335,7 +332,7 @@ final class StagedTransaction implements Transaction {
     LockRequest.Granted granted =
         request(requestFor(what, mode, nowait, mode.onlyReads()), null, cancellation);
     if (granted != null) {
-      stage(granted.target(), what.table(), granted.lock(), granted.writer());
+      stage(granted.target(), granted.definition(), granted.lock(), granted.writer());
     }
     if (what.isKey()) {
       work.noteView(owner.step(), what.id(), mode);
@@ -471,9 +468,11 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public void rollbackTo(Savepoint savepoint) {
+  public Runnable rollbackKeepingLocks(Savepoint savepoint) {
     awaitTurnsIfAble();
-    undoAfter(savepoint);
+    work.undoAfter(savepoint.step());
+    int last = owner.step();
+    return () -> owner.release(savepoint.step() + 1, last);
   }
 
   private void undoAfter(Savepoint savepoint) {

@@ -139,12 +139,13 @@ final class StagedWork {
         : staged.definition();
   }
 
-  /** Whether the plan has a unique key that the transaction has made or renamed. */
+  /** Whether the plan has a unique key that the transaction has made or changed. */
   boolean hasOwnKeys(Relation table) {
-    Definition.Table planned = StagedTransaction.definitionOf(table);
     return latestTo(table.id()) instanceof EntryChange.Replace
-        && !(planned.uniqueKeys().equals(committed(table).uniqueKeys())
-            && Objects.equals(planned.primaryKey(), committed(table).primaryKey()));
+        && !StagedTransaction.definitionOf(table)
+            .withoutKeyNames()
+            .uniqueKeys()
+            .equals(committed(table).withoutKeyNames().uniqueKeys());
   }
 
   List<StagedTable> locked() {

@@ -105,8 +105,11 @@ public interface Transaction extends Runner {
   /** Says that no savepoint after this one, or with null none at all, will be gone back to. */
   void releaseAfter(@Nullable Savepoint kept);
 
-  /** Drops what was staged since the savepoint, and frees the locks taken since. */
-  void rollbackTo(Savepoint savepoint);
+  /**
+   * Drops what was staged and locked since the savepoint. Others are kept waiting for those locks
+   * until the result is run, so the transaction can take them again first.
+   */
+  Runnable rollbackKeepingLocks(Savepoint savepoint);
 
   /**
    * Returns the commit's log position, or 0 if nothing was staged. The transaction is over even if

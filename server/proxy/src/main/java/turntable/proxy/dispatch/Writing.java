@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
@@ -57,6 +60,9 @@ final class Writing {
   private @Nullable EarlyWrite early;
   private boolean resend;
 
+  /** The definition that another has given the table since this began, if any. */
+  private Definition.@Nullable Table followed;
+
   /** Null until an attempt has been overtaken. */
   private @Nullable WrittenSoFar soFar;
 
@@ -67,6 +73,7 @@ final class Writing {
   record Done(
       HeldResult result,
       Request.Target target,
+      Definition.Table definition,
       Member writer,
       @Nullable StagedPart staged,
       Reply.@Nullable Sealed sealed) {}
@@ -122,8 +129,7 @@ final class Writing {
   private boolean commit(Done done, StagedPart part) {
     invocation.cancellation().throwIfCancelled();
     StagedWork work = new StagedWork();
-    work.add(
-            owner.step(), done.target(), StagedTransaction.definitionOf(table), part, done.writer())
+    work.add(owner.step(), done.target(), done.definition(), part, done.writer())
         .sealedAhead(done.sealed());
     if (early != null) {
       work.add(owner.step(), new EntryChange.RequireUnchanged(early.assumed().definitionsAt()));
@@ -191,7 +197,7 @@ final class Writing {
             soFar == null ? null : soFar.resume(),
             statement.partitions(),
             page,
-            committedIfOther());
+            committed().equals(table.definition()) ? null : committed());
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
@@ -230,6 +236,7 @@ final class Writing {
         return new Done(
             soFar == null ? rows : soFar.answerWith(rows),
             target,
+            followed != null ? followed : StagedTransaction.definitionOf(table),
             node,
             written.staged(),
             written.sealed());
@@ -263,7 +270,7 @@ final class Writing {
           throw new NotMergedException();
       case Reply.TableWasLocked(StagedPart lock) -> {
         refresh();
-        throw new TableGrantedException(new LockRequest.Granted(target(), lock, node));
+        throw new TableGrantedException(new LockRequest.Granted(target(), committed(), lock, node));
       }
       case Reply.Again(Reply.Why why) when why == Reply.Why.ROWS_TAKEN && early == null -> {
         budget.backOff("other transactions kept taking the rows");
@@ -285,9 +292,14 @@ final class Writing {
     return null;
   }
 
-  private Definition.@Nullable Table committedIfOther() {
-    Definition.Table committed = scope.work() == null ? null : scope.work().committed(table);
-    return table.definition().equals(committed) ? null : committed;
+  /** The table's definition at the present read point. */
+  private Definition.Table committed() {
+    if (followed != null) {
+      return followed;
+    }
+    return scope.work() == null
+        ? StagedTransaction.definitionOf(table)
+        : scope.work().committed(table);
   }
 
   /** Only an attempt that was overtaken is known to have left earlier chunks as they were. */
@@ -528,16 +540,40 @@ final class Writing {
     refresh();
   }
 
+  /**
+   * A locking read keeps its plan and its snapshot through a new index or foreign key. If it did
+   * not have its table meanwhile, the writer still sends it back to be planned again.
+   */
+  private boolean mayFollow(ReadPoint point) {
+    return statement.tableMode() == LockMode.ROW_SHARE
+        && point.tables().containsKey(table.id())
+        && Arrays.stream(statement.tableIds())
+            .allMatch(id -> Scope.sameDefinition(id, scope.point(), point) != (id == table.id()));
+  }
+
+  private boolean hasSameRows(Definition.Table other) {
+    Definition.Table planned = StagedTransaction.definitionOf(table);
+    return other.columns().equals(planned.columns())
+        && Objects.equals(
+            other.withoutKeyNames().primaryKey(), planned.withoutKeyNames().primaryKey());
+  }
+
   /** Learns the present routes. */
   private void refresh() {
     StagedWork work = scope.work();
-    ReadPoint point =
-        work == null
-            ? links.readPoint(statement.tableIds(), budget)
-            : new LockCheck(links, owner, work).readPoint(statement.tableIds(), budget);
-    // What its lock on the table has let in does not matter to the locking of rows.
-    boolean onlyLocks = work != null && page != null && work.holds(table.id(), LockMode.ROW_SHARE);
-    if (!onlyLocks && !Scope.sameDefinitions(statement, scope.point(), point)) {
+    Supplier<ReadPoint> newest =
+        () ->
+            work == null
+                ? links.readPoint(statement.tableIds(), budget)
+                : new LockCheck(links, owner, work).readPoint(statement.tableIds(), budget);
+    ReadPoint point = newest.get();
+    Definition.Table now = null;
+    while (mayFollow(point) && (now = links.definitionAt(point, table.id())) == null) {
+      point = newest.get();
+    }
+    if (now != null && hasSameRows(now)) {
+      followed = now;
+    } else if (!Scope.sameDefinitions(statement, scope.point(), point)) {
       throw supplies == null
           ? new StalePlanException(draft == null)
           : RetryBudget.refusal("the table's definition changed while it was being loaded");

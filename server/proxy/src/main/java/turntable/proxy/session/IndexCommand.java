@@ -249,6 +249,13 @@ final class IndexCommand {
 
   /** Stages a change and commits it, again whenever another session's has come first. */
   private <T extends @Nullable Object> T commit(boolean concurrently, Function<Editor, T> change) {
+    try (Attempts attempts = new Attempts(transaction, true)) {
+      return commit(concurrently, change, attempts);
+    }
+  }
+
+  private <T extends @Nullable Object> T commit(
+      boolean concurrently, Function<Editor, T> change, Attempts attempts) {
     Cancellation cancellation = session.cancellation();
     long since = System.nanoTime();
     int overtaken = 0;
@@ -260,19 +267,24 @@ final class IndexCommand {
       int wait = FIRST_WAIT_MILLIS << Math.min(doublings, MAX_DOUBLINGS);
       cancellation.limitLockWaits(concurrently ? wait : 0);
       try {
-        T result = change.apply(editor());
+        attempts.begin();
+        SessionWorkspace workspace = schema.workspace(List.of(), call, tableMode);
+        T result = change.apply(new Editor(workspace));
+        if (!attempts.lockChanges(workspace, cancellation)) {
+          continue;
+        }
         indexed = transaction.newlyIndexed();
         if (result instanceof Candidate) {
-          Effect.aside(transaction::commitWork);
+          Effect.aside(attempts::commit);
         } else {
-          transaction.commitWork();
+          attempts.commit();
         }
         return result;
       } catch (StalePlanException stale) {
         if (!stale.movedUpInQueue() && ++overtaken == SchemaCommands.MAX_ATTEMPTS) {
           throw stale;
         }
-        transaction.discardWork();
+        attempts.undo();
       } catch (SqlException failure) {
         if (!concurrently || failure.state() != SqlState.LOCK_NOT_AVAILABLE) {
           throw failure;

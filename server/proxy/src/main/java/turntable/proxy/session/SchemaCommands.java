@@ -9,7 +9,6 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.AccessChanges;
 import turntable.proxy.ddl.ClusterSettings;
-import turntable.proxy.ddl.DefinitionLock;
 import turntable.proxy.ddl.Drops;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Enums;
@@ -194,7 +193,7 @@ final class SchemaCommands {
     return new Editor(workspace(List.of(), call, tableMode));
   }
 
-  private SessionWorkspace workspace(List<SqlType> types, Call call, LockMode tableMode) {
+  SessionWorkspace workspace(List<SqlType> types, Call call, LockMode tableMode) {
     transaction.confirmLocks(session.cancellation());
     transaction.confirmedEntries();
     return new SessionWorkspace(session, planning, queries, types, call.parameters())
@@ -213,39 +212,33 @@ final class SchemaCommands {
       List<SqlType> types, Call call, LockMode tableMode, Function<Editor, String> change) {
     boolean alone = (call.last() || transaction.endsWithStatement()) && transaction.untouched();
     transaction.thinOutStaged();
-    for (int failures = 0; ; ) {
-      Runnable undo = transaction.undoPoint();
-      try {
-        if (!alone) {
-          // As in PostgreSQL, the snapshot is from before any wait for a lock.
-          transaction.pinNow();
-        }
-        transaction.requireReadsIntact();
-        SessionWorkspace workspace = workspace(types, call, tableMode);
-        String tag = change.apply(new Editor(workspace).alone(alone));
-        DefinitionLock busy = workspace.lockChanges(alone);
-        if (busy != null) {
-          // PostgreSQL would have met that lock first, so the others must not be held meanwhile.
-          undo.run();
-          transaction.definitionLocks().await(busy, session.cancellation());
-          continue;
-        }
-        // It may have waited for a lock.
-        transaction.requireReadsIntact();
-        if (alone && transaction.atCommit().isEmpty()) {
-          List<Long> indexed = transaction.newlyIndexed();
-          transaction.commitWork();
-          awaitIndexes(indexed);
-        }
-        return Answer.done(tag);
-      } catch (RerunException rerun) {
-        if (!rerun.movedUpInQueue() && ++failures == MAX_ATTEMPTS) {
-          throw rerun;
-        }
-        if (alone) {
-          transaction.discardWork();
-        } else {
-          undo.run();
+    try (Attempts attempts = new Attempts(transaction, alone)) {
+      for (int failures = 0; ; ) {
+        attempts.begin();
+        try {
+          if (!alone) {
+            // As in PostgreSQL, the snapshot is from before any wait for a lock.
+            transaction.pinNow();
+          }
+          transaction.requireReadsIntact();
+          SessionWorkspace workspace = workspace(types, call, tableMode);
+          String tag = change.apply(new Editor(workspace).alone(alone));
+          if (!attempts.lockChanges(workspace, session.cancellation())) {
+            continue;
+          }
+          // It may have waited for a lock.
+          transaction.requireReadsIntact();
+          if (alone && transaction.atCommit().isEmpty()) {
+            List<Long> indexed = transaction.newlyIndexed();
+            attempts.commit();
+            awaitIndexes(indexed);
+          }
+          return Answer.done(tag);
+        } catch (RerunException rerun) {
+          if (!rerun.movedUpInQueue() && ++failures == MAX_ATTEMPTS) {
+            throw rerun;
+          }
+          attempts.undo();
         }
       }
     }

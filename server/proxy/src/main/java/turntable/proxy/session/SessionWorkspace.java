@@ -19,6 +19,7 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.DefinitionLock;
 import turntable.proxy.ddl.Editor;
+import turntable.proxy.ddl.Rebase;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.Result;
@@ -156,9 +157,27 @@ final class SessionWorkspace implements Workspace {
   public void stage(EntryChange change) {
     Effort.pause();
     transaction.requireWritable("a schema change");
-    transaction.stage(change);
+    transaction.stage(carriedOver(change));
     changes.add(change);
     entries = entries.with(List.of(change));
+  }
+
+  /** A grant takes no lock on a table, and may have been committed while a long statement ran. */
+  private EntryChange carriedOver(EntryChange change) {
+    long id =
+        switch (change) {
+          case EntryChange.Replace replace -> replace.entry().id();
+          case EntryChange.Require require -> require.id();
+          default -> 0;
+        };
+    Entries committed = session.services().mirror().current();
+    Item then = committedAtFirst.byId(id);
+    if (then == null || then.kind() != Entry.Kind.TABLE || then.equals(committed.byId(id))) {
+      return change;
+    }
+    // Earlier changes must be carried over too.
+    transaction.entries();
+    return new Rebase(List.of(), committedAtFirst, committed).of(change);
   }
 
   /**

@@ -673,6 +673,16 @@ final class TransactionState {
     return () -> undoTo(here);
   }
 
+  /** As {@link #undoPoint}, but the locks are freed only by what the action returns. */
+  Supplier<Runnable> undoPointKeepingLocks() {
+    Savepoint here = here("");
+    return () -> undoKeepingLocks(here);
+  }
+
+  boolean hasSnapshot() {
+    return snapshot != null;
+  }
+
   /** After an error. As in PostgreSQL, the failed work's locks are freed at once. */
   void fail() {
     if (block == Block.NONE) {
@@ -801,8 +811,12 @@ final class TransactionState {
   }
 
   private void undoTo(Savepoint savepoint) {
+    undoKeepingLocks(savepoint).run();
+  }
+
+  private Runnable undoKeepingLocks(Savepoint savepoint) {
     portals.closeSince(savepoint.portals());
-    work().rollbackTo(savepoint.work());
+    Runnable release = work().rollbackKeepingLocks(savepoint.work());
     unstageFrom(savepoint.staged());
     memory.undoTo(savepoint.memory());
     atCommit.subList(savepoint.deferred(), atCommit.size()).clear();
@@ -816,6 +830,7 @@ final class TransactionState {
       advisory.unlockSince(savepoint.advisory());
     }
     readOnly = savepoint.readOnly();
+    return release;
   }
 
   private void unstageFrom(int count) {
