@@ -19,4 +19,7 @@
 A read that must wait can be put in a transaction block. `ANALYZE` or `VACUUM` of all tables locks none, as that would open a writer for each of 40,000 tables to do nothing.
 The open case is in `cases/relation-locks.txt`.
 
+**Open: a holder's `NOWAIT` passes those that wait for it,** where PostgreSQL gives `55P03`. No holder conflicts with the lock that it gets. The writer could test the queue, but the proxy
+does not ask it for a mode that an earlier one covers, so both would have to change. That was not tried. The tester of the fixes found it, and its case is in `cases/lock-modes.txt`.
+
 Found by: the checker of the promises.
