@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,11 @@ final class Binding {
   private final Parameters parameters;
   private final Collations collations = new Collations();
   private final Map<Integer, Origin> origins = new HashMap<>();
+
+  /** By identity, the values that clients are told come from a view; and by id, such columns. */
+  private final IdentityHashMap<Expr, Shown> shownValues = new IdentityHashMap<>(0);
+
+  private final Map<Integer, Shown> shownColumns = new HashMap<>();
   private final Map<Expr, List<Column>> recordFields = new HashMap<>();
 
   private final Map<NamedType.Row, List<Column>> rowFields = new HashMap<>();
@@ -60,6 +66,8 @@ final class Binding {
 
   /** The stored column that a value merely repeats. */
   private record Origin(int slot, int columnId) {}
+
+  private record Shown(long relationId, int columnId) {}
 
   Binding(Namespace namespace, List<SqlType> declared) {
     this.slots = new Slots(namespace);
@@ -164,8 +172,23 @@ final class Binding {
     if (value instanceof Expr.Reference(var source) && origins.containsKey(source.id())) {
       origins.put(column.id(), origins.get(source.id()));
     }
+    Shown shown = shownValues.get(value);
+    if (shown == null && value instanceof Expr.Reference(var source)) {
+      shown = shownColumns.get(source.id());
+    }
+    if (shown != null) {
+      shownColumns.put(column.id(), shown);
+    }
     shareFields(value, new Expr.Reference(column));
     return column;
+  }
+
+  /** Notes that these are the first columns of a relation that has no slot, such as a view. */
+  List<Field> shownAs(Relation relation, List<Definition.TableColumn> columns, List<Field> fields) {
+    for (int i = 0; i < fields.size(); i++) {
+      shownValues.put(fields.get(i).value(), new Shown(relation.oid(), columns.get(i).id()));
+    }
+    return fields;
   }
 
   /** Notes that {@code other} has the fields of {@code value}, if that is a record. */
@@ -317,12 +340,15 @@ final class Binding {
     List<Integer> modifiers = FoldedModifiers.of(answer);
     List<ResultColumn> results = new ArrayList<>(modifiers.size());
     for (Column column : answer.output()) {
-      Origin origin = origins.getOrDefault(column.id(), new Origin(-1, 0));
+      Shown shown = shownColumns.get(column.id());
+      Origin origin =
+          shown != null ? new Origin(-1, shown.columnId()) : origins.getOrDefault(column.id(), new Origin(-1, 0));
       results.add(
           new ResultColumn(
               column.name(),
               column.type(),
               origin.slot(),
+              shown == null ? 0 : shown.relationId(),
               origin.columnId(),
               modifiers.get(results.size())));
     }

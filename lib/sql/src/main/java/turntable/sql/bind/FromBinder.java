@@ -149,7 +149,7 @@ final class FromBinder {
             Range.ofRelation(
                     relation,
                     table.alias(),
-                    Field.of(columns).stream()
+                    binding.shownAs(relation, system.columns(), Field.of(columns)).stream()
                         .filter(
                             field -> !binding.slots().inOlderView() || !isNewer(relation, field))
                         .toList())
@@ -181,7 +181,7 @@ final class FromBinder {
             Range.ofRelation(
                     binding.slots().asWritten(relation),
                     Range.withoutDropped(table.alias(), gaps),
-                    named(visible, plan.output()))
+binding.shownAs(relation, visible, named(visible, plan.output())))
                 .withOwn(named(view.columns(), plan.output()))
                 .with(gaps),
             false,

@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import turntable.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import turntable.sql.SqlException;
@@ -47,6 +48,10 @@ final class Parameters {
           .with('D', Types.displayName(known) + " versus " + Types.displayName(type));
     }
     return new Expr.Parameter(index, type.plain());
+  }
+
+  boolean isVoid(int number) {
+    return number >= 1 && number <= types.size() && types.get(number - 1).kind() == TypeKind.VOID;
   }
 
   int count() {

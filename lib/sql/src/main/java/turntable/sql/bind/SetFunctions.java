@@ -58,7 +58,7 @@ final class SetFunctions {
 
   private static List<Expr> arguments(FunctionCall call, Scope scope) {
     String name = CallBinder.name(call);
-    return JsonPaths.arguments(name, CallBinder.positional(name, call), scope);
+    return JsonPaths.arguments(name, CallBinder.positional(name, call, scope.binding()), scope);
   }
 
   /** The calls whose rows these values need, directly or through other calls' arguments. */

@@ -83,8 +83,9 @@ public record BoundStatement(
 
   /**
    * {@code slot} and {@code columnId} name the stored column that this one merely repeats, or are
-   * -1 and 0. {@code foldedModifier} is its type modifier once constants are worked out.
+   * -1 and 0. If it is read from a relation that has no slot, such as a view, {@code viewId} takes the
+   * slot's place. {@code foldedModifier} is its type modifier once constants are worked out.
    */
   public record ResultColumn(
-      String name, SqlType type, int slot, int columnId, int foldedModifier) {}
+      String name, SqlType type, int slot, long viewId, int columnId, int foldedModifier) {}
 }

@@ -118,7 +118,7 @@ public final class CachedPlan {
                     column.name(),
                     column.type(),
                     column.foldedModifier(),
-                    column.slot() < 0 ? 0 : (int) bound.relations().get(column.slot()).oid(),
+                    (int) (column.slot() < 0 ? column.viewId() : bound.relations().get(column.slot()).oid()),
                     column.columnId(),
                     false))
             .toList();
