@@ -6,8 +6,6 @@
 
 **Fix.** A clause holds for each text computed from its operand, and is checked in operators, calls, `CASE`, `IN`, rows, `VALUES` and set operations.
 
-**Open.** `column-collation-conflict`: a column keeps no collation, so two columns never conflict. Every accepted collation sorts by bytes, so no value is wrong. No fix was tried: it needs the collation in each stored column, and would only add errors.
-
 **Test.** `cases/single-values.txt`.
 
 **Independent try.** Sixty statements over this and the related fixes, views over renamed and dropped columns among them, agreed with PostgreSQL.

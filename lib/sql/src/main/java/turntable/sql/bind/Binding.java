@@ -1,8 +1,8 @@
 package turntable.sql.bind;
 
-import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -172,6 +172,7 @@ final class Binding {
     if (value instanceof Expr.Reference(var source) && origins.containsKey(source.id())) {
       origins.put(column.id(), origins.get(source.id()));
     }
+    collations.declare(column, collations.of(value));
     Shown shown = shownValues.get(value);
     if (shown == null && value instanceof Expr.Reference(var source)) {
       shown = shownColumns.get(source.id());
@@ -185,10 +186,17 @@ final class Binding {
 
   /** Notes that these are the first columns of a relation that has no slot, such as a view. */
   List<Field> shownAs(Relation relation, List<Definition.TableColumn> columns, List<Field> fields) {
-    for (int i = 0; i < fields.size(); i++) {
-      shownValues.put(fields.get(i).value(), new Shown(relation.oid(), columns.get(i).id()));
+    List<Field> own = new ArrayList<>();
+    for (Field field : fields) {
+      // Two of a view's columns may share one reference.
+      Expr value =
+          field.value() instanceof Expr.Reference(var column)
+              ? new Expr.Reference(column)
+              : field.value();
+      shownValues.put(value, new Shown(relation.oid(), columns.get(own.size()).id()));
+      own.add(new Field(field.name(), value));
     }
-    return fields;
+    return own;
   }
 
   /** Notes that {@code other} has the fields of {@code value}, if that is a record. */
@@ -201,13 +209,19 @@ final class Binding {
 
   List<Column> columns(List<Definition.TableColumn> definitions) {
     List<Column> columns = new ArrayList<>(definitions.size());
-    definitions.forEach(definition -> columns.add(column(definition.name(), definition.type())));
+    for (Definition.TableColumn definition : definitions) {
+      columns.add(column(definition.name(), definition.type()));
+      collations.declare(columns.getLast(), definition.effectiveCollation());
+    }
     return columns;
   }
 
   /** New columns with the names and types of these. */
   List<Column> copies(List<Column> columns) {
-    return columns.stream().map(column -> column(column.name(), column.type())).toList();
+    List<Column> copies =
+        columns.stream().map(column -> column(column.name(), column.type())).toList();
+    collations.stack(copies, List.of(columns));
+    return copies;
   }
 
   /** New columns for a table's own, which clients can trace back to it. */
@@ -342,7 +356,9 @@ final class Binding {
     for (Column column : answer.output()) {
       Shown shown = shownColumns.get(column.id());
       Origin origin =
-          shown != null ? new Origin(-1, shown.columnId()) : origins.getOrDefault(column.id(), new Origin(-1, 0));
+          shown != null
+              ? new Origin(-1, shown.columnId())
+              : origins.getOrDefault(column.id(), new Origin(-1, 0));
       results.add(
           new ResultColumn(
               column.name(),
@@ -350,7 +366,8 @@ final class Binding {
               origin.slot(),
               shown == null ? 0 : shown.relationId(),
               origin.columnId(),
-              modifiers.get(results.size())));
+              modifiers.get(results.size()),
+              collations.of(new Expr.Reference(column))));
     }
     noteFunctionsOf(program);
     return new BoundStatement(

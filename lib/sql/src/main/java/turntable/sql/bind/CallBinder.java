@@ -86,7 +86,8 @@ final class CallBinder {
     if (drawn != null) {
       return drawn;
     }
-    List<Expr> arguments = JsonPaths.arguments(name, positional(name, call, scope.binding()), scope);
+    List<Expr> arguments =
+        JsonPaths.arguments(name, positional(name, call, scope.binding()), scope);
     if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {
       // f(row) is another way to write row.f.
       Expr field =
@@ -181,13 +182,17 @@ final class CallBinder {
     }
   }
 
-  /** Puts named arguments in their places, and fills in defaults. A parameter of type void, as JDBC sends for a result, is no argument. */
+  /**
+   * Puts named arguments in their places, and fills in defaults. A parameter of type void, as JDBC
+   * sends for a result, is no argument.
+   */
   static List<Expression> positional(String name, FunctionCall call, Binding binding) {
     List<Functions.NamedParameter> parameters = Functions.namedParameters(name);
     List<Expression> arguments = new ArrayList<>();
     Map<String, Expression> named = new HashMap<>();
     for (Expression argument : call.arguments()) {
-      if (argument instanceof Expression.Placeholder parameter && binding.parameters().isVoid(parameter.number())) {
+      if (argument instanceof Expression.Placeholder parameter
+          && binding.parameters().isVoid(parameter.number())) {
         continue;
       }
       if (argument instanceof NamedArgument(var key, var value, var _) && !parameters.isEmpty()) {

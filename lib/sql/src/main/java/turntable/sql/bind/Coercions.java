@@ -250,6 +250,7 @@ final class Coercions {
               + " operator for type "
               + name(value.type()));
     }
+    binding.collations().requireSortable(value);
     return typed(binding, value);
   }
 }

@@ -1,11 +1,21 @@
 package turntable.sql.bind;
 
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.Functions;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
@@ -13,16 +23,181 @@ import turntable.sql.type.Types;
 
 /**
  * Every collation here sorts by bytes, but PostgreSQL still lets an operation name only one. A
- * COLLATE clause holds for each text that is computed from its operand.
+ * COLLATE clause holds for each text that is computed from its operand. Without one, a text has the
+ * collation of the columns that it is computed from, and none if theirs differ.
  */
 public final class Collations {
+  private static final String DEFAULT = "default";
+
+  /** Stands for the collation of a text that is made of columns whose own differ. */
+  private static final String UNKNOWN = "";
+
+  private static final String HINT = "Use the COLLATE clause to set the collation explicitly.";
+  private static final Set<String> MATCHING = Set.of("~", "!~", "~*", "!~*", "~~*", "!~~*");
+  private static final Set<String> COMPARING =
+      Set.of(
+          "lower",
+          "upper",
+          "initcap",
+          "min",
+          "max",
+          "position",
+          "strpos",
+          "replace",
+          "split_part",
+          "starts_with");
+
   /** The bound expressions for which a COLLATE clause holds. */
   private final IdentityHashMap<Expression, String> named = new IdentityHashMap<>(0);
 
+  /** The bound values of those, and the results of aggregates and the like. */
+  private final IdentityHashMap<Expr, String> ofValues = new IdentityHashMap<>(0);
+
+  /** By id, the columns that have another than the default. */
+  private final Map<Integer, String> ofColumns = new HashMap<>(0);
+
+  /** The expressions that have been bound since such a column came. */
+  private final IdentityHashMap<Expression, Expr> bound = new IdentityHashMap<>(0);
+
   Collations() {}
 
-  /** Checks an expression whose operands have been bound. */
-  void note(Expression written, SqlType type) {
+  void declare(Column column, @Nullable String collation) {
+    if (collation == null || collation.equals(DEFAULT)) {
+      ofColumns.remove(column.id());
+    } else {
+      ofColumns.put(column.id(), collation);
+    }
+  }
+
+  /** For columns that hold the rows of several others. */
+  void stack(List<Column> columns, List<List<Column>> sources) {
+    for (int i = 0; i < columns.size() && !ofColumns.isEmpty(); i++) {
+      int at = i;
+      declare(
+          columns.get(i),
+          merged(sources.stream().map(source -> new Expr.Reference(source.get(at)))));
+    }
+  }
+
+  /** Null for the default. */
+  @Nullable String of(Expr value) {
+    if ((ofColumns.isEmpty() && ofValues.isEmpty())
+        || Types.category(value.type().element()) != 'S') {
+      return null;
+    }
+    String stated = ofValues.get(value);
+    if (stated != null) {
+      return stated.equals(DEFAULT) ? null : stated;
+    }
+    return switch (value) {
+      case Expr.Reference reference -> ofColumns.get(reference.column().id());
+      case Expr.ScalarSubquery subquery -> ofColumns.get(subquery.query().output().getFirst().id());
+      default -> merged(Exprs.children(value).stream());
+    };
+  }
+
+  private @Nullable String merged(Stream<? extends Expr> values) {
+    List<String> all = values.map(this::of).filter(Objects::nonNull).distinct().toList();
+    return all.isEmpty() ? null : all.size() == 1 ? all.getFirst() : UNKNOWN;
+  }
+
+  /** For a value that rows are sorted or grouped by. */
+  void requireSortable(Expr value) {
+    // By now the conflict behind a subquery's column is forgotten.
+    if (value instanceof Expr.Reference && UNKNOWN.equals(of(value))) {
+      throw new SqlException(
+              SqlState.INDETERMINATE_COLLATION,
+              "could not determine which collation to use for string comparison")
+          .with('H', HINT);
+    }
+    requireKnown(value);
+  }
+
+  void requireKnown(Expr value) {
+    if (UNKNOWN.equals(of(value))) {
+      throw new SqlException(
+              SqlState.COLLATION_MISMATCH, "collation mismatch between implicit collations")
+          .with('H', HINT);
+    }
+  }
+
+  /** The collation of a new table's or view's column; null if it is that of its type. */
+  public static @Nullable String toStore(BoundStatement.ResultColumn column) {
+    if (UNKNOWN.equals(column.collation())) {
+      throw new SqlException(
+              SqlState.INDETERMINATE_COLLATION,
+              "no collation was derived for column \"" + column.name() + '"')
+          .with('H', HINT);
+    }
+    return Objects.equals(column.collation(), column.type().collation())
+        ? null
+        : column.collation();
+  }
+
+  /**
+   * Checks an expression whose operands have been bound. If it needs a collation and has none, the
+   * value that is returned fails for each row that gets to it.
+   *
+   * @param older whether it is in a view from before columns had collations, which must go on
+   *     working
+   */
+  Expr note(Expression written, Expr value, BooleanSupplier older) {
+    noteClauses(written, value.type());
+    String stated = named.get(written);
+    if (stated == null && written instanceof Expression.Cast) {
+      stated = value.type().collation();
+    }
+    if (stated != null
+        && !older.getAsBoolean()
+        && !(value instanceof Expr.Reference && written instanceof Expression.Cast)) {
+      ofValues.put(value, stated);
+    }
+    if (ofColumns.isEmpty() && ofValues.isEmpty()) {
+      return value;
+    }
+    bound.put(written, value);
+    List<Expression> operands = operandsOf(written);
+    String own =
+        operands.stream().anyMatch(named::containsKey)
+            ? null
+            : merged(operands.stream().map(bound::get).filter(Objects::nonNull));
+    if (own != null && written instanceof Expression.FunctionCall) {
+      ofValues.putIfAbsent(value, own);
+    }
+    return UNKNOWN.equals(own) && needsOne(written)
+        ? new Expr.Call(
+            Functions.scalar("pg_without_collation", List.of(value.type())), List.of(value))
+        : value;
+  }
+
+  private static List<Expression> operandsOf(Expression operation) {
+    return switch (operation) {
+      case Expression.Infix infix -> List.of(infix.left(), infix.right());
+      case Expression.IsDistinct test -> List.of(test.left(), test.right());
+      case Expression.Between test -> List.of(test.value(), test.low(), test.high());
+      case Expression.In in ->
+          Stream.concat(Stream.of(in.value()), in.candidates().stream()).toList();
+      case Expression.QuantifiedArray test -> List.of(test.value(), test.array());
+      case Expression.SpecialForm form -> form.arguments();
+      case Expression.FunctionCall call -> call.arguments();
+      default -> List.of();
+    };
+  }
+
+  private static boolean needsOne(Expression operation) {
+    return switch (operation) {
+      case Expression.Infix infix ->
+          ComparisonBinder.comparison(infix.operator()) != null
+              || MATCHING.contains(infix.operator());
+      case Expression.SpecialForm form ->
+          form.form() != Expression.Form.COALESCE && form.form() != Expression.Form.GROUPING;
+      case Expression.FunctionCall call ->
+          COMPARING.contains(call.name().name()) || call.name().name().startsWith("regexp_");
+      default -> true;
+    };
+  }
+
+  private void noteClauses(Expression written, SqlType type) {
     if (written instanceof Expression.Collate collate) {
       named.put(collate, collate.collation());
     } else if (!named.isEmpty()) {
@@ -113,8 +288,8 @@ public final class Collations {
   }
 
   /** The type of a column or a domain, which may have a COLLATE clause. */
-  public static SqlType checked(SqlType type, boolean collated) {
-    if (collated) {
+  public static SqlType checked(SqlType type, @Nullable String collation) {
+    if (collation != null) {
       requireText(type);
     }
     return type;

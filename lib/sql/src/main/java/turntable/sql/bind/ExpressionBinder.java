@@ -59,8 +59,10 @@ final class ExpressionBinder {
     Object outer = scope.binding().enter(expression);
     try {
       Expr value = dispatch(expression, scope);
-      scope.binding().collations().note(expression, value.type());
-      return value;
+      return scope
+          .binding()
+          .collations()
+          .note(expression, value, scope.binding().slots()::inOlderView);
     } catch (SqlException e) {
       throw e.at(expression.position());
     } finally {
@@ -218,6 +220,7 @@ final class ExpressionBinder {
       Collations.requireText(operand.type());
     }
     Collate.requireByteOrder(collate.collation(), collate.position());
-    return operand;
+    // The column's other uses share its reference.
+    return operand instanceof Expr.Reference(var column) ? new Expr.Reference(column) : operand;
   }
 }

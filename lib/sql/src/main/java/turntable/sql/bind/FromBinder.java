@@ -181,7 +181,7 @@ final class FromBinder {
             Range.ofRelation(
                     binding.slots().asWritten(relation),
                     Range.withoutDropped(table.alias(), gaps),
-binding.shownAs(relation, visible, named(visible, plan.output())))
+                    binding.shownAs(relation, visible, named(visible, plan.output())))
                 .withOwn(named(view.columns(), plan.output()))
                 .with(gaps),
             false,

@@ -1,6 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import turntable.sql.SqlException;
@@ -8,6 +7,7 @@ import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**

@@ -73,9 +73,14 @@ final class SetOperations {
     }
     return Trees.balanced(
         run,
-        (left, right) ->
-            new Plan.SetOperation(
-                how.kind(), how.all(), left, right, binding.copies(left.output())));
+        (left, right) -> {
+          List<Column> output = binding.copies(left.output());
+          binding.collations().stack(output, List.of(left.output(), right.output()));
+          if (how.kind() != Plan.SetKind.UNION || !how.all()) {
+            Exprs.references(output).forEach(binding.collations()::requireKnown);
+          }
+          return new Plan.SetOperation(how.kind(), how.all(), left, right, output);
+        });
   }
 
   static List<SqlType> commonTypes(Plan.SetKind kind, List<Column> left, List<Column> right) {

@@ -148,7 +148,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
         answer.output().stream()
             .map(column ->
                 new BoundStatement.ResultColumn(
-                    column.name(), column.type(), -1, 0, 0, column.type().typmod()))
+                    column.name(), column.type(), -1, 0, 0, column.type().typmod(), null))
             .toList(),
         whole.volatility(),
         whole.uses());

@@ -261,8 +261,13 @@ final class WriteTarget {
   private Range range(List<Column> columns, FromItem.@Nullable Alias name, Scope scope) {
     return (through == null
             ? FromBinder.storedRange(relation, name, columns, scope.block())
-            : Range.ofRelation(through.view(), name,
-  binding.shownAs(through.view(), ((Definition.View) through.view().definition()).columns(), fields(columns))))
+            : Range.ofRelation(
+                through.view(),
+                name,
+                binding.shownAs(
+                    through.view(),
+                    ((Definition.View) through.view().definition()).columns(),
+                    fields(columns))))
         .whenRead(() -> need(Privilege.SELECT));
   }
 

@@ -10,6 +10,8 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.type.Types;
 
@@ -20,6 +22,14 @@ final class GeneralFunctions {
   private GeneralFunctions() {}
 
   static void register(Registry r) {
+    r.add(
+        "pg_without_collation(anyelement): anyelement",
+        _ -> {
+          throw new SqlException(
+                  SqlState.INDETERMINATE_COLLATION,
+                  "could not determine which collation to use for string comparison")
+              .with('H', "Use the COLLATE clause to set the collation explicitly.");
+        });
     r.nullAware("greatest(anycompatible...): anycompatible", a -> extreme(a, 1));
     r.nullAware("least(anycompatible...): anycompatible", a -> extreme(a, -1));
     r.nullAware(

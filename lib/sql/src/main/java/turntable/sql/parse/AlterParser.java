@@ -244,11 +244,11 @@ final class AlterParser {
       throw other(in, "ALTER COLUMN");
     }
     TypeName type = TypeParser.type(in);
-    boolean collated = TableParser.collation(in) != null;
+    String collation = TableParser.collation(in);
     return new SetType(
         column,
         type,
-        collated,
+        collation,
         in.accept("using") ? in.sourced(ExpressionParser::expression) : null);
   }
 

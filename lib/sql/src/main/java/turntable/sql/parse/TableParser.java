@@ -160,7 +160,7 @@ final class TableParser {
     Boolean notNull = behindSerial != null ? Boolean.TRUE : null;
     Sourced<Expression> defaultValue = null;
     IdentitySpec identity = null;
-    boolean collated = false;
+    String collation = null;
     Sourced<Expression> generated = null;
     List<Constraint> constraints = new ArrayList<>();
     while (!in.at(",") && !in.at(")") && !in.atStatementEnd()) {
@@ -185,8 +185,8 @@ final class TableParser {
       } else if (in.at("generated")) {
         identity = identity(in);
         notNull = nullability(notNull, true, name, position);
-      } else if (collation(in) != null) {
-        collated = true;
+      } else if (in.at("collate")) {
+        collation = collation(in);
       } else {
         constraints.add(
             in.at("references")
@@ -201,7 +201,7 @@ final class TableParser {
     return new ColumnDefinition(
         name,
         stored,
-        collated,
+        collation,
         behindSerial != null,
         Boolean.TRUE.equals(notNull),
         defaultValue,

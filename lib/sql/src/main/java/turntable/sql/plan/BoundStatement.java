@@ -3,6 +3,7 @@ package turntable.sql.plan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -83,9 +84,15 @@ public record BoundStatement(
 
   /**
    * {@code slot} and {@code columnId} name the stored column that this one merely repeats, or are
-   * -1 and 0. If it is read from a relation that has no slot, such as a view, {@code viewId} takes the
-   * slot's place. {@code foldedModifier} is its type modifier once constants are worked out.
+   * -1 and 0. If it is read from a relation that has no slot, such as a view, {@code viewId} takes
+   * the slot's place. {@code foldedModifier} is its type modifier once constants are worked out.
    */
   public record ResultColumn(
-      String name, SqlType type, int slot, long viewId, int columnId, int foldedModifier) {}
+      String name,
+      SqlType type,
+      int slot,
+      long viewId,
+      int columnId,
+      int foldedModifier,
+      @Nullable String collation) {}
 }

@@ -218,7 +218,20 @@ public sealed interface Definition {
       boolean notNull,
       @Nullable String defaultExpression,
       Identity identity,
-      byte @Nullable [] missingValue) {
+      byte @Nullable [] missingValue,
+      @Since(6) @Nullable String collation) {
+    /** With the collation of its type. */
+    public TableColumn(
+        int id,
+        String name,
+        SqlType type,
+        boolean notNull,
+        @Nullable String defaultExpression,
+        Identity identity,
+        byte @Nullable [] missingValue) {
+      this(id, name, type, notNull, defaultExpression, identity, missingValue, null);
+    }
+
     @Override
     public boolean equals(Object other) {
       return other instanceof TableColumn column
@@ -228,6 +241,7 @@ public sealed interface Definition {
           && notNull == column.notNull
           && Objects.equals(defaultExpression, column.defaultExpression)
           && identity == column.identity
+          && Objects.equals(collation, column.collation)
           && Arrays.equals(missingValue, column.missingValue);
     }
 
@@ -256,19 +270,32 @@ public sealed interface Definition {
     }
 
     public TableColumn withName(String changed) {
-      return new TableColumn(id, changed, type, notNull, defaultExpression, identity, missingValue);
+      return new TableColumn(
+          id, changed, type, notNull, defaultExpression, identity, missingValue, collation);
     }
 
     public TableColumn withNotNull(boolean changed) {
-      return new TableColumn(id, name, type, changed, defaultExpression, identity, missingValue);
+      return new TableColumn(
+          id, name, type, changed, defaultExpression, identity, missingValue, collation);
     }
 
     public TableColumn withDefault(@Nullable String expression, Identity kind) {
-      return new TableColumn(id, name, type, notNull, expression, kind, missingValue);
+      return new TableColumn(id, name, type, notNull, expression, kind, missingValue, collation);
     }
 
     public TableColumn withType(SqlType changed, byte @Nullable [] missing) {
-      return new TableColumn(id, name, changed, notNull, defaultExpression, identity, missing);
+      return new TableColumn(
+          id, name, changed, notNull, defaultExpression, identity, missing, collation);
+    }
+
+    public TableColumn withCollation(@Nullable String changed) {
+      return new TableColumn(
+          id, name, type, notNull, defaultExpression, identity, missingValue, changed);
+    }
+
+    /** Its own, or else that of its domain. Null stands for its type's usual one. */
+    public @Nullable String effectiveCollation() {
+      return collation == null ? type.collation() : collation;
     }
   }
 

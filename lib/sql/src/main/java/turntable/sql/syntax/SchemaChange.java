@@ -64,7 +64,7 @@ public sealed interface SchemaChange extends Statement {
   record ColumnDefinition(
       String name,
       TypeName type,
-      boolean collated,
+      @Nullable String collation,
       boolean serial,
       boolean notNull,
       @Nullable Sourced<Expression> defaultValue,
@@ -226,7 +226,7 @@ public sealed interface SchemaChange extends Statement {
   record SetNotNull(String column, boolean notNull) implements Alteration {}
 
   record SetType(
-      String column, TypeName type, boolean collated, @Nullable Sourced<Expression> using)
+      String column, TypeName type, @Nullable String collation, @Nullable Sourced<Expression> using)
       implements Alteration {}
 
   record AddIdentity(String column, IdentitySpec identity) implements Alteration {}

@@ -137,7 +137,8 @@ public sealed interface NamedType {
       SqlType base,
       boolean notNull,
       @Nullable String defaultExpression,
-      List<Definition.Check> checks)
+      List<Definition.Check> checks,
+      @Since(6) @Nullable String collation)
       implements Declared {
     public static final String VALUE = "value";
 
@@ -160,24 +161,26 @@ public sealed interface NamedType {
 
     @Override
     public Domain at(String newSchema, String newName) {
-      return new Domain(entryId, newSchema, newName, base, notNull, defaultExpression, checks);
+      return new Domain(
+          entryId, newSchema, newName, base, notNull, defaultExpression, checks, collation);
     }
 
     public Domain withBase(SqlType changed) {
-      return new Domain(entryId, schema, name, changed, notNull, defaultExpression, checks);
+      return new Domain(
+          entryId, schema, name, changed, notNull, defaultExpression, checks, collation);
     }
 
     public Domain withNotNull(boolean changed) {
-      return new Domain(entryId, schema, name, base, changed, defaultExpression, checks);
+      return new Domain(entryId, schema, name, base, changed, defaultExpression, checks, collation);
     }
 
     public Domain withDefault(@Nullable String changed) {
-      return new Domain(entryId, schema, name, base, notNull, changed, checks);
+      return new Domain(entryId, schema, name, base, notNull, changed, checks, collation);
     }
 
     public Domain withChecks(List<Definition.Check> changed) {
       return new Domain(
-          entryId, schema, name, base, notNull, defaultExpression, List.copyOf(changed));
+          entryId, schema, name, base, notNull, defaultExpression, List.copyOf(changed), collation);
     }
   }
 }

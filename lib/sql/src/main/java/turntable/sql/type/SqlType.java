@@ -118,6 +118,11 @@ public record SqlType(
         : this;
   }
 
+  /** The collation that its domain states, if any. */
+  public @Nullable String collation() {
+    return named instanceof NamedType.Domain domain ? domain.collation() : null;
+  }
+
   public boolean isVector() {
     return typmod == VECTOR;
   }

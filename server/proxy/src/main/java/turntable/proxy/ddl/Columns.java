@@ -307,7 +307,7 @@ final class Columns {
         TableDraft.storable(
             column.name(),
             Collations.checked(
-                Binder.resolveType(set.type(), editor.workspace().names()), set.collated()));
+                Binder.resolveType(set.type(), editor.workspace().names()), set.collation()));
     if (column.generated()) {
       if (set.using() != null) {
         throw new SqlException(
@@ -317,9 +317,10 @@ final class Columns {
     } else if (column.defaultExpression() != null && !column.isIdentity()) {
       return column
           .withDefault(Defaults.retyped(column, type, editor), Identity.NONE)
-          .withType(type, null);
+          .withType(type, null)
+          .withCollation(set.collation());
     }
-    return column.withType(type, null);
+    return column.withType(type, null).withCollation(set.collation());
   }
 
   void addIdentity(AddIdentity add) {

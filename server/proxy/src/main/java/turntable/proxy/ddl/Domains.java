@@ -49,7 +49,7 @@ final class Domains {
               SqlType base =
                   Collations.checked(
                       Binder.resolveType(value.type(), editor.workspace().names()),
-                      value.collated());
+                      value.collation());
               if (Types.category(base.element()) == 'P' || base.kind() == TypeKind.UNKNOWN) {
                 throw new SqlException(
                     SqlState.DATATYPE_MISMATCH,
@@ -68,7 +68,8 @@ final class Domains {
                       base.named() instanceof NamedType.Domain inner
                           ? inner.defaultExpression()
                           : null,
-                      List.of());
+                      List.of(),
+                      value.collation() == null ? base.collation() : value.collation());
               if (value.defaultValue() != null) {
                 domain = withDefault(domain, value.defaultValue());
               }

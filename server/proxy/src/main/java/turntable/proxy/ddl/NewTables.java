@@ -101,8 +101,8 @@ final class NewTables {
     }
     for (TableColumn column : Views.columns(query, create.columns())) {
       int folded = query.results().get(column.id() - 1).foldedModifier();
-      draft.addColumn(
-          column.name(), create.withData() ? column.type().withModifier(folded) : column.type());
+      draft.addColumnLike(
+          create.withData() ? column.withType(column.type().withModifier(folded), null) : column);
     }
     return finish(draft, create.header(), false);
   }
@@ -162,14 +162,12 @@ final class NewTables {
     Item source = editor.relation(like.table());
     if (source.kind() == Entry.Kind.VIEW && source.partition() == null) {
       editor.rights().require(source, Access.Privilege.SELECT);
-      ((Definition.View) source.rel().definition())
-          .columns()
-          .forEach(column -> draft.addColumn(column.name(), column.type()));
+      ((Definition.View) source.rel().definition()).columns().forEach(draft::addColumnLike);
       return;
     }
     editor.rights().require(Editor.ofKind(source, Entry.Kind.TABLE), Access.Privilege.SELECT);
     for (TableColumn from : source.table().columns()) {
-      TableColumn column = draft.addColumn(from.name(), from.type()).withNotNull(from.notNull());
+      TableColumn column = draft.addColumnLike(from).withNotNull(from.notNull());
       if (from.identity() == Identity.NONE && like.including().contains("defaults")) {
         column = column.withDefault(from.defaultExpression(), Identity.NONE);
       }

@@ -129,8 +129,11 @@ final class TableDraft {
   TableColumn addColumn(ColumnDefinition written) {
     SqlType type =
         Collations.checked(
-            Binder.resolveType(written.type(), editor.workspace().names()), written.collated());
-    TableColumn column = addColumn(written.name(), type).withNotNull(written.notNull());
+            Binder.resolveType(written.type(), editor.workspace().names()), written.collation());
+    TableColumn column =
+        addColumn(written.name(), type)
+            .withNotNull(written.notNull())
+            .withCollation(written.collation());
     if (Stream.of(written.serial(), written.identity() != null, written.defaultValue() != null)
             .filter(stated -> stated)
             .count()
@@ -155,6 +158,11 @@ final class TableDraft {
           column.withDefault(Defaults.text(written.defaultValue(), column, editor), Identity.NONE);
     }
     return put(column);
+  }
+
+  /** A column with another's name, type and collation. */
+  TableColumn addColumnLike(TableColumn other) {
+    return put(addColumn(other.name(), other.type()).withCollation(other.collation()));
   }
 
   TableColumn addColumn(String column, SqlType type) {

@@ -16,6 +16,7 @@ import turntable.metadata.PartitionTree;
 import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Collations;
 import turntable.sql.bind.ViewNeeds;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.RelationLiterals;
@@ -110,7 +111,8 @@ final class Views {
               false,
               null,
               Definition.Identity.NONE,
-              null));
+              null,
+              Collations.toStore(result)));
     }
     return columns;
   }
@@ -249,7 +251,9 @@ final class Views {
     if (view.columns().size() < before.size()) {
       throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
     }
-    if (!view.columns().subList(0, before.size()).equals(before)) {
+    // A view of an earlier release has no collations in its columns.
+    if (!withoutCollations(view.columns().subList(0, before.size()))
+        .equals(withoutCollations(before))) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change name or data type of a view column");
     }
@@ -261,6 +265,10 @@ final class Views {
       }
     }
     editor.replace(old, old.rel().with(view));
+  }
+
+  private static List<TableColumn> withoutCollations(List<TableColumn> columns) {
+    return columns.stream().map(column -> column.withCollation(null)).toList();
   }
 
   /** The collation that each item of the select list states. */

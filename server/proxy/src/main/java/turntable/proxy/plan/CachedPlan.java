@@ -118,7 +118,10 @@ public final class CachedPlan {
                     column.name(),
                     column.type(),
                     column.foldedModifier(),
-                    (int) (column.slot() < 0 ? column.viewId() : bound.relations().get(column.slot()).oid()),
+                    (int)
+                        (column.slot() < 0
+                            ? column.viewId()
+                            : bound.relations().get(column.slot()).oid()),
                     column.columnId(),
                     false))
             .toList();

@@ -311,6 +311,11 @@ final class InformationSchema {
             c -> c.type().isDomain() ? c.type().declared().getFirst().schema() : null)
         .with(
             "domain_name", c -> c.type().isDomain() ? c.type().declared().getFirst().name() : null)
+        .with(
+            "collation_catalog",
+            (c, directory) -> collation(c) == null ? null : directory.session().database())
+        .with("collation_schema", c -> collation(c) == null ? null : "pg_catalog")
+        .with("collation_name", InformationSchema::collation)
         .with("is_identity", c -> c.column().isIdentity())
         .with(
             "identity_generation",
@@ -333,6 +338,13 @@ final class InformationSchema {
                         c.column().name(),
                         directory.session().namespace())
                     : isWritable(c.relation(), directory));
+  }
+
+  private static @Nullable String collation(ColumnInfo info) {
+    String stated = info.column().effectiveCollation();
+    return stated == null
+        ? (info.type().kind() == TypeKind.NAME ? "C" : null)
+        : stated.equals("default") ? null : stated;
   }
 
   private static Contents<TypeInfo> domains() {

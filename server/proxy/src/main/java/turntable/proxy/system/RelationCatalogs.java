@@ -174,7 +174,7 @@ final class RelationCatalogs {
         .with("attbyval", c -> TypeCatalogs.isByValue(c.type()))
         .with("attalign", c -> TypeCatalogs.alignment(c.type()))
         .with("attstorage", c -> TypeCatalogs.storage(c.type()))
-        .with("attcollation", c -> TypeCatalogs.collation(c.type()))
+        .with("attcollation", c -> TypeCatalogs.collation(c.column()))
         .with("attnotnull", c -> c.column().notNull())
         .with("atthasdef", ColumnInfo::hasDefault)
         .with("atthasmissing", c -> c.column().missingValue() != null)
@@ -209,7 +209,7 @@ final class RelationCatalogs {
             r ->
                 r.columns().stream()
                     .limit(index(r).columnIds().size())
-                    .map(column -> TypeCatalogs.collation(column.type()))
+                    .map(column -> TypeCatalogs.collation(column))
                     .toList())
         .with("indclass", r -> OperatorClasses.of(r))
         .with(

@@ -108,6 +108,8 @@ record RelationInfo(
     for (int columnId : indexedIds()) {
       TableColumn key = column(columnId);
       SqlType type = key != null ? key.type() : typeOf(shape.keys().get(keys.size()));
+      String stated =
+          keys.size() < shape.keys().size() ? shape.keys().get(keys.size()).collation() : null;
       keys.add(
           new TableColumn(
               keys.size() + 1,
@@ -116,7 +118,8 @@ record RelationInfo(
               false,
               null,
               Definition.Identity.NONE,
-              null));
+              null,
+              stated != null || key == null ? stated : key.collation()));
     }
     return keys;
   }

@@ -39,6 +39,8 @@ final class TypeCatalogs {
   static final long TABLESPACE = 1663;
   private static final long DEFAULT_COLLATION = 100;
   private static final long C_COLLATION = 950;
+  private static final Map<String, Long> COLLATIONS =
+      Map.of("default", DEFAULT_COLLATION, "C", C_COLLATION, "POSIX", 951L, "ucs_basic", 12_340L);
 
   private TypeCatalogs() {}
 
@@ -60,9 +62,7 @@ final class TypeCatalogs {
             .constant("spcowner", Directory.SYSTEM_ROLE));
     add.accept(
         "pg_collation",
-        listed(
-                Map.of("default", DEFAULT_COLLATION, "C", C_COLLATION, "POSIX", C_COLLATION + 1),
-                "collname")
+        listed(COLLATIONS, "collname")
             .constant("collnamespace", SchemaInfo.CATALOG_ID)
             .constant("collowner", Directory.SYSTEM_ROLE)
             .constant("collisdeterministic", true)
@@ -193,7 +193,16 @@ final class TypeCatalogs {
             : 'x';
   }
 
+  static long collation(Definition.TableColumn column) {
+    return column.collation() == null
+        ? collation(column.type())
+        : requireNonNull(COLLATIONS.get(column.collation()));
+  }
+
   static long collation(SqlType type) {
+    if (type.collation() != null) {
+      return requireNonNull(COLLATIONS.get(type.collation()));
+    }
     return type.kind() == TypeKind.NAME
         ? C_COLLATION
         : Types.category(type.element()) == 'S' ? DEFAULT_COLLATION : 0;

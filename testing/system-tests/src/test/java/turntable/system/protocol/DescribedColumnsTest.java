@@ -40,7 +40,8 @@ class DescribedColumnsTest {
   @Test
   void aColumnComesFromTheRelationThatTheStatementNames() throws SQLException {
     try (Postgres postgres = new Postgres()) {
-      assertThat(origins(EmbeddedCluster.shared().connect())).isEqualTo(origins(postgres.connect()));
+      assertThat(origins(EmbeddedCluster.shared().connect()))
+          .isEqualTo(origins(postgres.connect()));
     }
   }
 
@@ -60,7 +61,8 @@ class DescribedColumnsTest {
           ResultSetMetaData columns = rows.getMetaData();
           PGResultSetMetaData bases = columns.unwrap(PGResultSetMetaData.class);
           for (int i = 1; i <= columns.getColumnCount(); i++) {
-            origins.append(" %s.%s".formatted(bases.getBaseTableName(i), bases.getBaseColumnName(i)));
+            origins.append(
+                " %s.%s".formatted(bases.getBaseTableName(i), bases.getBaseColumnName(i)));
           }
         }
       }
