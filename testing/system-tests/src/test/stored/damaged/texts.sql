@@ -26,6 +26,7 @@ CREATE TYPE digit AS ENUM ('1');
 CREATE SEQUENCE own;
 CREATE TABLE parted (k int, a int, b bigint) PARTITION BY LIST (k);
 CREATE TABLE part PARTITION OF parted DEFAULT;
+CREATE INDEX part_a ON part (a);
 ALTER TABLE part ALTER a SET DEFAULT '1'::digit::text::int, ALTER b SET DEFAULT nextval('own');
 
 CREATE SCHEMA before;

@@ -198,6 +198,8 @@ public record PartitionTree(Entries entries, Item table) {
     return own.partition() == null
         ? Optional.empty()
         : alike(index, parent(own))
+            // One that was made later with ONLY has attached nothing by itself.
+            .filter(above -> above.id() < index.id() || stored(above).standing() == null)
             .skip(alike(index, own).filter(each -> each.id() < index.id()).count())
             .findFirst();
   }

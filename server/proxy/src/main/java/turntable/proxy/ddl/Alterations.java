@@ -123,6 +123,8 @@ final class Alterations {
     passes.forEach((pass, alterations) -> {
       if (pass == Pass.TYPES) {
         new Columns(editor, named(alter)).setTypes(retypes);
+        retypes.forEach(
+            set -> new PartitionUpkeep(editor).completeIndexesOn(named(alter), set.column()));
       } else {
         for (Alteration alteration : alterations) {
           apply(named(alter), alteration, alter.name().only());

@@ -14,6 +14,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
+import turntable.sql.schema.StoredObject;
 
 /**
  * Brings partitions in step with their table at the end of a statement: their columns, their
@@ -53,6 +54,27 @@ final class PartitionUpkeep {
                     : column,
             editor);
       }
+    }
+  }
+
+  /** PostgreSQL makes the indexes on a column with a new type anew, and so for all partitions. */
+  void completeIndexesOn(Item table, String column) {
+    Indexes indexes = new Indexes(editor);
+    for (Item index : indexes.using(table, Editor.column(table, column))) {
+      StoredObject.Index stored = Indexes.index(index);
+      if (stored.isValid()) {
+        continue;
+      }
+      String computed = indexes.computation(Indexes.shape(index), table);
+      if (computed != null) {
+        new Constraints(editor).anyRow(table, "NOT " + computed);
+      }
+      if (stored.kind() != StoredObject.IndexKind.PLAIN) {
+        new Constraints(editor).requireDistinct(table, index.name(), Indexes.shape(index));
+      }
+      new PartitionIndexes(editor)
+          .passDown(
+              editor.replace(index, stored.with(new StoredObject.Standing(0, true, null))), false);
     }
   }
 

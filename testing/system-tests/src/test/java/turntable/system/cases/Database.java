@@ -17,9 +17,9 @@ final class Database implements AutoCloseable {
   private static final List<String> OBJECTS =
       List.of(
           "SELECT " + NAME + ", relkind" + RELATIONS + " AND relkind NOT IN ('i', 'I')",
-          "SELECT indrelid::regclass::text, indisunique, indisvalid, pg_get_indexdef(indexrelid, 2, false), count(*) FROM pg_index WHERE indrelid IN (SELECT c.oid"
+          "SELECT indrelid::regclass::text, indisunique, pg_get_indexdef(indexrelid, 2, false), count(*) FROM pg_index WHERE indrelid IN (SELECT c.oid"
               + RELATIONS
-              + ") GROUP BY 1, 2, 3, 4",
+              + ") GROUP BY 1, 2, 3",
           Choices.TYPES,
           "SELECT table_name, column_name, is_identity, is_generated, CASE WHEN column_default LIKE 'nextval%' THEN column_default ELSE (column_default IS NULL)::text END"
               + " FROM information_schema.columns WHERE table_schema IN ('public', 's1', 's2', 's3')",
@@ -54,6 +54,11 @@ final class Database implements AutoCloseable {
     List<String> lines = rowsOf(relations);
     OBJECTS.forEach(query -> lines.addAll(rows(query)));
     return lines;
+  }
+
+  /** A dump does not carry these: a restore makes an index valid if no partition lacks it. */
+  List<String> invalidIndexes() {
+    return rows("SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid");
   }
 
   List<String> rowsOf(List<String> relations) {

@@ -109,6 +109,11 @@ class RandomSchemasTest {
               sql.matches("(CREATE|ALTER|DROP) .*") ? Database::contents : Database::rowsOf,
               "rpvm");
           inTransaction("ROLLBACK TO s");
+          if (sql.matches("(CREATE|ALTER|DROP) .*")) {
+            assertThat(tested.invalidIndexes())
+                .as(this::toString)
+                .isEqualTo(oracle.invalidIndexes());
+          }
         }
         if (step == ADDITIONS) {
           lookUp();

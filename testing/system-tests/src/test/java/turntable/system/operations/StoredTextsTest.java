@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.transactions.Client;
@@ -112,6 +113,22 @@ class StoredTextsTest {
   @ValueSource(strings = {"TYPE digit", "SEQUENCE own"})
   void aPartitionsDefaultKeepsWhatItNames(String object) {
     assertThat(client.run("DROP " + object)).isEqualTo("error 2BP01");
+  }
+
+  @Test
+  void anOlderIndexIsNotAttachedToANewOne() {
+    client.must("CREATE INDEX whole_a ON ONLY parted (a)", "DROP INDEX whole_a");
+    assertThat(client.run("SELECT to_regclass('part_a') IS NULL")).isEqualTo("f");
+  }
+
+  @Test
+  @ExpectedToFail("older-star-in-dump")
+  void anOlderViewsTextHasItsColumns() {
+    client.must("CREATE VIEW again AS " + client.must("SELECT pg_get_viewdef('routed')"));
+    assertThat(
+            client.run(
+                "SELECT count(DISTINCT relnatts) FROM pg_class WHERE relname IN ('again', 'routed')"))
+        .isEqualTo("1");
   }
 
   @Test
