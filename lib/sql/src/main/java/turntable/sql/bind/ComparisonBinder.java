@@ -240,11 +240,22 @@ final class ComparisonBinder {
   }
 
   static Expr distinct(IsDistinct test, Scope scope) {
-    return compare(
-        test.negated() ? Comparison.NOT_DISTINCT : Comparison.DISTINCT,
-        test.left(),
-        test.right(),
-        scope);
+    Comparison comparison = test.negated() ? Comparison.NOT_DISTINCT : Comparison.DISTINCT;
+    if (!isNull(test.left()) && !isNull(test.right())) {
+      return compare(comparison, test.left(), test.right(), scope);
+    }
+    Expr left = scope.bind(test.left());
+    Expr right = scope.bind(test.right());
+    Expr value = isNull(test.right()) ? left : right;
+    // Beside a bare NULL it is a null test, which needs no operator.
+    return isDomainOverEnum(value.type()) || value.type().kind() == TypeKind.JSON
+        ? negatedIf(!test.negated(), new Expr.IsNull(value))
+        : compare(scope.binding(), comparison, left, right);
+  }
+
+  private static boolean isNull(Expression written) {
+    return written instanceof Expression.Literal literal
+        && literal.kind() == Expression.LiteralKind.NULL;
   }
 
   /** PostgreSQL too evaluates the value once for each bound. */
