@@ -21,6 +21,7 @@ import turntable.metadata.Item;
 import turntable.metadata.Link;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.spi.SessionInfo;
+import turntable.metadata.Rights;
 import turntable.sql.bind.Binder;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -272,7 +273,7 @@ final class InformationSchema {
         .with(
             "is_grantable",
             (g, directory) ->
-                g.grant().grantee() == Directory.ownerId(directory.access(g.table())));
+                new Rights(directory.entries(), g.grant().grantee()).actsAs(Directory.ownerId(directory.access(g.table()))));
   }
 
   private static Contents<ColumnInfo> columns() {
