@@ -9,3 +9,5 @@
 **Test.** `cases/rights.txt`.
 
 **Independent try.** Names with spaces, commas, slashes, quotes and accents are written as PostgreSQL writes them.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/single-values.txt`.
 
 **Independent try.** It held for `ANY` and `ALL` on a key and on an index, in a prepared `DELETE` and in an `UPDATE`.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ The left side is computed only once the subquery has a row. The stand-in for B r
 **Test.** `cases/single-values.txt`.
 
 **Independent try.** It found the left side over an empty subquery. The fix of that has had no try.
+
+Found by: a developer, in a search for more bugs.

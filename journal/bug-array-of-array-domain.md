@@ -7,3 +7,5 @@
 **Fix.** It is refused with `0A000`, as the type is elsewhere. It never worked, and would need a new kind of type.
 
 **Test.** `DeclaredTypesTest.anArrayOfADomainOverAnArrayIsRefused`.
+
+Found by: the review that made the list of known bugs.

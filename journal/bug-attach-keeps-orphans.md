@@ -10,3 +10,5 @@ and the waiting checks held off further changes.
 **Cost.** One more read of the attached rows for each foreign key.
 
 **Test.** `cases/combined-definitions.txt`.
+
+Found by: a developer, in a search for more bugs.

@@ -8,3 +8,5 @@ table. A dump with such a view did not restore.
 **Fix.** Each gets PostgreSQL's error.
 
 **Test.** `cases/checked-definitions.txt`.
+
+Found by: the review that made the list of known bugs.

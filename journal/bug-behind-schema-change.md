@@ -10,3 +10,5 @@ and a statement that named the column got `42703` at once. The 21st of a queue o
 **Cost.** `COPY FROM` takes three more round trips, and always commits through its proxy.
 
 **Test.** `BehindSchemaChangesTest`, and `cases/definition-locks.txt`.
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `CostlyValuesTest.copiesOfAnOperandAreCharged`.
 
 **Independent try.** `CASE` and `BETWEEN SYMMETRIC` nested 24 deep, doubling `WITH` queries and subqueries, and large `CUBE`s killed no node.
+
+Found by: the review that made the list of known bugs.

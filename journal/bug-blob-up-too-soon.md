@@ -24,3 +24,5 @@ started again during the move, `blob remove` said "no longer needed" right after
 and `aNodeThatMissedOneRoundIsStillNeeded` passes. That mend has had no independent try.
 
 **An independent try at damaged copies,** on a real cluster, held for emptied, cut, lengthened, swapped and unreadable files. By reading, a copy that a read sets aside between a round's inventory and its scrub still counts for that round.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `EngineAOffTest.aBlockerWaitsForAnEngineAThatIsStarting`.
 
 **Independent try.** None yet.
+
+Found by: a developer, from a failure of the tests.

@@ -13,3 +13,5 @@
 through pgJDBC, so they are accepted as before.
 
 **Independent try.** Other forms of `LOCK`, `VACUUM`, `DISCARD`, `SET TRANSACTION` and `CONCURRENTLY` held.
+
+Found by: the review that made the list of known bugs.

@@ -13,3 +13,5 @@ The three calls had no pause.
 **A first try** only counted pauses, up to 1,000 for a query. Some are milliseconds apart, and the check still took over 16 s.
 
 **Test.** `CostlyChecksTest`, whose witness, comparison and `replace` failed before. `format` has none: its longest run is 3 s, which only a test of speed would show.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** The last two cases of `cases/own-writes.txt`.
 
 **An independent try.** Two rows that swap keys, met 80,000 times through a flip, held.
+
+Found by: the review that made the list of known bugs.

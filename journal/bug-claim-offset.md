@@ -19,3 +19,5 @@ The first version failed with `21000` if a subquery under `=` had stepped over a
 **Cost.** A sorted or joining subquery without `SKIP LOCKED` runs twice, and one with `OFFSET` or `WITH TIES` three times. The writer holds each of its rows twice.
 
 **Test.** `cases/rechecks.txt` and `cases/row-by-row.txt`.
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/rights.txt`.
 
 **Independent try.** Types, sequences and `current_schema` followed a grant and a revocation of `USAGE` through a group, also in a prepared statement.
+
+Found by: the review that made the list of known bugs.

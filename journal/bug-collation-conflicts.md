@@ -9,3 +9,5 @@
 **Test.** `cases/single-values.txt`.
 
 **Independent try.** Sixty statements over this and the related fixes, views over renamed and dropped columns among them, agreed with PostgreSQL.
+
+Found by: a developer, in a search for more bugs.

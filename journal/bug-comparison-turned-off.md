@@ -11,3 +11,5 @@
 **Independent try.** Ten other forms held. A condition that fixed values never meet, such as `random() <> random()`, still hid its rows from the witness check.
 The fixed values now range more widely between rounds, which covers thresholds on `random()` and small ones on `nextval`.
 The rest has [its own fix](bug-unseen-by-witness.md).
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/unique-keys.txt`.
 
 **An independent try.** Other implied conditions held.
+
+Found by: the review that made the list of known bugs.

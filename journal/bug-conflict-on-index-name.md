@@ -7,3 +7,5 @@
 **Fix.** The binder asks the namespace which it is, and the plan depends on the answer.
 
 **Test.** The first case of `cases/unique-keys.txt`. No independent try was made.
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `ConsoleTest`, in Chromium, and `EngineAOffTest.aWriteHoldsBackOnlyItsOwnTable`. On the old code the two browser stories failed at the erased form and at the blamed controller, so their later steps were not seen to fail.
 
 **Independent try.** The pages and their script were read against the six findings, and the browser stories run again. No false statement was found, but [a sign-in outlived its rank](bug-console-keeps-former-administrator.md).
+
+Found by: the review that made the list of known bugs.

@@ -7,3 +7,5 @@
 **Fix.** Every login tests the rank, and a failure ends the sign-in. The page of nodes logs in too, unless another page did within 15 seconds or no proxy is up.
 
 **Test.** `ConsoleTest.anAdministratorDrivesAMigration`.
+
+Found by: the checker of the promises.

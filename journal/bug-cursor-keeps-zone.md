@@ -7,3 +7,5 @@
 **Fix.** The select list is computed [at each fetch](bug-unfetched-rows.md). A cursor keeps records as values, and `ZoneChanges` makes their text as they are shown.
 
 **Test.** `cases/prepared-literals.txt` and `cases/row-by-row.txt`.
+
+Found by: a developer, in a search for more bugs.

@@ -12,3 +12,5 @@ is not synced, so after a power cut it may be some seconds old; at a start, a cl
 **Test.** `StoredStateTest`: a log cut at every byte, with its last files deleted, and with every file cut, all failed before. A crash at every write is still no damage.
 
 **An independent try.** An emptied log was refused, and four other kinds of damage lost no row.
+
+Found by: the review that made the list of known bugs.

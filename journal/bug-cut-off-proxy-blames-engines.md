@@ -11,3 +11,5 @@
 **Test.** `LimpingNodesTest`: the last two failed before. It was seen once under load, and that run was not repeated.
 
 **Independent try.** The promise check (seed 2101, 200 s, faults of proxies only) muted, froze and isolated a proxy once each, and no engine node limped. One did when its own link to the proxy was cut, as it should.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@
 
 **Independent try.** The promise check still saw waits of over ten seconds, and no wrong answer. Through a proxy that lost one packet in five, beside two other faults, an `UPDATE` took 10.7 s,
 a `DROP INDEX CONCURRENTLY` 11.7 s and a pipeline of 100 statements 10.3 s. On a cold cluster whose blob nodes then froze, batches of 100 took 12.1 and 13.5 s. Those had [another cause](bug-many-short-waits.md).
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ each statement. A default that is stored already stays as it was computed.
 **Test.** `cases/stored-texts.txt`.
 
 **Independent try.** It held.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ before the domain's.
 **Test.** `cases/stored-texts.txt`.
 
 **Independent try.** It held for nested views, a row in `SET`, an upsert and an identity.
+
+Found by: the review that made the list of known bugs.

@@ -13,3 +13,5 @@ checked at any update, as in PostgreSQL.
 **Test.** `cases/deferred-checks.txt`.
 
 **Independent try.** It held, with updates, savepoints, upserts and `MERGE`.
+
+Found by: the review that made the list of known bugs.

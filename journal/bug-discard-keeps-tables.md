@@ -9,3 +9,5 @@
 **Test.** `SessionEndsTest`.
 
 **Independent try.** It held with keys, types, views and a held cursor. No fault was tried.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/rewrites.txt`, "an array of a domain with a modifier"; `GuardTest.anInternalErrorInACheckMakesABlocker`.
 
 **Independent try.** Nine other statements held.
+
+Found by: the review that made the list of known bugs.

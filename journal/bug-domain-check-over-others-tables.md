@@ -9,3 +9,5 @@
 **Test.** `cases/rights.txt`.
 
 **Independent try.** A failing check, `SET NOT NULL` and `DROP ... CASCADE` agreed with PostgreSQL, and showed no value.
+
+Found by: the review that made the list of known bugs.

@@ -17,3 +17,5 @@ of a set-returning function and after `WITH TIES`, which Turntable does not.
 **Independent try.** In 38 other forms every row was right. Two still left a gap: a cursor, and [a window](bug-draws-by-step.md).
 
 **Test.** `cases/rewrites.txt`, "a query that stops early" and "a subquery draws in the order of its own rows". `GeneratedDrawsTest` has such forms.
+
+Found by: the review that made the list of known bugs.

@@ -16,3 +16,5 @@ A second try broke it with a column list on a join's alias, which counted as nam
 PostgreSQL keeps. The list goes by place, so `Gaps` now says where the dropped columns were, through nested joins. The printer uses it too, for a
 table's own list as well, where it had shifted the names. Of 47 more forms of view, 38 held. Seven cannot be made (`0A000`), and two met
 [another bug](bug-unnest-of-rows.md).
+
+Found by: the review that made the list of known bugs.

@@ -13,3 +13,5 @@ with sessions stays down, only `FORCE` drops that database, and it cannot be ren
 **Test.** `SessionEndsTest`.
 
 **Independent try.** Dropping and renaming a database in use were refused, also with its user's proxy paused for 12 seconds.
+
+Found by: the review that made the list of known bugs.

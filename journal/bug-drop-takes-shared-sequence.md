@@ -10,3 +10,5 @@ An older sequence is taken to belong to the identity, or else the first column, 
 **Test.** `cases/drops.txt`, the cases on sequences, and `StoredDependenciesTest`.
 
 **An independent try** held, with identities, checks, views, other schemas, `DETACH` and dumps.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ parent goes, or its own key does. A view that can no longer be bound to tell wha
 **Test.** `cases/drops.txt`, the first three cases, and `RandomSchemasTest`, which compares objects and rows with PostgreSQL after each random change.
 
 **An independent try** held, with domains over domains, arrays, generated columns, sub-partitions and dumps. Dropping a partition of a table that a foreign key refers to is still `0A000`.
+
+Found by: the review that made the list of known bugs.

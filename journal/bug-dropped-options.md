@@ -13,3 +13,5 @@ An alteration, `setval` or `DISCARD` voids them. So does a rename, which leaves 
 **Test.** `cases/options.txt`.
 
 **Independent try.** It held, with `setval`, restarts, identities and `LIKE`.
+
+Found by: a developer, in a search for more bugs.

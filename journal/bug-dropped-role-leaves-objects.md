@@ -10,3 +10,5 @@ point for each commit of a schema change.
 **Test.** `HiddenValuesTest`, `cases/rights.txt`.
 
 **Independent try.** None was made.
+
+Found by: the review that made the list of known bugs.

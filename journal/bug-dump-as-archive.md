@@ -8,3 +8,5 @@
 `pg_dump -j` and `pg_dumpall` need features that Turntable lacks, and are refused.
 
 **Test.** `ScriptsTest.aDumpCanBeAnArchive`. Its command was seen failing by hand.
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/rights.txt`, `SeparateDatabasesTest`.
 
 **Independent try.** The catalogs and `pg_dump` held in both databases, beside temporary types, checks, views and indexes.
+
+Found by: the review that made the list of known bugs.

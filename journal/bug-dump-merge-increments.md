@@ -12,3 +12,5 @@
 
 A second try, with 15 odd options, broke it: `fillfactor = '010'`, `'090'` or `090`, and a scale factor of `'1e-400'`, were accepted, and the dump
 then lost the table. Numbers are now read as PostgreSQL reads them: octal in a string, and without leading zeros outside one.
+
+Found by: the review that made the list of known bugs.

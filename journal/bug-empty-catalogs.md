@@ -13,3 +13,5 @@ Refusing these catalogs was no way out: `pg_dump` reads them whole.
 **Failed try.** With PostgreSQL's owner id in the rows, `pg_dump` stopped at an unknown role.
 
 **Test.** `cases/built-ins.txt`, which compares every row with the oracle's.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ which is the way for a proxy that never returns, and for one that died while a l
 **Test.** `SessionEndsTest`, `SeparateDatabasesTest`, `cases/temporary.txt`.
 
 **Independent try.** It held, with temporary sequences, enums and domains in lasting defaults, columns, indexes, views, partitions and keys.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@
 **Test.** `MessagesTest.implicitCommits`, `EffectTest`.
 
 **Independent try.** A failing held cursor before `UPDATE`, `INSERT`, `TRUNCATE` and `CREATE INDEX`, a failing `RETURNING` and a late time-out all held.
+
+Found by: the review that made the list of known bugs.

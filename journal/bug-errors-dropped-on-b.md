@@ -9,3 +9,5 @@
 **Test.** `cases/rewrites.txt`, "what an answer does not need may still fail".
 
 **Independent try.** None yet.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ columns that the statement supplied; here none is shown.
 **Test.** `HiddenValuesTest`, `cases/rights.txt`.
 
 **Independent try.** Twelve errors from checks, indexes, foreign keys, partitions and prepared statements showed no hidden value.
+
+Found by: the review that made the list of known bugs.

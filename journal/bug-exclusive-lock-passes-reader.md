@@ -16,3 +16,5 @@ more in all. A write that reads another table takes about nine more, and never s
 **Test.** `EarlierReadsTest`, `cases/relation-locks.txt`. The referee now demands the refusal.
 
 **Independent try.** Held for reads by a closed cursor, a prepared join and a rolled-back savepoint, and for `CREATE TABLE AS`.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `MessagesTest.failedPortals`.
 
 **Independent try.** A held cursor that fails late under a savepoint held. An error in a query's first rows [came from `DECLARE` itself](bug-declare-runs-early.md).
+
+Found by: the review that made the list of known bugs.

@@ -11,3 +11,5 @@ The fixture ignored the engines' errors, so the refusal itself was not recorded.
 **Test.** `GuardTest.enginesMayJoinTheRowsOfAWriteInAnyOrder`.
 
 **Independent try.** Fourteen other joined writes, planned on B for a large table and then verified on a small one, gave no report. They had several matches for a row, no key, `MERGE`, upserts and `WITH`.
+
+Found by: a developer, from a failure of the tests.

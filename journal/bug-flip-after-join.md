@@ -10,3 +10,5 @@ The commit's check caught the rival, so no write was lost, but two transactions 
 **Cost.** Until nodes have told each other that they stand in for no one, the first write after a flip of an idle table takes one more round trip.
 
 **Test.** The scenario "flip after a join", which lost 4 of 8 locks before.
+
+Found by: a developer, with the simulation.

@@ -16,3 +16,5 @@ costs a place. The referee no longer excuses a lost place at a planned flip.
 
 **A bug in the fix.** That question had no time limit of its own, and stalled a queue for 586 ms in the drill that cuts an engine off from the catalog's followers.
 It now waits 100 ms at most, and its time does not count as a long turn.
+
+Found by: the review that made the list of known bugs.

@@ -8,3 +8,5 @@ indexes and constraints were also cut a letter earlier or later than in PostgreS
 **Fix.** `CharCodec` holds any byte. `GeneratedNames` counts bytes. Neither costs anything, and names that exist stay as they are.
 
 **Test.** `cases/foreign-letters.txt` and the dump in `ScriptsTest`. All failed without the fix.
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/rights.txt`.
 
 **Independent try.** Nine kinds of object agreed with PostgreSQL.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@
 
 **Independent try.** All 16 system views and 32 other statements, with and without a time-out, ran while the controller, a proxy, all blob nodes, all engine nodes or the catalog were frozen.
 None took over 9.1 s, or over 1.4 s for the controller. Some [ignored their time-out](bug-timeout-covers-commit.md).
+
+Found by: the review that made the list of known bugs.

@@ -14,3 +14,5 @@ Found by calling each of PostgreSQL's overloads with random values, and by runni
 | `'order-items'::regclass` and `nextval('2024_ids')` gave `42602` | The string was read as SQL, where such names need quotes |
 | `array_remove` and `&&` compared `json` as text | They did not ask for an equality |
 | A mistake in a JSON path passed until a row reached it | The path is text. A written one is now parsed when it is bound. |
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/single-values.txt`.
 
 **Independent try.** It found that `GROUPING` did not recognise such a key. It does now.
+
+Found by: the review that made the list of known bugs.

@@ -11,3 +11,5 @@
 **Independent try.** It broke the first fix: a condition such as `nextval('s') > 2` or `random() <> random()` is false under fixed values, so the comparison saw no row and passed.
 Now a verified table is compared only if volatile values are just stored or returned (`DrawnValues`); any other use goes to A. Twenty-two other forms of write held.
 A second try reached an upsert's condition through `excluded` and through a drawn key. An upsert that updates, and proposes a volatile value, now goes to A too.
+
+Found by: the review that made the list of known bugs.

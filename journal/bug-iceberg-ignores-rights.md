@@ -9,3 +9,5 @@
 **Test.** `IcebergRightsTest`.
 
 **Independent try.** Loads and earlier keys were refused after each of six ways of taking the right away.
+
+Found by: the review that made the list of known bugs.

@@ -14,3 +14,5 @@ one whose answer is being made. A request is handed on only once all of it is th
 
 **Independent try.** TLS held. Two forms broke, and both are fixed, with tests that failed first. A client that ended its input after the request got no answer
 (`HttpPortTest`). And 3,000 abandoned sign-ins held the console for 37 s; more than eight at once now get 503 (`SignInFloodTest`).
+
+Found by: the review that made the list of known bugs.

@@ -8,3 +8,5 @@
 of its name that is later on the path.
 
 **Test.** `cases/partition-snapshots.txt`. The first three cases failed before.
+
+Found by: a developer, with the simulation.

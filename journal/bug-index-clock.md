@@ -10,3 +10,5 @@ one that is still being checked gets `40001`. Builds of 48 and 93 seconds, on 12
 **Test.** `SilencesTest.noStatementWaitsOutASilentControllerOrIndexBuilder`.
 
 **Independent try.** The promise check saw one `DROP INDEX CONCURRENTLY` refused after 11.7 s [on a lossy link](bug-deadline-of-a-batch.md).
+
+Found by: the review that made the list of known bugs.

@@ -7,3 +7,5 @@
 **Fix.** Definitions accept it. No read uses such an index, since it could miss rows in another zone.
 
 **Test.** `cases/options.txt`.
+
+Found by: a developer, in a search for more bugs.

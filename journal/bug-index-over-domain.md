@@ -12,3 +12,5 @@ run that a flush or compaction writes. `turntable check` names values that sever
 **Tests.** `cases/computed-indexes.txt`; `IndexTest.anIndexThatThrowsDoesNotStopAFlush` and `checkFindsRowsThatShareAUniqueKey`. `DamagedIndexesTest` opens what bb3bc28b stored.
 
 **Independent try.** It held for domains over domains, arrays of domains, and a primary key with `INCLUDE` and a condition.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ fingerprint, so a rename builds it again.
 **Test.** `cases/computed-indexes.txt`. `DamagedIndexesTest` opens what bb3bc28b stored.
 
 **Independent try.** It held for twelve ways from an enum to text.
+
+Found by: the review that made the list of known bugs.

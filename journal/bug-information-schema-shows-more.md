@@ -11,3 +11,5 @@ constraints, and both saw all other roles' grants. `pg_database_size` answered f
 
 **What held.** The search that found it ran about 140 forms of statement on a table, two views, a partitioned table, a partition, a materialized view and a table in a closed
 schema, under eight sets of rights, and about 220 single statements on other objects. None showed a marked value that PostgreSQL hides. `MarkedValueTest` keeps 97 of the forms.
+
+Found by: a developer, in a search for more bugs.

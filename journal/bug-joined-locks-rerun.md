@@ -25,3 +25,5 @@ Two more show in an answer. A write of several children can accept a parent that
 With `UNION ALL` in the source, PostgreSQL's own second test repeats or loses rows, which is not copied.
 
 **An independent try.** 5,000 other queries, run as cursors and with `FOR UPDATE`, gave no wrong row. A view that is not updatable gave `55000`, and now gives `0A000`.
+
+Found by: the review that made the list of known bugs.

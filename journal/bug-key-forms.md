@@ -7,3 +7,5 @@
 | A partition took a second primary key | Its keys are only names for the table's, and were not counted. It is `42P16`. |
 
 **Test.** `cases/deferred-checks.txt`.
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/key-order.txt`.
 
 There has been no independent try.
+
+Found by: the review that made the list of known bugs.

@@ -21,3 +21,5 @@ expected it to see that. They now commit first, and an independent check found t
 | The catalog serves the read point only after the holder's commit. | That is a late arrival, and its answer is right. But `turntable.lock_waits` had shown it waiting for the old row. | A wait is listed only once its statement has its snapshot. | A look at the waits asks each proxy. |
 
 The recorder's writes are lone ones, so it can meet only the second form, and will go on counting it.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Cost.** A large update with a true duplicate is sorted, and may be tried twice, before it fails.
 
 **Test.** The last two cases of `cases/unique-keys.txt`.
+
+Found by: a developer, in a search for more bugs.

@@ -7,3 +7,5 @@
 **Fix.** `Ingredients` takes a plain subquery apart into the rows that it reads, which the pair carries, and its conditions and values, which are computed again.
 
 **Test.** The cases with `LATERAL` in `cases/rechecks.txt`.
+
+Found by: a developer, in a search for more bugs.

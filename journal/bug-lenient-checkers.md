@@ -12,3 +12,5 @@ and each surviving simulated proxy must write and read every table. Both run the
 **What it found.** [An `XX000`](bug-index-at-a-snapshot.md), [lost locks](bug-flip-after-join.md) and [refusals with no fault](bug-view-beside-index.md).
 
 **Limit.** `--observe` cannot tell a frozen proxy from one that does not answer an empty statement for a reason of its own.
+
+Found by: the review that made the list of known bugs.

@@ -7,3 +7,5 @@
 **Fix.** `ACCESS SHARE` agrees with the mode in which rights are changed, and [passes on](bug-readers-take-no-lock.md) to the new definition.
 
 **Test.** `cases/rights.txt`, which was an expected failure until then.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** The last case of `cases/definition-locks.txt`, which pgJDBC sends as a pipeline.
 
 The simulation's audit and its swap of a table had relied on the bug. They send the same statements in one piece, now between `BEGIN` and `COMMIT`.
+
+Found by: a developer, in a search for more bugs.

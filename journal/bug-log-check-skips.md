@@ -9,3 +9,5 @@
 **Test.** `EngineAOffTest.aLoggedStatementIsPlannedAsASessionPlansIt`.
 
 **Independent try.** Twelve other log lines held.
+
+Found by: the review that made the list of known bugs.

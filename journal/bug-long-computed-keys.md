@@ -12,3 +12,5 @@ Keys are computed for a few rows at a time, as entries were. The charge of a bat
 **Cost.** A write to a table with a computed unique key computes it once more for each row. A load of such long keys into an empty table sorts them whole: 1,500 took a minute on a busy machine.
 
 **Test.** `DurableBoundsTest.aWriteMayComputeMoreForItsIndexesThanTheHeapHolds`.
+
+Found by: a developer, in a search for more bugs.

@@ -7,3 +7,5 @@
 **Fix.** It gets a witness check, with 32 of its rows (`FewerRows`). The cost is that check for each such statement: milliseconds on the stand-in, and a second or more on real Spark.
 
 **Test.** `GuardTest.aLongListOfRowsIsChecked`.
+
+Found by: a developer, in a search for more bugs.

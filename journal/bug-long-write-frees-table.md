@@ -16,3 +16,5 @@ the write start over, and gives a long `COPY` `40001`.
 **Test.** `OneSnapshotTest` (the cases with a held request), `cases/table-waits.txt`.
 
 **Independent try.** Held for views, `MERGE`, several writes and bulk inserts, through two flips.
+
+Found by: the review that made the list of known bugs.

@@ -19,3 +19,5 @@ Engine nodes time each turn of a request's thread.
 Replies now carry their times from 2 ms on, not 50, and the count of discarded early reads and the tests' `Tap` did not look inside those. `FailuresTest` hung on that.
 
 **Independent try.** The promise check kept every promise with seed 1313 (300 s, 47 faults): the longest wait was 9.3 s, and 9.1 s for statements sent together.
+
+Found by: the checker of the promises.

@@ -9,3 +9,5 @@
 **Test.** `cases/table-waits.txt`.
 
 **Independent try.** Held with 70,000 rows.
+
+Found by: the review that made the list of known bugs.

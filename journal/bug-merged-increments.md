@@ -14,3 +14,5 @@ and the proxy throws if rows are staged over increments that lack one. `testing/
 **Test.** `cases/increments.txt` and `MergedIncrementsTest.anIncrementOutlastsAnUpsertInChunks`.
 
 **An independent try.** A transaction in one piece with a savepoint held.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `MigrationTest.reportsWhatHappenedToTablesThatFlipMeanwhile`. The correction of a wave that never flipped has no test of its own.
 
 **Independent try.** A move with one table already there, and an undo after flips by hand, held.
+
+Found by: the review that made the list of known bugs.

@@ -13,3 +13,5 @@ Later finds of the same kind: a missing type called as a function, `timestamptz(
 **Test.** `MissingFeaturesTest`, `cases/catalogs.txt`.
 
 **Independent try.** None was made.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** The last two cases of `cases/key-waits.txt`.
 
 **An independent try.** Two moves during one wait held.
+
+Found by: the review that made the list of known bugs.

@@ -14,3 +14,5 @@ whole row is stored as `t.*` and follows a rename, and an index over one is refu
 
 **Independent try.** It found that arrays of `regclass` used the caller's path, and that an index or a type in a string could be dropped. Those are
 mended. It also found [a text that was tied too early](bug-nextval-of-text.md). What earlier releases stored is [tied at the upgrade](bug-old-names-in-strings.md).
+
+Found by: the review that made the list of known bugs.

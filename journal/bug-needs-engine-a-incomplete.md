@@ -9,3 +9,5 @@
 **Test.** `EngineAOffTest`.
 
 **Independent try.** A verified table of another database, and a role's setting in another case, were listed.
+
+Found by: the review that made the list of known bugs.

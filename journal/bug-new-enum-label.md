@@ -11,3 +11,5 @@
 **Test.** `cases/new-labels.txt`.
 
 **Independent try.** It held, with arrays, domains, JSON, renames, prepared statements and bounds.
+
+Found by: the review that made the list of known bugs.

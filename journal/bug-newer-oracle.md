@@ -7,3 +7,5 @@
 **Fix.** Both follow 15.20: the empty text, and `42704`. Test lines marked `since 15.20` are skipped with an older oracle. It cost nothing.
 
 **Test.** `cases/releases.txt` and `FunctionsTest` failed with 15.20 before the fix. They and `WrittenStatementsTest` pass with 15.18 and with 15.20.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ A missing sequence is an error only once a value is wanted. A default that an ea
 **Test.** `cases/options.txt`.
 
 **Independent try.** It held, with other forms of the name.
+
+Found by: a developer, in a search for more bugs.

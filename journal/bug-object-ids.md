@@ -10,3 +10,5 @@ Once a cluster had made 16.7 million objects, temporary ones included, the same 
 **Cost.** The first catalog query that meets such a part after a schema change visits every table. A cluster can make 536 million objects in its life, and then gives `54000`.
 
 **Test.** `ObjectIdsTest`, which restores the dump into PostgreSQL and compares the catalogs. Both of its tests failed without the fix.
+
+Found by: a developer, in a search for more bugs.

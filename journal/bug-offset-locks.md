@@ -9,3 +9,5 @@
 **Test.** The cases with `OFFSET` in `cases/rechecks.txt`.
 
 **An independent try.** Under `WITH TIES`, PostgreSQL also locks the row that it reads to test the tie. That was [a bug of its own](bug-ties-lock-next.md), as was [the subquery of a write](bug-claim-offset.md).
+
+Found by: the review that made the list of known bugs.

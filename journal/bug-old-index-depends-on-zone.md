@@ -12,3 +12,5 @@ are dropped. A unique one is still enforced, but serves no read. Queries that us
 
 **Independent try.** It held. Nine more stored indexes are left out, and are now in the test. Of 40 expressions, `CREATE INDEX` accepts none that
 PostgreSQL refuses. It refuses `age` of two instants, which PostgreSQL accepts. No further cluster was made with 0.1.0.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ taken, then that in `public`, then the only one of that name. A name that none o
 **Cost.** Each start reads the older definitions, and binds the few texts that may hold such a name.
 
 **Test.** `StoredNamesTest`, on a backup by bb3bc28b.
+
+Found by: the review that made the list of known bugs.

@@ -11,3 +11,5 @@
 **Test.** `OneSnapshotTest.aTransactionInOnePieceUsesTheNamesThatItsWaitEndedWith`.
 
 **Independent try.** Held for a changed default.
+
+Found by: the review that made the list of known bugs.

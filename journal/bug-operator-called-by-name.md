@@ -7,3 +7,5 @@
 **Fix.** A call's name that starts with a sign finds nothing there.
 
 **Test.** `cases/single-values.txt`.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/rewrites.txt`, "an OR keeps its parentheses".
 
 **Independent try.** Seventeen other forms held.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ writes share it. A unique value that the transaction freed is now also listed fo
 **Test.** `cases/own-writes.txt`.
 
 **An independent try.** Three steps with a delete, a large insert through a flip, and a key freed in an undone savepoint held.
+
+Found by: the review that made the list of known bugs.

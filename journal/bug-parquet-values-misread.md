@@ -11,3 +11,5 @@
 
 **Independent try.** Reading the other decoders showed that the least 32-bit integer, as a date, also loaded as `-infinity`. It now gives `22008`
 (`FileTypeTest.refusesTheLeastIntegerAsADate`). Only a binary column takes the short way into `bytea`; no further files were loaded.
+
+Found by: the review that made the list of known bugs.

@@ -13,3 +13,5 @@ The first fix had the writer draft the rows, which left out [some forms](bug-unf
 **Test.** `cases/locking-cursors.txt` and `QueueTest.aWorkerThatAsksForOneRowLocksOnlyThat`.
 
 **An independent try.** A view, a flip, an undone savepoint, a wait in `FETCH` and `REPEATABLE READ` held.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/combined-definitions.txt`.
 
 **Open.** `partition-foreign-keys`: these are checked by value, so the row and its partition are not known when one fails. No fix was tried.
+
+Found by: a developer, in a search for more bugs.

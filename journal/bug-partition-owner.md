@@ -9,3 +9,5 @@
 **Test.** `cases/partition-parts.txt`, "a partition needs no right on its table".
 
 **An independent try** held, with three owners over a table and two partitions.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `HiddenValuesTest`.
 
 **Independent try.** Reads, views, `COPY` and writes were all refused.
+
+Found by: the review that made the list of known bugs.

@@ -11,3 +11,5 @@ It costs about 20 bytes for each sequence in a commit, and new alternatives in t
 
 **An independent try** held, for draws by `UPDATE`, `MERGE`, `WITH`, a large insert, `CREATE TABLE AS`, a new column, a cursor, `setval` and a
 savepoint that was rolled back, and for a second draw after the pause. They are now in the test. `COPY` was not tried.
+
+Found by: the review that made the list of known bugs.

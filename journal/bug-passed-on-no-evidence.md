@@ -13,3 +13,5 @@ Making a blocker of each excused difference was the other design. It would keep 
 **What is left.** Witness tables are made up, so rows behind a condition such as `(doc->>'k')::int = 1` may never be reached. Samples and verified tables see those.
 
 **Test.** `GuardTest.aShapeDoesNotPassOnRoundsThatShowNothing`.
+
+Found by: a developer, in a search for more bugs.

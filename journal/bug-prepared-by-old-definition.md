@@ -9,3 +9,5 @@
 **Test.** `cases/prepared-literals.txt`.
 
 **Independent try.** It held.
+
+Found by: the review that made the list of known bugs.

@@ -18,3 +18,5 @@ It also held for scrolling and held cursors, but for a record with an instant in
 
 At first an unnamed statement with its Bind right behind it was left out, though it can be bound again. That shortcut is gone (`MessagesTest.literals`),
 so a driver's one-off statement with such a literal pays for the extra binding too. That cost was not measured.
+
+Found by: the review that made the list of known bugs.

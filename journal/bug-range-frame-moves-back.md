@@ -9,3 +9,5 @@ PostgreSQL only ever moves an edge forward.
 **Fix.** An edge stays at the furthest place that it has reached.
 
 **Test.** `cases/edge-values.txt`.
+
+Found by: a developer, in a search for more bugs.

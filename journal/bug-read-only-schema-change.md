@@ -7,3 +7,5 @@
 **Fix.** It is made first.
 
 **Test.** `cases/checked-definitions.txt`.
+
+Found by: the review that made the list of known bugs.

@@ -16,3 +16,5 @@ A read by itself takes nothing. Ledgerline's transactions write by key and read 
 
 **Independent tries.** 43 kinds of read against 15 schema changes, 1,333 pairs, found no table that changed under a reader. They found waits that PostgreSQL does not have, which are [open](bug-refusals-without-a-fault.md).
 In 413 locks under faults, two passed a reader, each as a node was cut off or stopped limping. No reader saw a change.
+
+Found by: the review that made the list of known bugs.

@@ -18,3 +18,5 @@ A first version carried computed columns, and so raised errors that a `CASE` gua
 **Test.** `cases/rechecks.txt`.
 
 **An independent try.** Outer and self joins, a view with `IN`, `VALUES`, `unnest` and an aggregate source held.
+
+Found by: the review that made the list of known bugs.

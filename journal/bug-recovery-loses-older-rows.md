@@ -13,3 +13,5 @@
 **An independent try** broke it twice. A member that still answered, but had been cut off from the leader since the last sweep, passed for caught up. And one that
 came back and went down again between two sweeps passed for never having moved. Now each member must reach the end of the log as it is after the garbage was found, and any change
 of the fleet renews what is kept. So each restart of a node while a member is away may keep one more copy. Both `filesStayForAMember` tests failed before.
+
+Found by: the review that made the list of known bugs.

@@ -23,3 +23,5 @@ for a lone write beside a reader of its table, and for a name that passes to ano
 **Run.** 7,000 new seeds of the 20,000 wanted, from 1,000,000 on: 6,903 were compared to the end, and none differed.
 
 **Left.** Two holders are still excused in the second after a crash, and two different errors of a statement that takes several locks. Calm simulated runs still avoid clean-up and joining engines.
+
+Found by: the review that made the list of known bugs.

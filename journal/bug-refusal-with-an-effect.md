@@ -15,3 +15,5 @@ transaction, restores the session's lock counts. A lock that it has freed cannot
 on 2,000 and 25,000 rows, and `pg_advisory_lock`, its shared and its `try` form, while a lone catalog member got SIGSTOP eight times, for 6 to 12 s.
 None of 40 answers of `40001` left an index, a row or a lock; 13 others were `08007`. After one `08007`, for a `try` lock and an `INSERT` in one message,
 the row was there and the lock was free. The pauses fell at chance moments, so a narrow window may have been missed.
+
+Found by: the review that made the list of known bugs.

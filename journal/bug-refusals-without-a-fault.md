@@ -6,3 +6,5 @@
 **Also fixed.** A write locks what it reads and the views that it uses, so the other side waits. Two changes to one view wait for each other. A write that waits for a row keeps its table through a flip.
 
 Locks that are [stronger](bug-stronger-locks.md) or [weaker](bug-weaker-locks.md) than PostgreSQL's have files of their own.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@
 
 **An independent try** held, for a change of step, savepoints that were released or rolled back, and `TRUNCATE ... RESTART IDENTITY`. They are now in
 the test.
+
+Found by: the review that made the list of known bugs.

@@ -15,3 +15,5 @@ its version again at the version's own position, which any member may answer.
 **An independent try** at B99, by reading `Upkeep` and by running: it held. A build, and a flush that merges, were each overtaken just before their swap by a dropped index,
 a dropped and rebuilt one, or a rewrite of every row, and then by a sweep (`overtakenUpkeepLeavesOnlyLiveFiles`). The compaction of large runs was only read:
 it shares `replace` with the build. B102 was tried by reading the other users of an old log (history, changes, clean-up and `check`), and held.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ A proxy that starts gives back the indexes that an older release left a partitio
 **Test.** `cases/partition-parts.txt`; `StoredPartitionsTest`, on a backup by bb3bc28b.
 
 **An independent try** held, with three equal indexes, sub-partitions and dumps.
+
+Found by: the review that made the list of known bugs.

@@ -12,3 +12,5 @@ for an expression, each literal gets a cast instead. An index that is stored alr
 **Tests.** `cases/computed-indexes.txt`; `IndexTest.anIndexThatDependsOnTheSessionServesNoRead`. `DamagedIndexesTest` opens what bb3bc28b stored.
 
 **Independent try.** It held for `IN`, `BETWEEN`, `CASE`, `COALESCE`, `real`, `char`, a partitioned table and a dump.
+
+Found by: the review that made the list of known bugs.

@@ -7,3 +7,5 @@
 **Fix.** They pass the room (`RoomExemption`). Repeating them grows nothing. The exemption is dropped if the transaction defines anything else, so it is no way round the bound.
 
 **Test.** `DurableBoundsTest.aFullCatalogRefusesGrowthAndLetsDropsThrough`, which failed before.
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/sequences.txt`.
 
 **An independent try** held, also under savepoints.
+
+Found by: the review that made the list of known bugs.

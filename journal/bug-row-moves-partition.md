@@ -11,3 +11,5 @@
 **Test.** `cases/moved-partitions.txt`.
 
 **An independent try.** A default partition, `DELETE` and `FOR SHARE` held.
+
+Found by: the review that made the list of known bugs.

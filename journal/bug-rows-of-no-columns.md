@@ -8,3 +8,5 @@ were empty. So did `EXCEPT`. Engine B was right, and was quarantined for it. A p
 **Fix.** Such rows are grouped by a constant. A recursive `UNION` of no columns stays on engine A.
 
 **Test.** `cases/edge-values.txt`.
+
+Found by: a developer, in a search for more bugs.

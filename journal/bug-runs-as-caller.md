@@ -10,3 +10,5 @@ sequence.
 **Test.** `cases/rights.txt`.
 
 **Independent try.** Plain and concurrent refreshes, changes of owner, and cascades two deep agreed with PostgreSQL.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/rights.txt`.
 
 **Independent try.** An identity, a serial column, an index, `SET SCHEMA` and `OWNER TO` of types and sequences agreed with PostgreSQL.
+
+Found by: the review that made the list of known bugs.

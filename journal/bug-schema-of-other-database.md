@@ -9,3 +9,5 @@
 **Test.** `cases/drops.txt`, "a schema's name has one part".
 
 **An independent try** held, in 15 statements.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ strings. Stored texts need none.
 **Test.** `cases/rights.txt`.
 
 **Independent try.** 41 forms were all refused.
+
+Found by: the review that made the list of known bugs.

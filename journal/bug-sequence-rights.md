@@ -11,3 +11,5 @@ reads it with its owner's right.
 **Test.** `cases/rights.txt`.
 
 **Independent try.** Other forms agreed with PostgreSQL.
+
+Found by: the review that made the list of known bugs.

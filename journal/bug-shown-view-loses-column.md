@@ -7,3 +7,5 @@
 **Fix.** The printer expands it.
 
 **Test.** `cases/stored-texts.txt`.
+
+Found by: the review that made the list of known bugs.

@@ -12,3 +12,5 @@ A message from the writer could be lost, or read too late.
 **Test.** `OneSnapshotTest.aHolderWhoseProxyWasSilentIsToldOfItsRival`.
 
 **Independent try.** Held for row, table, view and advisory locks.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/rewrites.txt`, "statements that end on one engine end on the other". All three were cancelled before, under a limit of 5 s.
 
 **Independent try.** Six other statements ended in time.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `OneSnapshotTest.aSlowQueueQueryTakesWhatIsLeft`.
 
 **Independent try.** Held beside an open update.
+
+Found by: the review that made the list of known bugs.

@@ -15,3 +15,5 @@
 | A domain's check with `nextval` gave `42P01`, and a `NOT VALID` check that fails on a row gave that row's error | Neither ever worked. Both give `0A000`. |
 
 **Test.** `cases/combined-definitions.txt`, but for the last line.
+
+Found by: a developer, in a search for more bugs.

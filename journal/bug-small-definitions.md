@@ -17,3 +17,5 @@
 A cast to an enum written as a function and a view that reads itself never worked, and now give `0A000`.
 
 An independent try at the fixes for partitions and sequence types held.
+
+Found by: the review that made the list of known bugs.

@@ -7,3 +7,5 @@
 **Fix.** Each follows PostgreSQL.
 
 **Test.** `cases/single-values.txt`.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `SnapshotsTest.aRelationThatNeverWasEmptyDoesNotLookSo`.
 
 **Independent try.** Held for 25 ways to fill, detach, attach, rename or move a relation, each read in three ways: the snapshot's rows or `40001`, never none.
+
+Found by: the review that made the list of known bugs.

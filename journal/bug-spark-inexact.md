@@ -19,3 +19,5 @@
 
 Their tests are `SparkEngineTest.rowsDrawInTheOrderInWhichTheyAreWritten` and `drawsAndEqualValuesAreThoseOfEngineA`. A load of 300,000 rows with a serial key did not end
 in a minute, as Spark draws row by row. It is slow but not stuck, and was left.
+
+Found by: the review that made the list of known bugs.

@@ -12,3 +12,5 @@ part, the next statement gets `40001`. A dropped role is its name and nothing el
 **Test.** `cases/rights.txt`, `HiddenValuesTest`.
 
 **Independent try.** Four other staged changes hid nothing.
+
+Found by: the review that made the list of known bugs.

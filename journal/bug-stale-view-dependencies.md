@@ -9,3 +9,5 @@
 **Test.** `cases/drops.txt`, and `StoredDependenciesTest` on definitions that bb3bc28b wrote.
 
 **An independent try** held.
+
+Found by: the review that made the list of known bugs.

@@ -13,3 +13,5 @@ rerun is of the whole statement.
 
 **Independent try.** Held for three steps behind a lock, and a row wait through two flips. A locking read over a join still runs again, whole, after
 it has waited for a row of a later table: `joined-locks-rerun` is open.
+
+Found by: the review that made the list of known bugs.

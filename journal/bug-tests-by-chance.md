@@ -9,3 +9,5 @@
 A claim stays for as long as anything listens in its block.
 
 **Test.** `FreePortsTest` failed before the fix. `ShellTest` covers the new `Shell.data`. The time limit has no test of its own.
+
+Found by: the review that made the list of known bugs.

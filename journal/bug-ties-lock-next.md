@@ -7,3 +7,5 @@
 **Fix.** The read runs [row by row](bug-joined-locks-rerun.md). `SteppedRows` locks a row, tests it again, and only then compares it.
 
 **Test.** The cases with `WITH TIES` in `cases/rechecks.txt` and `cases/row-by-row.txt`.
+
+Found by: a developer, in a search for more bugs.

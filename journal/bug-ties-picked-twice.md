@@ -9,3 +9,5 @@
 **Test.** `cases/rewrites.txt`, "rows that a limit picks among ties are picked once". Its `ROLLUP` failed before; its `FULL JOIN` happened to hold.
 
 **Independent try.** Six other forms held, on small tables.
+
+Found by: the review that made the list of known bugs.

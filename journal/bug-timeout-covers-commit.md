@@ -10,3 +10,5 @@
 
 **Beside it.** With the catalog frozen, 48 kinds of statement ignored their time-out until the deadline. The wait for a read point, or for a table's history, now obeys a cancel after its first second,
 which leaves a cancelled statement time to tidy up. The simulation's "timeout with no catalog" got `40001` after 9 s before. A write that waits for frozen blob nodes still takes up to 6 s to stop.
+
+Found by: a developer, in a search for more bugs.

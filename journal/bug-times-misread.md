@@ -9,3 +9,5 @@ Found by comparing mutated texts, and calls with parameters, with PostgreSQL. Th
 | `s::interval minute` took `90` for minutes, and `json_to_record` for seconds | A cast from text used the fields as a literal does, and the record did not | Each as in PostgreSQL |
 | `to_date` gave another year for `CC` before Christ, and took `Y,YYY` without its comma | | As in PostgreSQL |
 | A year of six digits after the clock, `J2452271-08` and `+1:` were errors | | They are read |
+
+Found by: a developer, in a search for more bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/single-values.txt`.
 
 **Independent try.** It held for five forms.
+
+Found by: the review that made the list of known bugs.

@@ -11,3 +11,5 @@ this takes.
 **Test.** `IcebergRightsTest`.
 
 **Independent try.** None was made.
+
+Found by: the review that made the list of known bugs.

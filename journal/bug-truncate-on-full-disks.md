@@ -10,3 +10,5 @@ A full tail takes a truncation.
 **Test.** `ReplicatedStoreTest.aFullDiskStillTakesWhatLeadsToFreeSpace`, `RoomTest`, `LongTailTest`.
 
 It has had no independent try.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ A row with a NULL key held nothing off.
 **Cost.** A write under a deferred key of a partitioned table finds each row's partition once more.
 
 **Test.** `cases/deferred-checks.txt`.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `OneSnapshotTest.theNextHolderOfABusyRowSeesWhatTheLastOneInserted`.
 
 **Independent try.** Held for an update of the holder's insert.
+
+Found by: the review that made the list of known bugs.

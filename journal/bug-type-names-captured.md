@@ -15,3 +15,5 @@ It costs one more parse of each such statement.
 
 **Independent try.** It held under a schema that hid seven built-in types, in views, refreshes, checks, defaults, indexes, foreign keys' actions,
 partitions and a dump. A view that is shown as written still had bare names there; it now has their schema.
+
+Found by: the review that made the list of known bugs.

@@ -19,3 +19,5 @@ A cluster whose entries' bare bytes exceed a heap still needs a larger `memory_m
 proxy, because plans and system views kept every decoded copy of the labels; these are now shared (`SharedLabelsTest`), and plans are weighed with their definitions. An independent try found that a
 full catalog could not drop a view, whose lock needs a table that is made at first use: that commit now passes the room. A full catalog also
 [refused some `REVOKE`s](bug-revoke-needs-room.md). Keys held in twelve forms. Very wide tables were not tried up to the bound.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `CostlyValuesTest`.
 
 **Independent try.** 38 other calls, on an engine and as constants, killed no node.
+
+Found by: the review that made the list of known bugs.

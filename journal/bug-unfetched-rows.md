@@ -10,3 +10,5 @@ to just the rows that are asked for. A `FETCH` that is itself sent with a row li
 **Cost.** The proxy decodes such a cursor's rows and computes their select list. A locking cursor of over 256 kB now gets `40001` if the node that finds its rows dies, as a plain one does.
 
 **Test.** `cases/locking-cursors.txt`, `cases/row-by-row.txt` and `MessagesTest.rowsThatAreNotAskedFor`.
+
+Found by: a developer, in a search for more bugs.

@@ -13,3 +13,5 @@ A load that sorts its values with the stored ones, as the indexes outgrow the ca
 **Test.** `cases/key-waits.txt`.
 
 **An independent try.** An update behind a large delete, and `MERGE`, upserts and `DO NOTHING` behind updates, held.
+
+Found by: the review that made the list of known bugs.

@@ -11,3 +11,5 @@
 **Test.** The first case of `cases/unique-keys.txt`.
 
 **An independent try.** Another shift held.
+
+Found by: the review that made the list of known bugs.

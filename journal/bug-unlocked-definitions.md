@@ -19,3 +19,5 @@ both succeed in turn, where PostgreSQL gives `XX000`.
 **Independent try.** 196 ordered pairs of 14 changes gave no hang and committed nothing invalid. The refusals that it found are those of [renames and types](bug-rename-races.md).
 
 **A bug in the fix.** A migration then counted that table among the user's, as it always had once an advisory lock was taken. It is now left out of every count, and follows the others at the end. `MigrationTest` shows it.
+
+Found by: the review that made the list of known bugs.

@@ -10,3 +10,5 @@ Real Spark still computes all of them, so such a statement stays on engine A the
 **Test.** `cases/single-values.txt`.
 
 **Independent try.** Of 32 other forms of this and of `ANY`, on both engines, none broke this fix.
+
+Found by: a developer, in a search for more bugs.

@@ -10,3 +10,5 @@ A view sees the fields that the table had when it was made. An anonymous record 
 **Test.** `cases/single-values.txt`.
 
 **Independent try.** Sixty statements over this and the related fixes, views over renamed and dropped columns among them, agreed with PostgreSQL.
+
+Found by: a developer, in a search for more bugs.

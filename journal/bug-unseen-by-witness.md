@@ -13,3 +13,5 @@ design. It would make blockers of statements whose engines rightly call in diffe
 **Test.** `GuardTest.aWitnessCheckSeesRowsThatNeedTwoDraws`.
 
 **Independent try.** A run of that test missed `nextval('s') + 1 = nextval('s')`, as two hashes were neighbours only by chance. A row's draws from one sequence now follow each other.
+
+Found by: a developer, in a search for more bugs.

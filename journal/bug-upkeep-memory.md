@@ -15,3 +15,5 @@ size and work in parts, and merges charge for their files. The controller weighs
 
 **An independent try.** Four other long index expressions, frozen blob nodes under writes, and 2,500 long updates killed no node. An insert that computes 1,500 values of 210 kB
 for such indexes got `53200`, where PostgreSQL takes it: see [long computed keys](bug-long-computed-keys.md).
+
+Found by: the review that made the list of known bugs.

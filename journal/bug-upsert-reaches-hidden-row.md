@@ -10,3 +10,5 @@ cases are skipped there.
 **Test.** `cases/rights.txt`.
 
 **Independent try.** Eight upserts through nested, renamed and subquery views, on other keys and on 30,000 rows, were all refused.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `cases/rights.txt`.
 
 **Independent try.** Other upserts and `MERGE` agreed with PostgreSQL.
+
+Found by: the review that made the list of known bugs.

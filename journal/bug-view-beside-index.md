@@ -8,3 +8,5 @@
 A claim that is already gone need not be dropped.
 
 **Test.** `cases/replaced-views.txt`, whose first case failed before.
+
+Found by: a developer, with the simulation.

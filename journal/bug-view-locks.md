@@ -16,3 +16,5 @@ that then replaced the view. Generated interleavings found that.
 **Test.** `cases/relation-locks.txt`, and the theme `views`.
 
 **Independent try.** Held for nested views, swaps by renaming, drop and create, `DROP SCHEMA`, and savepoints.
+
+Found by: the review that made the list of known bugs.

@@ -9,3 +9,5 @@
 **Test.** `GeneratedDrawsTest`. On bb3bc28b 20 of its first 50 statements fail. It passed 50,000 on 49c90758, and 50,000 others on 07fa9898. `cases/rewrites.txt`, "a volatile operand of an aggregate" and "the rows that OFFSET steps over".
 
 **Independent try.** Grouping sets with `nextval`, and volatile limits and frame offsets, held.
+
+Found by: the review that made the list of known bugs.

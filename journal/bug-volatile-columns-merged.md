@@ -9,3 +9,5 @@
 **Test.** `cases/rewrites.txt`, "equal volatile columns stay apart".
 
 **Independent try.** Seventeen other forms held, apart from two in which PostgreSQL itself merges or repeats a call.
+
+Found by: the review that made the list of known bugs.

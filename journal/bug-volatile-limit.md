@@ -9,3 +9,5 @@
 **Test.** `cases/rewrites.txt`, "a volatile LIMIT or OFFSET is drawn once"; `RulesTest.aVolatileFunctionIsNeverRunTwice`.
 
 **Independent try.** Ten other forms held.
+
+Found by: the review that made the list of known bugs.

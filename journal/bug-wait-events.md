@@ -10,3 +10,5 @@ PostgreSQL shows `tuple` for all but the first.
 **Cost.** Reading the view sends a question to each engine node.
 
 **Test.** `cases/wait-events.txt`.
+
+Found by: the review that made the list of known bugs.

@@ -13,3 +13,5 @@ that; a lone statement gets a transaction for it. Each cause of a rerun has its 
 **Test.** `cases/table-waits.txt`, and `OneSnapshotTest.aLoadThatWaitedDoesNotGoToARetiredTable`.
 
 **Independent try.** Held for `MERGE`, bulk inserts, several writes, a new default or foreign key, a shadowing table and a locked source.
+
+Found by: the review that made the list of known bugs.

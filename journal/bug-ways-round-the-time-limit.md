@@ -9,3 +9,5 @@
 **Test.** `RoleLimitsTest.aTimeLimitCoversPlanningTheCommitAndAComparison`.
 
 **Independent try.** It found no way round, but [a difference from PostgreSQL](bug-timeout-covers-commit.md).
+
+Found by: the review that made the list of known bugs.

@@ -14,3 +14,5 @@ handlers set errors aside in that way, so a pause now throws `Effort.Stopped`, w
 
 **Independent try.** Of 40 other calls, `encode(..., 'escape')` and a long replacement in `regexp_replace` ran on after a cancel. Both now pause, as does the JSON parser.
 `normalize` is one call into the JDK, so it refuses very long runs of combining marks.
+
+Found by: the review that made the list of known bugs.

@@ -11,3 +11,5 @@ every version of a definition, so thousands of changes to a large one are refuse
 
 **Independent try.** No node died. But a session that had filled half of the account got `40001` for each large message, since that is refused on a network thread, which knows
 no owner. The session's thread now chooses the error (`FramerTest.aSessionThatHasFilledTheBudgetItselfIsNotToldToTryAgain`).
+
+Found by: the review that made the list of known bugs.

@@ -7,3 +7,5 @@
 **Fix.** Such a check goes only if it cannot be bound without the column.
 
 **Test.** `cases/combined-definitions.txt`.
+
+Found by: a developer, in a search for more bugs.

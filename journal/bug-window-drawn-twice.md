@@ -9,3 +9,5 @@
 **Test.** `cases/rewrites.txt`, "one window is drawn once".
 
 **Independent try.** Four other forms held.
+
+Found by: the review that made the list of known bugs.

@@ -12,3 +12,5 @@ An answer that needs saved rows is not rebuilt after its writer's death; the cli
 **Test.** `cases/computed-once.txt`.
 
 **An independent try.** `MERGE`, a view, two steps that share a draw, and a large upsert inside `WITH` held.
+
+Found by: the review that made the list of known bugs.

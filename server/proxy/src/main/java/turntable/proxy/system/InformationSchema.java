@@ -20,8 +20,8 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
 import turntable.metadata.PartitionTree;
-import turntable.proxy.spi.SessionInfo;
 import turntable.metadata.Rights;
+import turntable.proxy.spi.SessionInfo;
 import turntable.sql.bind.Binder;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -273,7 +273,8 @@ final class InformationSchema {
         .with(
             "is_grantable",
             (g, directory) ->
-                new Rights(directory.entries(), g.grant().grantee()).actsAs(Directory.ownerId(directory.access(g.table()))));
+                new Rights(directory.entries(), g.grant().grantee())
+                    .actsAs(Directory.ownerId(directory.access(g.table()))));
   }
 
   private static Contents<ColumnInfo> columns() {
