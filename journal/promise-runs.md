@@ -221,3 +221,12 @@ The *third recorder* is the earlier tester's (views, several writes, table locks
 P68 held in the recorded runs, but the stuck link can take away the spare node that it relies on.
 
 The finds are [ended-during-commit](bug-ended-during-commit.md), [stuck-link](bug-stuck-link.md), [late-wave](bug-late-wave.md), [lost-release](bug-lost-release.md), the count of a `MERGE`, and the snapshots of a proxy that is cut off. All six have been fixed since.
+
+## Runs after those fixes
+
+| Commit | Seed | Options | Operations | Faults | Longest wait | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32331ff6 | 1501 | 300 s, all faults | 98,429 | 32 | 11.6 s (short), 26.4 s (large) | P58 broken once in 155,520; the rest held |
+
+The wait of 11.6 s was an update sent in the first second after all 13 nodes had been killed and started, beside a migration and a forced flip. It got `40001`, and had no effect. Its time behind a
+cold lock holder was probably excused as a wait for a client. That is inferred from the record, and is open as part of [`cold-cluster`](bug-cold-nodes.md).

@@ -75,6 +75,16 @@ class CatalogNodeTest {
     return await(client.status(soon())).leader();
   }
 
+  private void admit(Address added) {
+    eventually(() ->
+        client
+            .administration()
+            .addMember(added, soon())
+            .handle((_, failure) -> failure == null)
+            .join());
+    group.awaitReady(added);
+  }
+
   private static void eventually(BooleanSupplier condition) {
     for (Deadline deadline = soon(); !condition.getAsBoolean(); LockSupport.parkNanos(5_000_000)) {
       assertThat(deadline.passed()).isFalse();
@@ -182,13 +192,7 @@ class CatalogNodeTest {
           .hasMessageContaining("start it first");
       group.members.add(added);
       group.start(added);
-      eventually(() ->
-          client
-              .administration()
-              .addMember(added, soon())
-              .handle((_, failure) -> failure == null)
-              .join());
-      group.awaitReady(added);
+      admit(added);
     }
     eventually(() ->
         client
@@ -214,13 +218,7 @@ class CatalogNodeTest {
       group.start(added);
       Member member = new Member("catalog-" + i, Member.Role.CATALOG, added, "z", 1);
       group.client(group.network()).join(member, () -> Long.MAX_VALUE);
-      eventually(() ->
-          client
-              .administration()
-              .addMember(added, soon())
-              .handle((_, failure) -> failure == null)
-              .join());
-      group.awaitReady(added);
+      admit(added);
       eventually(() -> blob.fleet().members().contains(member));
     }
     eventually(() -> await(client.status(soon())).with(Health.UP).size() == 3);

@@ -13,7 +13,9 @@ import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 
 /**
- * Its outcome depends on the machine, so it runs only with a rate, as in {@code -Dcold.rate=6000}.
+ * Shows the waits on a cold cluster, 11 to 53 s so far. Off, since its outcome depends on the
+ * machine. Give it a rate, as in {@code -Dcold.rate=6000}, after a change to how nodes warm up. See
+ * journal/bug-cold-nodes.md.
  */
 @EnabledIfSystemProperty(named = "cold.rate", matches = "\\d+")
 class ColdStartTest {
