@@ -72,11 +72,13 @@ class GreedySessionsTest {
     assertHeldUntilRollback(9 * MB);
   }
 
+  /** A version is kept only while a savepoint may go back to it. */
   @Test
   void versionsOfADefinition() {
     client.must("CREATE TABLE t (note text DEFAULT '" + "x".repeat(50_000) + "')");
     for (int i = 0; i < 400; i++) {
-      client.must("ALTER TABLE t ALTER note " + (i % 2 == 0 ? "SET" : "DROP") + " NOT NULL");
+      client.must(
+          "SAVEPOINT s", "ALTER TABLE t ALTER note " + (i % 2 == 0 ? "SET" : "DROP") + " NOT NULL");
     }
     assertHeldUntilRollback(8 * MB);
   }
