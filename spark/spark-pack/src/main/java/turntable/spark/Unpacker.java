@@ -54,7 +54,9 @@ final class Unpacker {
     for (int level = lengths.size() - 1; level > 0; level--) {
       List<@Nullable Object> rows = new ArrayList<>();
       for (int from = 0; from < items.size(); from += lengths.get(level)) {
-        rows.add(SqlArrays.startingAt(starts.get(level), items.subList(from, from + lengths.get(level))));
+        rows.add(
+            SqlArrays.startingAt(
+                starts.get(level), items.subList(from, from + lengths.get(level))));
       }
       items = rows;
     }
@@ -99,7 +101,9 @@ final class Unpacker {
     }
     List<String> names = types.stream().map(_ -> name()).toList();
     List<RowValue.TypeIds> ids =
-        types.stream().map(_ -> new RowValue.TypeIds(detail(Integer.SIZE), detail(Integer.SIZE))).toList();
+        types.stream()
+            .map(_ -> new RowValue.TypeIds(detail(Integer.SIZE), detail(Integer.SIZE)))
+            .toList();
     return new RowValue(names, types, ids, values.toArray());
   }
 

@@ -15,10 +15,10 @@ import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 import turntable.engine.run.AgainException;
-import turntable.sql.memory.Futures;
 import turntable.engineapi.Reply;
 import turntable.kernel.Resources;
 import turntable.net.Transport;
+import turntable.sql.memory.Futures;
 
 /**
  * The Spark session, and the threads that call it. Spark neither gives way nor suits the small

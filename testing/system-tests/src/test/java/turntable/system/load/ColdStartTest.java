@@ -13,7 +13,7 @@ import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 
 /**
- * Shows the waits on a cold cluster, 11 to 53 s so far. Off, since its outcome depends on the
+ * Shows the waits on a cold cluster, 11 to 42 s so far. Off, since its outcome depends on the
  * machine. Give it a rate, as in {@code -Dcold.rate=6000}, after a change to how nodes warm up. See
  * journal/bug-cold-nodes.md.
  */
