@@ -227,6 +227,11 @@ The finds are [ended-during-commit](bug-ended-during-commit.md), [stuck-link](bu
 | Commit | Seed | Options | Operations | Faults | Longest wait | Verdict |
 | --- | --- | --- | --- | --- | --- | --- |
 | 32331ff6 | 1501 | 300 s, all faults | 98,429 | 32 | 11.6 s (short), 26.4 s (large) | P58 broken once in 155,520; the rest held |
+| 5b3ca7c6 | 1503 | 300 s, all faults, `--catalogs 5 --relays 2` | 129,513 | 34 | 13.7 s (together), 8.5 s (short), 15.0 s (large) | P59 broken once in 19,700; the rest held |
+| 5b3ca7c6 | 1502 | 120 s, `--faults none` | 52,388 | 0 | 9.1 s (together), 3.5 s (short), 14.1 s (large) | P51 broken 4 times in 52,274; the rest held |
 
 The wait of 11.6 s was an update sent in the first second after all 13 nodes had been killed and started, beside a migration and a forced flip. It got `40001`, and had no effect. Its time behind a
 cold lock holder was probably excused as a wait for a client. That is inferred from the record, and is open as part of [`cold-cluster`](bug-cold-nodes.md).
+
+The other two were on cold clusters too, on a shared machine and beside a migration. In 1503 the reads began 8 s after all nodes had come back; what put their deadline off was not found.
+In 1502 four strings of 100 statements got `40001` at 9 s, all in the first 22 s. No run lost a write or gave a wrong answer.

@@ -17,10 +17,16 @@ class LostAnswerTest extends TappedCluster {
             .map(node -> tap(node).holdReply(Reply.Written.class::isInstance))
             .toList();
     CompletableFuture<String> write = one.start(sql);
-    CompletableFuture.anyOf(answers.getFirst().sprung(), answers.getLast().sprung(), write).join();
-    ENGINE_A.forEach(cluster::stop);
-    ENGINE_A.forEach(cluster::start);
-    return write.join();
+    CompletableFuture.anyOf(answers.getFirst().sprung(), answers.getLast().sprung()).join();
+    // Only the writer dies, since a statement under which two nodes have died is refused.
+    int writer = answers.getFirst().sprung().isDone() ? 0 : 1;
+    answers.get(1 - writer).open();
+    cluster.stop(ENGINE_A.get(writer));
+    try {
+      return write.join();
+    } finally {
+      cluster.start(ENGINE_A.get(writer));
+    }
   }
 
   @Test
