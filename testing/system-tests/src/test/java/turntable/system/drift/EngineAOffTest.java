@@ -140,7 +140,7 @@ class EngineAOffTest {
   @Test
   void theTableOfLocksIsNotListedAndNoTableHidesBesideIt() throws SQLException {
     sql.run("SELECT pg_advisory_xact_lock(1)");
-    assertThat(sql.run("SELECT table_name FROM turntable.evidence")).isEqualTo("t");
+    sql.await("SELECT table_name FROM turntable.evidence", "t", "SELECT 1");
     assertThat(sql.answer("CALL turntable.readiness('locks')")).contains("42P01");
     assertThat(sql.answer("CREATE TABLE pg_advisory.hidden (v int)")).contains("42501");
     assertThat(
