@@ -26,7 +26,7 @@ final class Attempts implements AutoCloseable {
   }
 
   void begin() {
-    undo = transaction.undoPointKeepingLocks();
+    undo = transaction.savepoints().undoPointKeepingLocks();
   }
 
   /** Locks what the run has changed. If it has to wait, it undoes the run and returns false. */
@@ -48,7 +48,7 @@ final class Attempts implements AutoCloseable {
 
   /** Undoes the present run for another. */
   void undo() {
-    if (undo == null || (alone && transaction.hasSnapshot())) {
+    if (undo == null || (alone && transaction.view().hasSnapshot())) {
       transaction.discardWork();
     } else {
       releases.add(undo.get());

@@ -66,6 +66,7 @@ final class CopyCommands {
             .anyMatch(option -> option.name().equals("freeze") && Options.flag(option))
         && !session
             .transaction()
+            .staged()
             .isFresh(item.id(), name -> item.equals(editor.findRelation(name)))) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -92,7 +93,7 @@ final class CopyCommands {
   }
 
   private SessionWorkspace workspace() {
-    session.transaction().confirmedEntries();
+    session.transaction().view().confirmedEntries();
     return new SessionWorkspace(session, planning, queries, List.of(), List.of());
   }
 

@@ -113,7 +113,7 @@ final class CursorCommands {
       throw Portal.cannotRun(fetch.name());
     }
     if (cursor.held() && cursor.mayShowLabels()) {
-      session.transaction().confirmedEntries();
+      session.transaction().view().confirmedEntries();
     }
     List<Field> stored = cursor.shownFields();
     session.alsoRunning(portal.cancellation());

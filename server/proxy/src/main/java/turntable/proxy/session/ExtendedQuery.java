@@ -331,7 +331,7 @@ final class ExtendedQuery {
       type = session.transaction().entries().type(Integer.toUnsignedLong(oid));
     }
     if (type == null) {
-      type = session.transaction().confirmedEntries().type(Integer.toUnsignedLong(oid));
+      type = session.transaction().view().confirmedEntries().type(Integer.toUnsignedLong(oid));
     }
     if (type == null) {
       throw SqlException.unsupported(

@@ -45,7 +45,7 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
     Runnable undo =
         isAlone(call.last())
             ? session.transaction()::discardWork
-            : session.transaction().undoPoint();
+            : session.transaction().savepoints().undoPoint();
     try {
       return enforced(
           call.last(),
@@ -105,7 +105,7 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
     if (set.names().isEmpty()) {
       checks = checks.withAll(set.deferred());
     } else {
-      transaction.confirmedEntries();
+      transaction.view().confirmedEntries();
       Editor editor =
           new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
       for (QualifiedName name : set.names()) {
@@ -114,7 +114,7 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
         }
       }
     }
-    transaction.setTiming(checks);
+    transaction.savepoints().setTiming(checks);
     new KeyEnforcer(session, planning, queries).runDeferred(false);
     return Answer.done("SET CONSTRAINTS");
   }

@@ -273,7 +273,7 @@ final class IndexCommand {
         if (!attempts.lockChanges(workspace, cancellation)) {
           continue;
         }
-        indexed = transaction.newlyIndexed();
+        indexed = transaction.staged().newlyIndexed();
         if (result instanceof Candidate) {
           Effect.aside(attempts::commit);
         } else {

@@ -272,7 +272,7 @@ final class KeyEnforcer {
       return false;
     }
     boolean stays = findsChild(keys, orphans, true);
-    if (!stays && transaction.repeatable()) {
+    if (!stays && transaction.modes().repeatable()) {
       throw concurrentUpdate();
     }
     return stays;
@@ -322,19 +322,19 @@ final class KeyEnforcer {
                             value)));
       }
     }
-    if (action == Action.SET_DEFAULT && !transaction.repeatable()) {
+    if (action == Action.SET_DEFAULT && !transaction.modes().repeatable()) {
       // The default may be the very key that has gone.
       old.batches().forEach(batch -> requireNoChild(link, batch, true));
     } else if (action != Action.NO_ACTION
         && action != Action.RESTRICT
-        && transaction.repeatable()) {
+        && transaction.modes().repeatable()) {
       old.batches().forEach(batch -> requireNoneMissed(link, batch));
     }
   }
 
   /** Children in the snapshot that have all left since are no conflict. */
   private void changeChildren(Keys keys, Function<KeyQueries, Sql> action) {
-    if (!transaction.repeatable() || findsChild(keys, false, false)) {
+    if (!transaction.modes().repeatable() || findsChild(keys, false, false)) {
       run(keys, action);
     }
   }

@@ -138,7 +138,8 @@ final class LocalQuery {
    * The catalogs are tables like any other to a snapshot. Turntable's own views show the present.
    */
   private SessionInfo seenBy(Relation view) {
-    Entries older = view.schema().equals("turntable") ? null : session.transaction().olderEntries();
+    Entries older =
+        view.schema().equals("turntable") ? null : session.transaction().view().olderEntries();
     return older == null ? context.session() : new SessionView(session, older);
   }
 

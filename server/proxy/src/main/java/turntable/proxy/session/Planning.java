@@ -175,7 +175,7 @@ final class Planning {
       return statement;
     }
     EagerThreads.giveWay();
-    Entries entries = transaction.confirmedEntries();
+    Entries entries = transaction.view().confirmedEntries();
     PreparedText prepared =
         PreparedText.of(
             text, declared, session.names(entries, List.of()), new StatementContext(session));
@@ -204,7 +204,7 @@ final class Planning {
    * Whether even a read of no table goes to an engine: it is forced there, or it starts a snapshot.
    */
   boolean insistsOnEngine() {
-    return transaction.repeatable() || session.settings().values().forcedEngine() != null;
+    return transaction.modes().repeatable() || session.settings().values().forcedEngine() != null;
   }
 
   /** Must be called before anything that could change what a later statement sees. */
@@ -273,14 +273,14 @@ final class Planning {
           attempt == 0 && taken != null && !settled
               ? taken
               : runner.readPoint(plan.statement().tableIds());
-      Entries entries = transaction.entriesAt(point);
+      Entries entries = transaction.view().entriesAt(point);
       // A right on a schema decides whether it is on the search path.
       if (plan.agreesWith(entries)
           && plan.agreesWith(point)
           && plan.scope().equals(session.scope())) {
-        transaction.pin(point);
-        transaction.reads().noteReadAt(point.position());
-        transaction.requireSuitable(plan);
+        transaction.view().pin(point);
+        transaction.view().reads().noteReadAt(point.position());
+        transaction.view().requireSuitable(plan);
         return new Confirmed(plan, runner, point, entries);
       }
     }
@@ -301,7 +301,7 @@ final class Planning {
       return null;
     }
     Entries entries = transaction.entries();
-    if (!transaction.readsSuit(plan)) {
+    if (!transaction.view().readsSuit(plan)) {
       return null;
     }
     // The engines would be compared on the assumed versions, and not on the rows that it writes.
@@ -332,7 +332,7 @@ final class Planning {
     } catch (SqlException error) {
       // The result may seem to have changed only because this proxy has yet to hear of a commit.
       if (error.state() != SqlState.FEATURE_NOT_SUPPORTED
-          || transaction.confirmedEntries().equals(known)) {
+          || transaction.view().confirmedEntries().equals(known)) {
         throw error;
       }
       return underKnownEntries(statement);
@@ -352,7 +352,8 @@ final class Planning {
         }
       } catch (SqlException error) {
         // Its lock would have kept a table that was read, and so the result's type, as it was.
-        throw error.state() == SqlState.FEATURE_NOT_SUPPORTED && !transaction.readsAreIntact()
+        throw error.state() == SqlState.FEATURE_NOT_SUPPORTED
+                && !transaction.view().readsAreIntact()
             ? Errors.definitionChanged()
             : error;
       }
@@ -387,7 +388,7 @@ final class Planning {
     try {
       return bind(recipe, tree, known);
     } catch (SqlException error) {
-      Entries confirmed = transaction.confirmedEntries();
+      Entries confirmed = transaction.view().confirmedEntries();
       try {
         if (confirmed.equals(known)) {
           throw error;
@@ -404,7 +405,8 @@ final class Planning {
    * broken the statement.
    */
   private boolean boundEarlier(Recipe recipe, Statement.@Nullable Plannable tree) {
-    return binds(recipe, tree, transaction.olderEntries()) || !transaction.readsAreIntact();
+    return binds(recipe, tree, transaction.view().olderEntries())
+        || !transaction.view().readsAreIntact();
   }
 
   private boolean binds(

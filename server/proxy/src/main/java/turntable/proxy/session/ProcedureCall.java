@@ -71,7 +71,7 @@ final class ProcedureCall {
         .rights(context.session().entries())
         .requireAdministrator("call turntable." + procedure.name());
     session.transaction().requireUntouched("CALL turntable." + procedure.name(), call.last());
-    session.transaction().requireWritable("CALL");
+    session.transaction().modes().requireWritable("CALL");
     List<@Nullable Object> values = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {
       SqlType type = procedure.parameters().get(i);

@@ -335,8 +335,8 @@ final class Queries {
   }
 
   void requireWritable(CachedPlan plan) {
-    if (session.transaction().readOnly() && drawsFromLastingSequence(plan)) {
-      session.transaction().requireWritable("nextval()");
+    if (session.transaction().modes().readOnly() && drawsFromLastingSequence(plan)) {
+      session.transaction().modes().requireWritable("nextval()");
     }
     if (plan.bound().program() instanceof Program.Write<Plan> write) {
       if (plan.readsSystemView()) {
@@ -345,6 +345,7 @@ final class Queries {
       if (!plan.bound().relations().get(write.target()).schema().startsWith(Scope.TEMP)) {
         session
             .transaction()
+            .modes()
             .requireWritable(
                 write.command().locksOnly() ? "SELECT FOR UPDATE" : write.command().name());
       }

@@ -95,7 +95,7 @@ record RelationLocks(Services services, TransactionState transaction) {
     transaction
         .work()
         .lockLoosely(lockable(item, entries), LockMode.ACCESS_SHARE, nowait, known, cancellation);
-    transaction.reads().noteLocked(item.id());
+    transaction.view().reads().noteLocked(item.id());
     return true;
   }
 
@@ -172,7 +172,7 @@ record RelationLocks(Services services, TransactionState transaction) {
    * the lock anew, in a way that the catalog checks.
    */
   void protectReads(Transaction work) {
-    RelationsRead reads = transaction.reads();
+    RelationsRead reads = transaction.view().reads();
     Entries committed = services.mirror().current();
     List<Long> open = reads.ids().stream().filter(id -> !work.holds(id, LockMode.READ)).toList();
     for (int attempt = 1; reads.areIntact(committed); attempt++) {

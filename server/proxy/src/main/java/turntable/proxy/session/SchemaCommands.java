@@ -44,7 +44,7 @@ final class SchemaCommands {
   }
 
   Answer change(SchemaChange change, List<SqlType> types, Call call) {
-    transaction.requireWritable("a schema change");
+    transaction.modes().requireWritable("a schema change");
     if (change instanceof SchemaChange.CreateDatabase
         || change instanceof SchemaChange.DropDatabase) {
       transaction.requireAlone("CREATE or DROP DATABASE");
@@ -84,7 +84,7 @@ final class SchemaCommands {
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
     untilCurrent(() -> TableLocks.lock(lock, editor(call, LockMode.ACCESS_EXCLUSIVE)));
-    transaction.requireReadsIntact();
+    transaction.view().requireReadsIntact();
     return Answer.done("LOCK TABLE");
   }
 
@@ -116,13 +116,13 @@ final class SchemaCommands {
           }
           return tag;
         };
-    return transaction.evenIfReadOnly(() -> stage(List.of(), call, dropAll));
+    return transaction.modes().evenIfReadOnly(() -> stage(List.of(), call, dropAll));
   }
 
   /** Commits, with what was put off until then. */
   void commit() {
-    List<TransactionState.Deferred> deferred = List.copyOf(transaction.atCommit());
-    for (TransactionState.Deferred action : deferred) {
+    List<StagedChanges.Deferred> deferred = List.copyOf(transaction.staged().atCommit());
+    for (StagedChanges.Deferred action : deferred) {
       if (action.flipTo() == null) {
         dropAtCommit(action.tableId());
       }
@@ -131,9 +131,9 @@ final class SchemaCommands {
       followLateDependents();
       editAtCommit(editor -> new Enums(editor).releaseNewLabels());
     }
-    List<Long> indexed = transaction.newlyIndexed();
+    List<Long> indexed = transaction.staged().newlyIndexed();
     transaction.commit();
-    for (TransactionState.Deferred action : deferred) {
+    for (StagedChanges.Deferred action : deferred) {
       Engine to = action.flipTo();
       if (to != null) {
         afterCommit(
@@ -147,9 +147,12 @@ final class SchemaCommands {
   private void followLateDependents() {
     Entries committed = RetryBudget.waitFor(session.services().mirror()::confirmed);
     editAtCommit(editor -> {
-      int count = transaction.stagedChanges().size();
-      transaction.renew(
-          count, new LateDependents(transaction.stagedChanges(), committed, editor).catchUp());
+      int count = transaction.staged().changes().size();
+      transaction
+          .staged()
+          .renew(
+              count,
+              new LateDependents(transaction.staged().changes(), committed, editor).catchUp());
     });
   }
 
@@ -163,10 +166,12 @@ final class SchemaCommands {
   private void editAtCommit(Consumer<Editor> change) {
     Editor editor =
         new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
-    transaction.evenIfReadOnly(() -> {
-      change.accept(editor);
-      return editor;
-    });
+    transaction
+        .modes()
+        .evenIfReadOnly(() -> {
+          change.accept(editor);
+          return editor;
+        });
   }
 
   /** For indexes that are committed, once the locks are free. */
@@ -195,7 +200,7 @@ final class SchemaCommands {
 
   SessionWorkspace workspace(List<SqlType> types, Call call, LockMode tableMode) {
     transaction.confirmLocks(session.cancellation());
-    transaction.confirmedEntries();
+    transaction.view().confirmedEntries();
     return new SessionWorkspace(session, planning, queries, types, call.parameters())
         .locking(tableMode);
   }
@@ -211,25 +216,25 @@ final class SchemaCommands {
   private Answer stage(
       List<SqlType> types, Call call, LockMode tableMode, Function<Editor, String> change) {
     boolean alone = (call.last() || transaction.endsWithStatement()) && transaction.untouched();
-    transaction.thinOutStaged();
+    transaction.staged().thinOut();
     try (Attempts attempts = new Attempts(transaction, alone)) {
       for (int failures = 0; ; ) {
         attempts.begin();
         try {
           if (!alone) {
             // As in PostgreSQL, the snapshot is from before any wait for a lock.
-            transaction.pinNow();
+            transaction.view().pinNow();
           }
-          transaction.requireReadsIntact();
+          transaction.view().requireReadsIntact();
           SessionWorkspace workspace = workspace(types, call, tableMode);
           String tag = change.apply(new Editor(workspace).alone(alone));
           if (!attempts.lockChanges(workspace, session.cancellation())) {
             continue;
           }
           // It may have waited for a lock.
-          transaction.requireReadsIntact();
-          if (alone && transaction.atCommit().isEmpty()) {
-            List<Long> indexed = transaction.newlyIndexed();
+          transaction.view().requireReadsIntact();
+          if (alone && transaction.staged().atCommit().isEmpty()) {
+            List<Long> indexed = transaction.staged().newlyIndexed();
             attempts.commit();
             awaitIndexes(indexed);
           }

@@ -39,7 +39,8 @@ final class SessionCommands {
                     .map(name ->
                         Binder.parameterType(
                             name,
-                            session.names(session.transaction().confirmedEntries(), List.of())))
+                            session.names(
+                                session.transaction().view().confirmedEntries(), List.of())))
                     .toList());
         planned = planning.toKeep(planned, planned.recipe().declared());
         planning.confirmAndFix(planned);

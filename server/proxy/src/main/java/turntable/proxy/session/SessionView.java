@@ -73,14 +73,14 @@ final class SessionView implements SessionInfo {
   @Override
   public Entries entries() {
     if (entries == null) {
-      entries = session.transaction().confirmedEntries();
+      entries = session.transaction().view().confirmedEntries();
     }
     return entries;
   }
 
   @Override
   public Entries entriesAt(ReadPoint point) {
-    return session.transaction().entriesAt(point);
+    return session.transaction().view().entriesAt(point);
   }
 
   @Override

@@ -133,7 +133,7 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void dropAtCommit(Item table) {
-    transaction.atCommit().add(new TransactionState.Deferred(table.id(), null));
+    transaction.staged().atCommit().add(new StagedChanges.Deferred(table.id(), null));
   }
 
   @Override
@@ -156,8 +156,8 @@ final class SessionWorkspace implements Workspace {
   @Override
   public void stage(EntryChange change) {
     Effort.pause();
-    transaction.requireWritable("a schema change");
-    transaction.stage(carriedOver(change));
+    transaction.modes().requireWritable("a schema change");
+    transaction.staged().add(carriedOver(change));
     changes.add(change);
     entries = entries.with(List.of(change));
   }
@@ -188,7 +188,7 @@ final class SessionWorkspace implements Workspace {
    */
   @Nullable DefinitionLock lockChanges(boolean alone) {
     // A change that takes no lock on the table may have come since the statement began.
-    transaction.soundEntries();
+    transaction.view().soundEntries();
     if (alone && !AdvisoryTable.exists(entries)) {
       return null;
     }
@@ -208,7 +208,7 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void lock(Item table) {
-    transaction.requireWritable("a schema change");
+    transaction.modes().requireWritable("a schema change");
     lock(table, table.kind() == Entry.Kind.VIEW ? LockMode.ACCESS_EXCLUSIVE : tableMode, false);
   }
 
@@ -221,7 +221,7 @@ final class SessionWorkspace implements Workspace {
         .take(item, entries, mode, nowait, null, session.cancellation())) {
       // After a wait, its name may mean another.
       Entries now = RetryBudget.waitFor(session.services().mirror()::confirmed);
-      transaction.reads().noteReadAt(now.definitionsAt());
+      transaction.view().reads().noteReadAt(now.definitionsAt());
       requireUnchanged(item, now);
       requireUnchanged(requireNonNull(entries.byId(item.parent())), now);
       if (!mode.onlyReads()
@@ -297,7 +297,7 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void truncate(Item table) {
-    transaction.requireWritable("TRUNCATE TABLE");
+    transaction.modes().requireWritable("TRUNCATE TABLE");
     lock(table, LockMode.ACCESS_EXCLUSIVE, false);
     transaction
         .work()
@@ -306,7 +306,7 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void flip(Item table, Engine to, boolean force) {
-    transaction.requireWritable("ALTER TABLE");
+    transaction.modes().requireWritable("ALTER TABLE");
     Dispatcher dispatcher = session.services().dispatcher();
     try (RetryBudget budget = RetryBudget.resume()) {
       RecordWriter records = session.services().records();
@@ -318,7 +318,7 @@ final class SessionWorkspace implements Workspace {
       }
     }
     if (table.entry().definedAt() == 0) {
-      transaction.atCommit().add(new TransactionState.Deferred(table.id(), to));
+      transaction.staged().atCommit().add(new StagedChanges.Deferred(table.id(), to));
       return;
     }
     if (force) {
@@ -390,7 +390,7 @@ final class SessionWorkspace implements Workspace {
   public long fill(Item table, String query) {
     Planned read = planning.plan(Recipe.of(query, types));
     if (requireNonNull(read.plan()).needsProxy()) {
-      return transaction.filling(table, () -> fillFromHere(table, read));
+      return transaction.view().filling(table, () -> fillFromHere(table, read));
     }
 
     Planned insert =
@@ -442,6 +442,8 @@ final class SessionWorkspace implements Workspace {
    * isolation.
    */
   private <T extends @Nullable Object> T onNewestRows(List<Item> tables, Supplier<T> statement) {
-    return transaction.repeatable() ? transaction.onNewestRows(tables, statement) : statement.get();
+    return transaction.modes().repeatable()
+        ? transaction.view().onNewestRows(tables, statement)
+        : statement.get();
   }
 }

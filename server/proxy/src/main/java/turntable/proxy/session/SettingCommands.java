@@ -80,9 +80,9 @@ final class SettingCommands {
   @Nullable String find(String name, Supplier<Entries> entries) {
     String key = name.toLowerCase(Locale.ROOT);
     return switch (key) {
-      case Settings.ISOLATION -> transaction.isolation();
-      case Settings.READ_ONLY -> transaction.readOnly() ? "on" : "off";
-      case Settings.DEFERRABLE -> transaction.deferrable() ? "on" : "off";
+      case Settings.ISOLATION -> transaction.modes().isolation();
+      case Settings.READ_ONLY -> transaction.modes().readOnly() ? "on" : "off";
+      case Settings.DEFERRABLE -> transaction.modes().deferrable() ? "on" : "off";
       case Settings.DEFAULT_ENGINE ->
           ClusterSettings.defaultEngine(entries.get()).name().toLowerCase(Locale.ROOT);
       default -> settings.find(key);
@@ -94,17 +94,18 @@ final class SettingCommands {
     String key = name.toLowerCase(Locale.ROOT);
     if (written != null
         && Settings.isForAdministrators(key)
-        && !session.roles().rights(transaction.confirmedEntries()).administrator()) {
+        && !session.roles().rights(transaction.view().confirmedEntries()).administrator()) {
       throw Settings.denied(name);
     }
     String value = Settings.check(name, written == null ? settings.initial(key) : written);
     switch (key) {
-      case Settings.ISOLATION -> transaction.setIsolation(value);
-      case Settings.READ_ONLY -> transaction.setReadOnly(value.equals("on"));
-      case Settings.DEFERRABLE -> transaction.setDeferrable(value.equals("on"));
-      case Settings.ROLE -> session.roles().setRole(value, local, transaction.confirmedEntries());
+      case Settings.ISOLATION -> transaction.modes().setIsolation(value);
+      case Settings.READ_ONLY -> transaction.modes().setReadOnly(value.equals("on"));
+      case Settings.DEFERRABLE -> transaction.modes().setDeferrable(value.equals("on"));
+      case Settings.ROLE ->
+          session.roles().setRole(value, local, transaction.view().confirmedEntries());
       case Settings.SESSION_AUTHORIZATION ->
-          session.roles().setSessionUser(value, local, transaction.confirmedEntries());
+          session.roles().setSessionUser(value, local, transaction.view().confirmedEntries());
       default -> settings.put(key, value, local);
     }
     transaction.memory().chargeSettings();

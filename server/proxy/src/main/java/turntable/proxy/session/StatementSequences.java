@@ -33,7 +33,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
     Entries entries = session.transaction().entries();
     Item item = entries.byId(sequence.id());
     if (item == null || !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX)) {
-      session.transaction().requireWritable("nextval()");
+      session.transaction().modes().requireWritable("nextval()");
     }
     SequenceRef.Drawn drawn =
         withClient(client ->
@@ -105,7 +105,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   }
 
   private SequenceState hold(SequenceRef sequence, Hold hold) {
-    if (session.transaction().alterationsOf(sequence.id()).size() >= MAX_ALTERATIONS) {
+    if (session.transaction().staged().alterationsOf(sequence.id()).size() >= MAX_ALTERATIONS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can alter one sequence at most " + MAX_ALTERATIONS + " times");
@@ -115,7 +115,10 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
     try {
       SequenceReply.Done done = withClient(client -> hold(client, sequence, holder, hold));
       use.noteAltered(sequence.id(), done.alterations());
-      session.transaction().stage(new EntryChange.KeepSequence(sequence.id(), holder.alteration()));
+      session
+          .transaction()
+          .staged()
+          .add(new EntryChange.KeepSequence(sequence.id(), holder.alteration()));
       return done.state();
     } catch (RuntimeException failure) {
       use.endAlteration(holder.alteration());
@@ -147,7 +150,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   }
 
   private long alteration(SequenceRef sequence) {
-    List<Long> made = session.transaction().alterationsOf(sequence.id());
+    List<Long> made = session.transaction().staged().alterationsOf(sequence.id());
     return made.isEmpty() ? 0 : made.getLast();
   }
 

@@ -133,7 +133,7 @@ final class Statements {
       case Prepared.Utility utility -> {
         planning.forgetReadPoint();
         if (countsAsQuery(utility.tree())) {
-          transaction.noteQueried();
+          transaction.modes().noteQueried();
         }
         if (!(utility.tree() instanceof Statement.TransactionControl)) {
           UsableSchemas.requireNamedBy(utility.tree(), session);
@@ -190,7 +190,7 @@ final class Statements {
   /** Whatever can fail comes first, and ends the transaction if it does. */
   private void commit() {
     // PostgreSQL builds an index within a statement, and so under its time-out.
-    if (transaction.newlyIndexed().isEmpty()) {
+    if (transaction.staged().newlyIndexed().isEmpty()) {
       session.clock().endTimeout();
     }
     try {
@@ -231,7 +231,7 @@ final class Statements {
       case Statement.AlterSystem alter -> schema.alterSystem(alter, call);
       case SchemaChange.Truncate truncate -> {
         Answer done = schema.change(truncate, types, call);
-        transaction.noteTruncated(truncate.tables());
+        transaction.staged().noteTruncated(truncate.tables());
         yield done;
       }
       case SchemaChange.CreateIndex create ->

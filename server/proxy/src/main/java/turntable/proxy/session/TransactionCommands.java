@@ -32,17 +32,17 @@ final class TransactionCommands {
       case Statement.Rollback(boolean chain) -> end("ROLLBACK", false, chain);
       case Statement.Savepoint(String name) -> {
         requireBlock("SAVEPOINT");
-        transaction.savepoint(name);
+        transaction.savepoints().add(name);
         yield "SAVEPOINT";
       }
       case Statement.ReleaseSavepoint(String name) -> {
         requireBlock("RELEASE SAVEPOINT");
-        transaction.release(name);
+        transaction.savepoints().release(name);
         yield "RELEASE";
       }
       case Statement.RollbackToSavepoint(String name) -> {
         requireBlock("ROLLBACK TO SAVEPOINT");
-        transaction.rollbackTo(name);
+        transaction.savepoints().rollbackTo(name);
         yield "ROLLBACK";
       }
       case Statement.SetTransaction set -> {
@@ -88,9 +88,9 @@ final class TransactionCommands {
     if (!transaction.inBlock()) {
       session.warn(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
-    String isolation = transaction.isolation();
-    boolean readOnly = transaction.readOnly();
-    boolean deferrable = transaction.deferrable();
+    String isolation = transaction.modes().isolation();
+    boolean readOnly = transaction.modes().readOnly();
+    boolean deferrable = transaction.modes().deferrable();
     if (committing) {
       commit.run();
     } else {
@@ -99,9 +99,9 @@ final class TransactionCommands {
     if (chain) {
       transaction.touch(session.statementTime());
       transaction.openBlock();
-      transaction.setIsolation(isolation);
-      transaction.setReadOnly(readOnly);
-      transaction.setDeferrable(deferrable);
+      transaction.modes().setIsolation(isolation);
+      transaction.modes().setReadOnly(readOnly);
+      transaction.modes().setDeferrable(deferrable);
     }
     return committing ? "COMMIT" : "ROLLBACK";
   }

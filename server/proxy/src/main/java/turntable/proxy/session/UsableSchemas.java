@@ -40,7 +40,7 @@ final class UsableSchemas {
     if (named.isEmpty()) {
       return;
     }
-    Entries entries = session.transaction().confirmedEntries();
+    Entries entries = session.transaction().view().confirmedEntries();
     Rights rights = session.roles().rights(entries);
     named.stream()
         .flatMap(name -> Stream.ofNullable(entries.schema(name)))
