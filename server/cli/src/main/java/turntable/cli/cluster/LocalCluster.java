@@ -29,7 +29,7 @@ public final class LocalCluster {
   private static final Duration STOP_WAIT = Duration.ofSeconds(45);
 
   private static final Duration SHORT_REFILL = Duration.ofSeconds(10);
-  private static final Duration STATUS_WAIT = Duration.ofSeconds(3);
+  private static final Duration STATUS_WAIT = Duration.ofSeconds(15);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 

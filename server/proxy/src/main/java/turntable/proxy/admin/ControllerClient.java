@@ -9,8 +9,6 @@ import turntable.net.Method;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Errand;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 
 /** Puts questions to the controller. */
 public record ControllerClient(Transport transport, Catalog catalog) {
@@ -19,10 +17,9 @@ public record ControllerClient(Transport transport, Catalog catalog) {
 
   <Q, R> R ask(Method<Q, R> method, Q request) {
     Member controller =
-        catalog.fleet().withRole(Member.Role.CONTROLLER).stream()
-            .findFirst()
-            .orElseThrow(
-                () -> new SqlException(SqlState.SERIALIZATION_FAILURE, "no controller is running"));
+        Errand.awaitNode(
+            () -> catalog.fleet().withRole(Member.Role.CONTROLLER).stream().findFirst(),
+            "no controller is running");
     return new Errand(
             () -> catalog.fleet().members().contains(controller),
             () ->

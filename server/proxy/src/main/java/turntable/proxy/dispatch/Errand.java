@@ -1,9 +1,11 @@
 package turntable.proxy.dispatch;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Member;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
@@ -34,6 +36,19 @@ public final class Errand {
   public Errand(BooleanSupplier isThere, Supplier<CompletableFuture<Long>> progress) {
     this.isThere = isThere;
     this.progress = progress;
+  }
+
+  /** Gives a node that is starting time to join, and refuses the statement if none does. */
+  public static Member awaitNode(Supplier<Optional<Member>> find, String trouble) {
+    try (RetryBudget budget = RetryBudget.resume()) {
+      Optional<Member> found = find.get();
+      for (; found.isEmpty(); found = find.get()) {
+        Effort.pause();
+        budget.requireTimeForColdStart(trouble);
+        budget.backOff(trouble);
+      }
+      return found.get();
+    }
   }
 
   /** Throws RpcException if the node fails, or has not got on by the deadline. */

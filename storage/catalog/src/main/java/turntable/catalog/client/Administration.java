@@ -26,8 +26,8 @@ import turntable.net.Method;
  * says why.
  */
 public final class Administration {
-  /** A member that takes longer is shown as down. */
-  private static final Duration MAX_MEMBER_WAIT = Duration.ofSeconds(1);
+  private static final Duration LEAST_MEMBER_WAIT = Duration.ofSeconds(1);
+  private static final Duration MOST_MEMBER_WAIT = Duration.ofSeconds(5);
 
   private final LeaderLink link;
 
@@ -63,11 +63,24 @@ public final class Administration {
         members.stream()
             .map(member ->
                 link.transport()
-                    .call(member, Protocol.ASK, request, link.atMost(deadline, MAX_MEMBER_WAIT))
+                    .call(
+                        member, Protocol.ASK, request, link.atMost(deadline, memberWait(deadline)))
                     .handle((reply, _) -> Optional.ofNullable(reply)))
             .toList();
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> replies.stream().flatMap(reply -> reply.join().stream()).toList());
+  }
+
+  /**
+   * A member that takes longer counts as down. A command that has just started needs seconds to
+   * connect on a busy machine, so it waits as long as leaves time for the steps that follow.
+   */
+  private Duration memberWait(Deadline deadline) {
+    return Duration.ofNanos(
+        Math.clamp(
+            link.remainingNanos(deadline) / 3,
+            LEAST_MEMBER_WAIT.toNanos(),
+            MOST_MEMBER_WAIT.toNanos()));
   }
 
   private static Optional<Reply.Description> newest(List<Reply.Description> all) {

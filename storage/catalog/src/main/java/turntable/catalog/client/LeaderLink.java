@@ -206,6 +206,10 @@ public final class LeaderLink {
     return attempt.reply;
   }
 
+  long remainingNanos(Deadline deadline) {
+    return deadline.nanoTime() - scheduler.nanoTime();
+  }
+
   Deadline atMost(Deadline deadline, Duration wait) {
     Deadline limit = scheduler.after(wait);
     return deadline.nanoTime() - limit.nanoTime() < 0 ? deadline : limit;

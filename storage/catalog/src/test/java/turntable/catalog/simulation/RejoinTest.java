@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.Commits;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Outcome.Committed;
@@ -219,6 +220,15 @@ class RejoinTest {
     leader.process().thaw();
     assertThat(read(bystander).tables()).isEmpty();
     assertThat(crashes).singleElement().asString().contains("forced recovery");
+  }
+
+  @Test
+  void aMemberThatIsSlowToAnswerAnOperatorIsNotDown() {
+    other.process().freeze();
+    world.at(world.now() + Duration.ofSeconds(3).toNanos(), other.process()::thaw);
+    CompletableFuture<CatalogStatus> status =
+        bystander.status(new Deadline(world.now() + 3 * LONG.toNanos()));
+    assertThat(finish(status).with(CatalogStatus.Health.UP)).hasSameElementsAs(seeds);
   }
 
   /** Only the member left out knows that the other two went on, and in which term. */

@@ -88,6 +88,17 @@ class EngineAOffTest {
   }
 
   @Test
+  void aQuestionWaitsForAControllerThatIsStarting() throws SQLException {
+    cluster.stop("controller-1");
+    sql.await("SELECT count(*) FROM turntable.nodes WHERE role = 'controller'", "0", "SELECT 1");
+    CompletableFuture<String> read =
+        CompletableFuture.supplyAsync(
+            () -> sql.answer("SELECT table_name FROM turntable.evidence"));
+    cluster.start("controller-1");
+    assertThat(read.join()).isEqualTo("t");
+  }
+
+  @Test
   void aBlockerWaitsForAnEngineAThatIsStarting() throws SQLException {
     cluster.stop("engine-a-1");
     cluster.stop("engine-a-2");
@@ -140,7 +151,7 @@ class EngineAOffTest {
   @Test
   void theTableOfLocksIsNotListedAndNoTableHidesBesideIt() throws SQLException {
     sql.run("SELECT pg_advisory_xact_lock(1)");
-    sql.await("SELECT table_name FROM turntable.evidence", "t", "SELECT 1");
+    assertThat(sql.run("SELECT table_name FROM turntable.evidence")).isEqualTo("t");
     assertThat(sql.answer("CALL turntable.readiness('locks')")).contains("42P01");
     assertThat(sql.answer("CREATE TABLE pg_advisory.hidden (v int)")).contains("42501");
     assertThat(
