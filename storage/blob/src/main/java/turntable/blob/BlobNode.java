@@ -241,6 +241,7 @@ public final class BlobNode implements AutoCloseable {
   @Override
   public void close() {
     writers.shutdown();
+    directory.close();
     LockSupport.unpark(starting);
   }
 }

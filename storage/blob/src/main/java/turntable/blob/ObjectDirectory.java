@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,15 @@ final class ObjectDirectory {
   private final AtomicLongArray hashes = new AtomicLongArray(Placement.MOST_GROUPS);
   private final AtomicIntegerArray counts = new AtomicIntegerArray(Placement.MOST_GROUPS);
   private final AtomicLong uploads = new AtomicLong();
+
+  /** Whatever makes a file shares this, and closing takes it alone. */
+  private final ReentrantReadWriteLock making = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  private interface Change {
+    void run() throws IOException;
+  }
 
   ObjectDirectory(Path root) throws IOException {
     objects = Files.createDirectories(root.resolve("objects"));
@@ -88,7 +98,29 @@ final class ObjectDirectory {
   }
 
   void markFilled() throws IOException {
-    Files.write(filled, new byte[0]);
+    whileOpen(() -> Files.write(filled, new byte[0]));
+  }
+
+  /** Afterwards no file appears, so the disk can be emptied or given to the next node. */
+  void close() {
+    making.writeLock().lock();
+    try {
+      closed = true;
+    } finally {
+      making.writeLock().unlock();
+    }
+  }
+
+  private void whileOpen(Change change) throws IOException {
+    making.readLock().lock();
+    try {
+      if (closed) {
+        throw new IOException("the node has stopped");
+      }
+      change.run();
+    } finally {
+      making.readLock().unlock();
+    }
   }
 
   private void markUnfilled() {
@@ -109,6 +141,10 @@ final class ObjectDirectory {
 
   /** A failed write or sync leaves nothing listed, so it is never taken for a copy. */
   void put(String name, byte[] contents) throws IOException {
+    whileOpen(() -> write(name, contents));
+  }
+
+  private void write(String name, byte[] contents) throws IOException {
     Path upload = incoming.resolve(Long.toString(uploads.incrementAndGet()));
     try {
       ObjectFile.write(upload, name, contents);
@@ -148,8 +184,8 @@ final class ObjectDirectory {
         damage.getMessage(),
         damaged);
     try {
-      Files.move(
-          path(name), damaged.resolve(path(name).getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      Path aside = damaged.resolve(path(name).getFileName());
+      whileOpen(() -> Files.move(path(name), aside, StandardCopyOption.ATOMIC_MOVE));
     } catch (IOException e) {
       LOG.warn("Could not move {}: {}", name, e.toString());
     }
@@ -209,7 +245,7 @@ final class ObjectDirectory {
 
   BlobProtocol.Digests digests(int groups) {
     try {
-      replaceLostDirectories();
+      whileOpen(this::replaceLostDirectories);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -92,7 +92,11 @@ final class BlobCluster implements AutoCloseable {
   }
 
   Refill refill(String name) {
-    return running.get(name).node().refill(name);
+    return node(name).refill(name);
+  }
+
+  BlobNode node(String name) {
+    return running.get(name).node();
   }
 
   /** Stops the node, and gives it an empty disk. */

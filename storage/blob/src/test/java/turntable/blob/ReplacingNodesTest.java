@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,19 @@ final class ReplacingNodesTest {
         cluster.refill(name).done().join();
         assertThat(cluster.files(name)).hasSize(FILES);
       }
+    }
+  }
+
+  @Test
+  void aNodeThatHasStoppedLeavesItsDiskAlone() throws IOException {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster);
+      BlobNode stopped = cluster.node("b0");
+      stopped.close();
+      try (Refill late = stopped.refill("b0")) {
+        CompletableFuture.anyOf(late.done(), late.stalled()).join();
+      }
+      assertThat(root.resolve("b0/filled")).doesNotExist();
     }
   }
 
