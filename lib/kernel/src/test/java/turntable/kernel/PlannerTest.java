@@ -1,11 +1,13 @@
 package turntable.kernel;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,11 +17,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
@@ -177,6 +181,26 @@ class PlannerTest {
       assertThat(stream.next()).isNotNull();
       assertThat(resources.reservedBytes()).isPositive();
     }
+  }
+
+  @Test
+  void idleCursorsOverSpilledSortsLeaveRoomForOthers() {
+    resources = new Resources(48 << 20, spill, 0);
+    String sql = "SELECT id, repeat('x', 100) || id FROM large ORDER BY digit, id DESC";
+    Map<WorkMemory, BatchStream> cursors = new HashMap<>();
+    for (int i = 0; i < 6; i++) {
+      WorkMemory memory = new WorkMemory(resources.memory(), () -> {});
+      BatchStream cursor = memory.computing(() -> open(sql));
+      cursors.put(memory, cursor);
+      Batch first = requireNonNull(memory.computing(cursor::next));
+      assertThat(Batches.row(first, 0)[0]).isEqualTo(299_990L);
+      memory.rest();
+    }
+    assertThat(resources.reservedBytes()).isLessThan(resources.memory().capacity() / 4 * 3);
+    cursors.forEach((memory, cursor) -> {
+      cursor.close();
+      memory.finish();
+    });
   }
 
   @Test

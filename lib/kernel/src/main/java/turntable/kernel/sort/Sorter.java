@@ -11,7 +11,6 @@ import turntable.kernel.spill.SpillFile;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.RowOrder;
-import turntable.sql.memory.WorkMemory;
 
 /**
  * Sorts the rows it is given. It keeps only as many as are wanted, and writes sorted runs to disk
@@ -22,6 +21,9 @@ public final class Sorter {
 
   /** A sort needs its input, one copy of it end to end, and its index arrays. */
   private static final int COPIES = 3;
+
+  /** A pass over the runs takes this many times the memory that any operator may have. */
+  private static final int PASS_SHARES = 4;
 
   private final Run run;
   private final Ordering ordering;
@@ -70,7 +72,14 @@ public final class Sorter {
   }
 
   public RowStream finish() {
-    if (!buffer.isEmpty()) {
+    SpillFile spilled = file;
+    if (spilled != null) {
+      if (!buffer.isEmpty()) {
+        spill();
+      }
+      memory.release();
+      mergeUntilRunsFit(spilled);
+    } else if (!buffer.isEmpty()) {
       sortedRuns.add(RowStream.of(takeSorted()));
     }
     return Merge.of(sortedRuns, ordering).then(this::release);
@@ -113,18 +122,51 @@ public final class Sorter {
   private void spill() {
     SpillFile target = file == null ? new SpillFile(run) : file;
     file = target;
-    long start = target.end();
-    target.writeAll(RowStream.of(takeSorted()));
-    sortedRuns.add(target.stream(start, target.end()));
-    // Merging reads a batch of each run at once.
-    WorkMemory.expect(2L * sortedRuns.size() * target.largestBatch());
-    if (sortedRuns.size() % Merge.MAX_STREAMS == 0) {
-      List<RowStream> newest =
-          sortedRuns.subList(sortedRuns.size() - Merge.MAX_STREAMS / 2, sortedRuns.size());
-      long mergedStart = target.end();
-      target.writeAll(Merge.of(newest, ordering));
-      newest.clear();
-      sortedRuns.add(target.stream(mergedStart, target.end()));
+    addRun(target, RowStream.of(takeSorted()));
+  }
+
+  /**
+   * Leaves so few runs that there is room to merge them all at once. A cursor keeps that memory for
+   * as long as it is open, so it comes from the share of work that can spill.
+   */
+  private void mergeUntilRunsFit(SpillFile first) {
+    SpillFile source = first;
+    while (sortedRuns.size() > 1
+        && (sortedRuns.size() > Merge.MAX_STREAMS
+            || !memory.tryHold(sortedRuns.size() * bytesToRead(source)))) {
+      source = mergeGroups(source);
     }
+  }
+
+  /** Moves the runs to a new file, in which neighbours have become one. */
+  private SpillFile mergeGroups(SpillFile source) {
+    long room = PASS_SHARES * run.resources().leastOperatorBytes();
+    int width = Math.clamp(room / bytesToRead(source), 2, Merge.MAX_STREAMS);
+    List<RowStream> runs = List.copyOf(sortedRuns);
+    sortedRuns.clear();
+    SpillFile target = new SpillFile(run);
+    file = target;
+    // Two batches that need more are counted already, from when they were written.
+    run.memory().holdAnyway(room);
+    try {
+      for (int i = 0; i < runs.size(); i += width) {
+        addRun(target, Merge.of(runs.subList(i, Math.min(i + width, runs.size())), ordering));
+      }
+    } finally {
+      run.memory().release(room);
+    }
+    source.delete();
+    return target;
+  }
+
+  private void addRun(SpillFile target, RowStream rows) {
+    long start = target.end();
+    target.writeAll(rows);
+    sortedRuns.add(target.stream(start, target.end()));
+  }
+
+  /** Merging holds a batch of each run, and as many that it has made of them. */
+  private static long bytesToRead(SpillFile file) {
+    return 2L * Math.max(1, file.largestBatch());
   }
 }
