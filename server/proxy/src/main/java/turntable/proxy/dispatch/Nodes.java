@@ -3,7 +3,6 @@ package turntable.proxy.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +48,7 @@ final class Nodes {
   /** With the silence that made a node a laggard, these span the silence that is allowed. */
   private static final int SILENT_CHECKS = 4;
 
-  /** An outage that no statement has run into for this long counts as over. */
+  /** An outage that no statement has run into for this long may have ended unseen. */
   private static final Duration OUTAGE_GAP = Duration.ofSeconds(1);
 
   /** What this proxy knows of one node. */
@@ -88,7 +87,7 @@ final class Nodes {
 
   private record Outage(Deadline tooLong, Deadline over) {}
 
-  private final Map<Engine, Outage> outages = new EnumMap<>(Engine.class);
+  private final Map<Engine, Outage> outages = new ConcurrentHashMap<>();
   private final Transport transport;
   private final Catalog catalog;
   private final AtomicReference<@Nullable Deadline> takenForOff = new AtomicReference<>();
@@ -170,12 +169,18 @@ final class Nodes {
   }
 
   private @Nullable Member writer(Engine engine, long tableId, List<Member> avoided) {
-    return catalog
-        .fleet()
-        .writer(
-            engine,
-            tableId,
-            node -> (suspects.isEmpty() || !suspects.contains(node)) && !avoided.contains(node));
+    Member chosen =
+        catalog
+            .fleet()
+            .writer(
+                engine,
+                tableId,
+                node ->
+                    (suspects.isEmpty() || !suspects.contains(node)) && !avoided.contains(node));
+    if (chosen != null && !outages.isEmpty()) {
+      outages.remove(engine);
+    }
+    return chosen;
   }
 
   private Census census() {

@@ -59,7 +59,7 @@ final class Conversation {
     session.settings().report(session.replies()::parameterStatus);
     session.replies().backendKey(session.processId(), session.secret());
     session.ready();
-    session.replies().beforeOverflow(this::awaitTurns);
+    session.replies().beforeEarlyFlush(this::awaitTurns);
     try {
       budget.during(() -> effect.during(() -> memory.during(this::answerMessages)));
     } catch (ConnectionEnded ended) {

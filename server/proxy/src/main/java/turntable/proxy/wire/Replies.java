@@ -43,15 +43,18 @@ public final class Replies {
   private @Nullable ByteBuf buffer;
 
   private int lengthAt;
-  private Runnable beforeOverflow = () -> {};
+  private Runnable beforeEarlyFlush = () -> {};
 
   Replies(Consumer<ByteBuf> socket) {
     this.socket = socket;
   }
 
-  /** The action runs before messages are sent for no other reason than that there are many. */
-  public void beforeOverflow(Runnable action) {
-    beforeOverflow = action;
+  /**
+   * The action runs before messages are sent part way through a request: because there are many, or
+   * to ask for a COPY's rows. It may throw.
+   */
+  public void beforeEarlyFlush(Runnable action) {
+    beforeEarlyFlush = action;
   }
 
   public void authentication(int code, byte[] data) {
@@ -74,12 +77,12 @@ public final class Replies {
     begin('S');
     string(name);
     string(value);
-    end();
+    setLength();
   }
 
   public void readyForQuery(char status) {
     begin('Z').writeByte(status);
-    end();
+    setLength();
     flush();
   }
 
@@ -137,8 +140,7 @@ public final class Replies {
   /** Passes on whole messages that were encoded elsewhere. */
   public void encoded(byte[] messages) {
     if (messages.length >= FLUSH_BYTES) {
-      beforeOverflow.run();
-      flush();
+      flushEarly();
       socket.accept(Unpooled.wrappedBuffer(messages));
     } else {
       out().writeBytes(messages);
@@ -147,6 +149,7 @@ public final class Replies {
   }
 
   public void copyIn(boolean binary, int columns) {
+    beforeEarlyFlush.run();
     copyResponse('G', binary, columns);
     flush();
   }
@@ -206,7 +209,7 @@ public final class Replies {
     field('M', error.getMessage());
     error.fields().forEach(this::field);
     out().writeByte(0);
-    end();
+    setLength();
   }
 
   private void field(char code, String value) {
@@ -231,14 +234,24 @@ public final class Replies {
   }
 
   private void end() {
-    out().setInt(lengthAt, out().writerIndex() - lengthAt);
+    setLength();
     flushIfFull();
+  }
+
+  /** By itself, it ends a message that is written where no error could be reported. */
+  private void setLength() {
+    out().setInt(lengthAt, out().writerIndex() - lengthAt);
   }
 
   private void flushIfFull() {
     if (out().readableBytes() >= FLUSH_BYTES) {
-      flush();
+      flushEarly();
     }
+  }
+
+  private void flushEarly() {
+    beforeEarlyFlush.run();
+    flush();
   }
 
   private ByteBuf out() {

@@ -59,6 +59,11 @@ final class Client {
    * cannot. Returns how many of them failed.
    */
   int pipeline(List<String> statements) {
+    return pipeline(statements, () -> {});
+  }
+
+  /** {@code onAnswer} runs as soon as the first byte of an answer has come. */
+  int pipeline(List<String> statements, Runnable onAnswer) {
     run("");
     try {
       PGStream stream =
@@ -74,10 +79,17 @@ final class Client {
         stream.send(text);
       }
       stream.flush();
+      int _ = stream.peekChar();
+      onAnswer.run();
       int failed = 0;
       for (int answered = 0; answered < statements.size(); ) {
         int type = stream.receiveChar();
         stream.skip(stream.receiveInteger4() - Integer.BYTES);
+        if (type == 'G') {
+          stream.sendChar('c');
+          stream.sendInteger4(Integer.BYTES);
+          stream.flush();
+        }
         failed += type == 'E' ? 1 : 0;
         answered += type == 'Z' ? 1 : 0;
       }

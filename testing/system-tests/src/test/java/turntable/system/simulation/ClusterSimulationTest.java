@@ -107,6 +107,8 @@ class ClusterSimulationTest {
             "write behind a slow commit: saw 1",
             "commit behind a slow commit: saw 11",
             "rollback behind a slow commit: saw 1",
+            "many tags behind a slow commit: saw 1",
+            "COPY behind a slow commit: saw 1",
             "lock kept for long: 2",
             "flip after a join: 0 locks lost");
   }
@@ -124,6 +126,7 @@ class ClusterSimulationTest {
             "pipeline of writes: done later",
             "pipeline, slow link: some refused in time",
             "timeout with no catalog: 57014 after 1 s",
+            "outages close together: 1",
             "lock through waves: away 55P03, back 55P03, away 55P03, back 55P03, n = 1");
   }
 

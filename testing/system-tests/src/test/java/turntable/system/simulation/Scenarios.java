@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import turntable.bench.faults.work.Redefinition;
@@ -43,6 +45,14 @@ public final class Scenarios {
     play(arguments, "write behind a slow commit", bed -> followSlowCommit(bed, ADD_ELSEWHERE));
     play(arguments, "commit behind a slow commit", bed -> followSlowCommit(bed, "COMMIT"));
     play(arguments, "rollback behind a slow commit", bed -> followSlowCommit(bed, "ROLLBACK"));
+    play(
+        arguments,
+        "many tags behind a slow commit",
+        bed -> hearBehindSlowCommit(bed, "SHOW search_path;".repeat(1_500)));
+    play(
+        arguments,
+        "COPY behind a slow commit",
+        bed -> hearBehindSlowCommit(bed, "COPY u FROM STDIN"));
     play(arguments, "lock kept for long", Scenarios::keepLockForLong);
     play(arguments, "flip after a join", Scenarios::flipAfterJoin);
   }
@@ -134,6 +144,21 @@ public final class Scenarios {
    * row next must not be heard from before another session can see that commit.
    */
   private static String followSlowCommit(Testbed bed, String then) {
+    return followSlowCommit(
+        bed,
+        (client, look) -> {
+          client.run("BEGIN; " + ADD + "; " + then, 10);
+          look.run();
+        });
+  }
+
+  /** The client acts on the first answer, while the rest of its request still runs. */
+  private static String hearBehindSlowCommit(Testbed bed, String then) {
+    String request = "BEGIN; " + ADD.replace("$1", "10") + "; " + then;
+    return followSlowCommit(bed, (client, look) -> client.pipeline(List.of(request), look));
+  }
+
+  private static String followSlowCommit(Testbed bed, BiConsumer<Client, Runnable> follower) {
     Client first = bed.client(1);
     Client second = bed.client(2);
     Client other = bed.client(2);
@@ -152,8 +177,9 @@ public final class Scenarios {
     bed.pause(50);
     CompletableFuture<String> seen =
         bed.meanwhile(() -> {
-          second.run("BEGIN; " + ADD + "; " + then, 10);
-          return other.run("SELECT n FROM t").number();
+          AtomicLong n = new AtomicLong(-1);
+          follower.accept(second, () -> n.set(other.run("SELECT n FROM t").number()));
+          return n.get();
         });
     bed.pause(50);
     bed.delayToAll(bed.proxy(1), Role.CATALOG, 200);

@@ -2,6 +2,8 @@ package turntable.system.simulation;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member.Role;
@@ -33,6 +35,7 @@ public final class Waits {
     Scenarios.play(
         arguments, "pipeline, slow link", bed -> pipeline(bed, List.of(INCREMENT), 150, 95));
     Scenarios.play(arguments, "timeout with no catalog", Waits::timeOutWithNoCatalog);
+    Scenarios.play(arguments, "outages close together", Waits::loseEngineTwice);
     Scenarios.play(arguments, "lock through waves", Waits::lockThroughWaves);
   }
 
@@ -57,6 +60,30 @@ public final class Waits {
     long start = bed.world().now();
     String outcome = bed.meanwhile(() -> client.run(READ).number()).join();
     return outcome + " after " + (bed.world().now() - start) / 1_000_000_000 + " s";
+  }
+
+  /** A write waits for the end of a short outage, although a long one has only just ended. */
+  private static String loseEngineTwice(Testbed bed) {
+    Client client = bed.client(1);
+    Scenarios.createCounter(client, "t");
+    List<Box> nodes =
+        bed.cluster().boxes.stream().filter(box -> box.role == Role.ENGINE_A).toList();
+    Supplier<CompletableFuture<String>> write =
+        () -> bed.meanwhile(() -> client.run(INCREMENT).count());
+    nodes.forEach(Box::kill);
+    write.get().join();
+    bed.pause(500);
+    write.get().join();
+    nodes.forEach(Box::startIfDown);
+    while (write.get().join().equals("40001")) {
+      bed.pause(20);
+    }
+    nodes.forEach(Box::kill);
+    bed.pause(100);
+    CompletableFuture<String> outcome = write.get();
+    bed.pause(1_000);
+    nodes.forEach(Box::startIfDown);
+    return outcome.join();
   }
 
   /** A table leaves its writer and comes back, twice, while a transaction has a row of it. */
