@@ -47,7 +47,10 @@ public final class DatabaseRights {
   }
 
   public static boolean allow(Rights rights, Privilege privilege) {
-    Item database = holder(rights.entries());
+    return allow(rights, holder(rights.entries()), privilege);
+  }
+
+  public static boolean allow(Rights rights, @Nullable Item database, Privilege privilege) {
     return rights.administrator()
         || (database != null && rights.allows(database, privilege))
         || (isPublicAtFirst(privilege)

@@ -11,6 +11,7 @@ import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
@@ -34,6 +35,8 @@ public interface Workspace {
   void stage(EntryChange change);
 
   void notice(SqlException notice);
+
+  void warn(SqlState state, String message);
 
   /** The session's own schema, made if need be. */
   Item temporarySchema(Editor editor);

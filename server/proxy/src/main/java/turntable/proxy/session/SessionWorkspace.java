@@ -132,6 +132,11 @@ final class SessionWorkspace implements Workspace {
   }
 
   @Override
+  public void warn(SqlState state, String message) {
+    session.warn(state, message);
+  }
+
+  @Override
   public void dropAtCommit(Item table) {
     transaction.staged().atCommit().add(new StagedChanges.Deferred(table.id(), null));
   }

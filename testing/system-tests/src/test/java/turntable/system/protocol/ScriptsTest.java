@@ -45,6 +45,7 @@ final class ScriptsTest {
         "cursors",
         "copy",
         "rights",
+        "grants",
         "sequences",
         "alterations",
         "zones",
