@@ -35,7 +35,6 @@ GRANT CREATE ON DATABASE grants_other TO grants_reader;
 REVOKE CONNECT ON DATABASE grants_other FROM PUBLIC;
 GRANT CREATE ON DATABASE :"DBNAME" TO grants_reader;
 COMMIT;
-REVOKE SELECT ON fees FROM grants_member;
 GRANT USAGE ON pay TO grants_none;
 -- Of several objects, those that it owns are changed.
 SET ROLE grants_member;

@@ -1,5 +1,6 @@
 package turntable.sql.type;
 
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -9,15 +10,20 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.DateTimeTokens.Shape;
 import turntable.sql.type.DateTimeTokens.Token;
 
 /** Reads dates, times and timestamps in every form that PostgreSQL does with DateStyle ISO, MDY. */
 final class DateTimeParser {
   private static final int UNSET = Integer.MIN_VALUE;
   private static final int MAX_OFFSET_HOURS = 15;
+  private static final Pattern OFFSET =
+      Pattern.compile("[+-]([+-]?[0-9]+)?(?::([+-]?[0-9]+)?(?::([+-]?[0-9]+)?)?)?");
 
   /** The words that may each come once, and never before a date with separators. */
   private enum Mark {
@@ -55,7 +61,13 @@ final class DateTimeParser {
   private boolean dayIsOfYear;
   private boolean beforeChrist;
   private String meridiem = "";
-  private String previousWord = "";
+  private boolean afterT;
+
+  /** Has too many minutes or seconds, which in a timestamp carry over. */
+  private boolean overfull;
+
+  /** A word such as J or T, which says what the next number is. */
+  private String label = "";
 
   private DateTimeParser(String text, TypeKind kind, Environment environment) {
     this.text = text;
@@ -67,11 +79,11 @@ final class DateTimeParser {
     DateTimeParser parser = new DateTimeParser(text, kind, environment);
     List<Token> tokens = DateTimeTokens.split(text, kind);
     // A time may start with a date only if a clock comes next, or a zone's name last.
-    boolean zoneLast = tokens.size() > 1 && tokens.getLast().shape() == DateTimeTokens.Shape.JOINED;
+    boolean zoneLast = tokens.size() > 1 && tokens.getLast().shape() == Shape.JOINED;
     parser.dateAllowed =
         kind != TypeKind.TIME
             || zoneLast
-            || (tokens.size() > 1 && tokens.get(1).shape() == DateTimeTokens.Shape.CLOCK);
+            || (tokens.size() > 1 && tokens.get(1).shape() == Shape.CLOCK);
     parser.dottedDateAllowed = zoneLast;
     for (Token token : tokens) {
       parser.read(token);
@@ -82,43 +94,43 @@ final class DateTimeParser {
   }
 
   private void read(Token token) {
-    boolean zoneName =
-        kind != TypeKind.TIME
-            && token.shape() == DateTimeTokens.Shape.JOINED
-            && !Texts.isDigit(token.text().charAt(0));
-    require(
-        switch (previousWord) {
-          case "t" ->
-              !zoneName
-                  && token.shape() != DateTimeTokens.Shape.WORD
-                  && token.shape() != DateTimeTokens.Shape.SIGNED;
-          case "j", "julian" ->
-              !zoneName && (kind == TypeKind.TIME || token.shape() != DateTimeTokens.Shape.CLOCK);
-          default -> true;
-        });
+    require(!afterT || (token.shape() != Shape.WORD && token.shape() != Shape.SIGNED));
+    afterT = token.text().equals("t");
     switch (token.shape()) {
       case CLOCK -> clock(token.text());
       case SIGNED -> offset(token.text());
-      case JOINED -> joined(token.text());
-      case NUMBER -> number(token.text());
+      case JOINED -> joined(token.text(), takeLabelOfTimestamp());
+      case NUMBER -> number(token.text(), takeLabel());
       case WORD -> word(token.text());
     }
-    previousWord = token.text();
   }
 
-  private void joined(String field) {
-    if (isAfterJulianMark() && field.indexOf('-') > 0) {
-      number(field.substring(0, field.indexOf('-')));
-      offset(field.substring(field.indexOf('-')));
+  private String takeLabel() {
+    String taken = label;
+    label = "";
+    return taken;
+  }
+
+  /** In a time of day a label waits for a number, whatever comes between. */
+  private String takeLabelOfTimestamp() {
+    return kind == TypeKind.TIME ? "" : takeLabel();
+  }
+
+  private void joined(String field, String labelled) {
+    int sign = field.indexOf('-');
+    if (labelled.equals("j")) {
+      require(sign > 0);
+      int number = integer(field.substring(0, sign));
+      offset(field.substring(sign));
+      setJulianDay(number);
       setTime(0);
-    } else if (dateAllowed && (month == UNSET || day == UNSET)) {
+    } else if (labelled.isEmpty() && dateAllowed && (month == UNSET || day == UNSET)) {
       date(field);
-    } else if (!Texts.isDigit(field.charAt(0))) {
+    } else if (labelled.isEmpty() && !Texts.isDigit(field.charAt(0))) {
       setZone(Zones.parse(field));
       zoneNeedsDate = Zones.needsDate(field);
     } else {
-      int sign = field.indexOf('-');
-      require(sign > 0);
+      require(sign > 0 && time == UNSET && (labelled.isEmpty() || labelled.equals("t")));
       offset(field.substring(sign));
       runTogether(field.substring(0, sign));
     }
@@ -155,23 +167,16 @@ final class DateTimeParser {
     }
   }
 
-  private void number(String field) {
+  private void number(String field, String labelled) {
     int point = field.indexOf('.');
-    if (isAfterJulianMark()) {
-      setDate(integer(point < 0 ? field : field.substring(0, point)) - DateTimes.JULIAN_EPOCH);
-      julian = true;
-      if (point >= 0) {
-        setTime((long) (Double.parseDouble("0" + field.substring(point)) * DateTimes.DAY));
-      }
-    } else if (point >= 0 && dottedDateAllowed) {
+    if (!labelled.isEmpty()) {
+      labelledNumber(field, labelled);
+    } else if (point >= 0 && (kind == TypeKind.TIME ? dottedDateAllowed : !hasPartOfDate())) {
       date(field);
     } else if (kind == TypeKind.TIME
-        || (point > 2 && hasPartOfDate())
-        || (field.length() >= 6
-            && (point < 0 ? time == UNSET || !hasPartOfDate() : hasPartOfDate()))) {
+        || point > 2
+        || (field.length() >= 6 && (time == UNSET || !hasPartOfDate()))) {
       runTogether(field);
-    } else if (point >= 0 && !hasPartOfDate()) {
-      date(field);
     } else if (point >= 0) {
       require(!hasDate());
       fraction = fraction(field.substring(point));
@@ -181,12 +186,24 @@ final class DateTimeParser {
     }
   }
 
-  private static long fraction(String fromPoint) {
-    return (long) Math.rint(Double.parseDouble("0" + fromPoint) * DateTimes.SECOND);
+  private void labelledNumber(String field, String labelled) {
+    int point = field.indexOf('.');
+    int whole = integer("0" + (point < 0 ? field : field.substring(0, point)));
+    switch (labelled) {
+      case "t" -> runTogether(field);
+      case "j" -> {
+        setJulianDay(whole);
+        if (point >= 0) {
+          setTime((long) (Double.parseDouble("0" + field.substring(point)) * DateTimes.DAY));
+        }
+      }
+      case "y", "m", "d", "h", "mm", "s" -> throw unsupported("a field labelled " + labelled);
+      default -> throw badFormat();
+    }
   }
 
-  private boolean isAfterJulianMark() {
-    return previousWord.equals("j") || previousWord.equals("julian");
+  private static long fraction(String fromPoint) {
+    return (long) Math.rint(Double.parseDouble("0" + fromPoint) * DateTimes.SECOND);
   }
 
   private void datePart(String digits) {
@@ -219,30 +236,40 @@ final class DateTimeParser {
     int length = field.contains(".") ? field.indexOf('.') : field.length();
     if (kind != TypeKind.TIME && !hasDate() && length >= 6 && length == field.length()) {
       require(year == UNSET && month == UNSET);
-      year = integer(field.substring(0, length - 4));
+      year = leadingNumber(field.substring(0, length - 4));
       month = integer(field.substring(length - 4, length - 2));
       day = integer(field.substring(length - 2));
       shortYear = length == 6;
     } else {
       require(length == 4 || length == 6);
-      require(length == field.length() || Numerics.isDecimal("0" + field.substring(length)));
-      writtenHour = integer(field.substring(0, 2));
-      int minutes = integer(field.substring(2, 4));
-      int seconds = length == 4 ? 0 : integer(field.substring(4, 6));
+      writtenHour = leadingNumber(field.substring(0, 2));
+      int minutes = leadingNumber(field.substring(2, 4));
+      int seconds = leadingNumber(field.substring(4, length));
       setTime(
           writtenHour * DateTimes.HOUR + minutes * DateTimes.MINUTE + seconds * DateTimes.SECOND);
-      fraction = length == field.length() ? fraction : fraction(field.substring(length));
-      // In a timestamp, what is too much carries over.
-      checkRange(
-          kind != TypeKind.TIME
-              || (minutes < 60 && seconds <= 60 && time + fraction <= DateTimes.DAY));
+      fraction = length == field.length() ? fraction : leadingFraction(field.substring(length));
+      overfull = minutes > 59 || seconds > 60;
     }
   }
 
+  /** PostgreSQL reads these as far as they are digits, and keeps the low 32 bits. */
+  private static int leadingNumber(String field) {
+    String digits = field.replaceFirst("^\\+?([0-9]*).*", "0$1");
+    return new BigInteger(digits).bitLength() < Long.SIZE ? Integers.wrapped(digits) : -1;
+  }
+
+  private static long leadingFraction(String fromPoint) {
+    return fraction(fromPoint.replaceFirst("^(\\.[0-9]*).*", "$1"));
+  }
+
   private void clock(String field) {
+    require(Set.of("", "t").contains(takeLabelOfTimestamp()));
     long micros = clockMicros(field, this::badFormat, this::overflow);
-    checkRange(micros <= DateTimes.DAY);
-    fraction = micros % DateTimes.SECOND;
+    checkRange(
+        kind == TypeKind.TIME
+            ? micros / DateTimes.HOUR <= Integer.MAX_VALUE
+            : micros <= DateTimes.DAY);
+    fraction = field.contains(".") ? leadingFraction(field.substring(field.indexOf('.'))) : 0;
     setTime(micros - fraction);
     int colon = field.indexOf(':');
     boolean startsAtMinutes = field.contains(".") && colon == field.lastIndexOf(':');
@@ -253,10 +280,11 @@ final class DateTimeParser {
   static long clockMicros(
       String field, Supplier<SqlException> badFormat, Supplier<SqlException> overflow) {
     int point = field.indexOf('.');
-    String[] parts = (point < 0 ? field : field.substring(0, point)).split(":", -1);
+    String whole = (point < 0 ? field : field.substring(0, point)).replaceAll(":-0+(?![0-9])", ":");
+    String[] parts = whole.split(":", -1);
     if (parts.length < 2
         || parts.length > 3
-        || field.indexOf('-') >= 0
+        || whole.indexOf('-') >= 0
         || (point >= 0 && !Numerics.isDecimal("0" + field.substring(point)))) {
       throw badFormat.get();
     }
@@ -279,36 +307,47 @@ final class DateTimeParser {
   }
 
   private void offset(String field) {
-    String[] parts = field.substring(1).replaceAll(":-(0+)(?![0-9])", ":$1").split(":", -1);
-    int hours = integer("0" + parts[0]);
-    int minutes = parts.length > 1 ? integer("0" + parts[1]) : 0;
-    int seconds = parts.length > 2 ? integer("0" + parts[2]) : 0;
-    if (parts.length == 1 && field.length() > 3) {
+    Matcher parts = OFFSET.matcher(field);
+    require(parts.lookingAt());
+    boolean allRead = parts.end() == field.length();
+    int hours = offsetPart(parts.group(1));
+    int minutes = offsetPart(parts.group(2));
+    int seconds = offsetPart(parts.group(3));
+    if (allRead && field.indexOf(':') < 0 && field.length() > 3) {
       minutes = hours % 100;
       hours /= 100;
     }
-    if (hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
+    if ((hours | minutes | seconds) < 0
+        || hours > MAX_OFFSET_HOURS
+        || minutes > 59
+        || seconds > 59) {
       throw new SqlException(
           SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
           "time zone displacement out of range: \"" + text + "\"");
     }
-    require(parts.length <= 3);
+    require(allRead);
     setZone(
         Zones.fixed(
             (field.startsWith("-") ? -1L : 1L) * (hours * 3600L + minutes * 60L + seconds)));
   }
 
+  private static int offsetPart(@Nullable String number) {
+    return number == null ? 0 : (int) Double.parseDouble(number);
+  }
+
   private void word(String word) {
-    if (isAfterJulianMark()) {
-      throw unsupported("a word between J and its day");
-    }
     switch (word) {
-      case "t" -> require(kind == TypeKind.TIME || hasDate());
-      case "at", "on", "j", "julian" -> {}
-      case "dst", "y", "m", "d", "h", "mm", "s" -> throw unsupported("the word " + word);
+      case "t" -> {
+        require(kind == TypeKind.TIME || hasDate());
+        label = word;
+      }
+      case "j", "jd", "julian" -> label = "j";
+      case "y", "m", "d", "h", "mm", "s", "dow", "doy", "isodow", "isoyear" -> label = word;
+      case "at", "on" -> {}
+      case "dst" -> throw unsupported("the word " + word);
       case "ad", "bc" -> {
         require(marks.add(Mark.ERA));
-        beforeChrist = julian ? beforeChrist : word.equals("bc");
+        beforeChrist = word.equals("bc");
       }
       case "am", "pm" -> {
         require(marks.add(Mark.MERIDIEM));
@@ -327,10 +366,13 @@ final class DateTimeParser {
             DateTimes.date(now()) + (word.equals("today") ? 0 : word.equals("tomorrow") ? 1 : -1));
       }
       case "now" -> {
-        setDate(DateTimes.date(now()));
         setTime(DateTimes.timeOfDay(now()));
-        setZone(
-            Zones.fixed(DateTimes.offsetAt(environment.transactionTime(), environment.timeZone())));
+        if (kind != TypeKind.TIME) {
+          setDate(DateTimes.date(now()));
+          setZone(
+              Zones.fixed(
+                  DateTimes.offsetAt(environment.transactionTime(), environment.timeZone())));
+        }
       }
       default -> name(word);
     }
@@ -363,7 +405,7 @@ final class DateTimeParser {
   }
 
   private long result() {
-    require(!previousWord.equals("t"));
+    require(!afterT);
     if (special != null) {
       if (hasPartOfDate() || time != UNSET) {
         throw unsupported("a date or time beside infinity or epoch");
@@ -372,10 +414,11 @@ final class DateTimeParser {
     }
     long clock = timeOfDay();
     if (kind == TypeKind.TIME) {
-      require(time != UNSET && (hasDate() || !zoneNeedsDate));
       if (hasDate()) {
         epochDay();
       }
+      checkRange(!overfull && clock <= DateTimes.DAY);
+      require(time != UNSET && (hasDate() || !zoneNeedsDate));
       return clock;
     }
     long date = epochDay();
@@ -394,18 +437,18 @@ final class DateTimeParser {
       return clock;
     }
     long hour = writtenHour == UNSET ? clock / DateTimes.HOUR : writtenHour;
-    long moved = clock + (hour % 12 - hour + (meridiem.equals("pm") ? 12 : 0)) * DateTimes.HOUR;
-    checkRange(hour <= 12 && (kind != TypeKind.TIME || moved <= DateTimes.DAY));
-    return moved;
+    checkRange(hour <= 12);
+    return clock + (hour % 12 - hour + (meridiem.equals("pm") ? 12 : 0)) * DateTimes.HOUR;
   }
 
   private long epochDay() {
-    checkRange(year != 0 || (shortYear && !beforeChrist));
+    checkRange(julian || year == UNSET || year > 0 || (shortYear && !beforeChrist));
     checkRange(
         (month == UNSET || (month >= 1 && month <= 12))
             && (day == UNSET || dayIsOfYear || (day >= 1 && day <= 31)));
     require(hasDate());
-    int fullYear = beforeChrist ? 1 - year : shortYear ? year + (year < 70 ? 2000 : 1900) : year;
+    int fullYear =
+        beforeChrist && !julian ? 1 - year : shortYear ? year + (year < 70 ? 2000 : 1900) : year;
     try {
       return dayIsOfYear
           ? LocalDate.of(fullYear, 1, 1).toEpochDay() + day - 1
@@ -426,10 +469,14 @@ final class DateTimeParser {
   private void setDate(long epochDay) {
     require(year == UNSET && month == UNSET);
     LocalDate date = LocalDate.ofEpochDay(epochDay);
-    beforeChrist = date.getYear() <= 0;
-    year = beforeChrist ? 1 - date.getYear() : date.getYear();
+    year = date.getYear();
     month = date.getMonthValue();
     day = date.getDayOfMonth();
+  }
+
+  private void setJulianDay(int number) {
+    setDate(number - DateTimes.JULIAN_EPOCH);
+    julian = true;
   }
 
   private void setSpecial(long value) {

@@ -26,32 +26,16 @@ final class DateTimeTokens {
 
   record Token(Shape shape, String text) {}
 
-  /** No valid input is longer, spaces aside. */
-  private static final int MAX_CHARACTERS = 256;
+  private static final int MAX_FIELDS = 25;
 
   /** Words that digits may follow directly, as in 1h30m; any other would start a zone's name. */
   private static final Set<String> PREFIXES =
       Set.of(
-          "t",
-          "j",
-          "y",
-          "m",
-          "d",
-          "h",
-          "mm",
-          "s",
-          "am",
-          "pm",
-          "ad",
-          "bc",
-          "at",
-          "on",
-          "julian",
-          "allballs",
-          "now",
-          "today",
-          "tomorrow",
-          "yesterday");
+          """
+          t j jd julian y m d h mm s dow doy isodow isoyear am pm ad bc at on dst \
+          allballs epoch infinity now today tomorrow yesterday\
+          """
+              .split(" ", -1));
 
   private final String text;
   private int at;
@@ -64,19 +48,31 @@ final class DateTimeTokens {
     DateTimeTokens scanner = new DateTimeTokens(text);
     List<Token> tokens = new ArrayList<>();
     int characters = 0;
-    while (scanner.skip(c -> c < 127 && !isAlphanumeric(c) && "+-.".indexOf(c) < 0)
-        < text.length()) {
+    while (scanner.skip(DateTimeTokens::isFiller) < text.length()) {
       Token token = scanner.next();
-      if (token == null) {
+      if (token == null || tokens.size() == MAX_FIELDS) {
         throw badFormat(text, kind);
       }
-      characters += token.text().length();
-      if (characters > MAX_CHARACTERS) {
+      characters += token.text().length() + 1;
+      if (characters > room(kind)) {
         throw badFormat(text, kind);
       }
       tokens.add(token);
     }
     return tokens;
+  }
+
+  /** The characters that PostgreSQL has for all fields, with one more after each. */
+  private static int room(TypeKind kind) {
+    return switch (kind) {
+      case INTERVAL -> 256;
+      case TIMESTAMP, TIMESTAMPTZ -> 153;
+      default -> 129;
+    };
+  }
+
+  private static boolean isFiller(int c) {
+    return Texts.isSpace(c) || (c > ' ' && c < 127 && !isAlphanumeric(c) && "+-.".indexOf(c) < 0);
   }
 
   static SqlException badFormat(String text, TypeKind kind) {

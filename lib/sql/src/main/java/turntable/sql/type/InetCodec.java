@@ -8,7 +8,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import turntable.sql.SqlException;
 
 /**
  * An inet is bytes that sort as PostgreSQL sorts it: the length of its address, its network, the
@@ -21,8 +20,7 @@ public record InetCodec() implements TypeCodec {
   /** As the binary form numbers it. Version 6 is the next. */
   private static final int V4_FAMILY = 2;
 
-  private static final Pattern V4 =
-      Pattern.compile("(\\d{1,3})\\.(\\d{1,3})\\.(\\d{1,3})\\.(\\d{1,3})(?:/(\\d{1,3}))?");
+  private static final Pattern V4 = Pattern.compile("(\\d+(?:\\.\\d+){0,3})\\.?(?:/(\\d+))?");
   private static final Pattern V6 =
       Pattern.compile(
           "((?:\\p{XDigit}{0,4}:){2,8}(?:\\p{XDigit}{0,4}|(?:(?:0|[1-9]\\d{0,2})?\\.){1,3}(?:0|[1-9]\\d{0,2}|(?=/))))(?:/(0|[1-9]\\d{0,2}))?");
@@ -124,32 +122,33 @@ public record InetCodec() implements TypeCodec {
     Matcher four = V4.matcher(text);
     Matcher parts = four.matches() ? four : V6.matcher(text);
     if (!parts.matches()) {
-      throw text.matches("[\\d.]+/\\d+|(\\d+\\.){3}\\d+\\.?")
-          ? SqlException.unsupported("an inet written as \"" + text + '"')
-          : Wire.badText(TypeKind.INET, text);
+      throw Wire.badText(TypeKind.INET, text);
     }
-    byte[] address =
+    String mask = parts.group(2);
+    byte[] given =
         parts.equals(four)
-            ? octets(four, text)
-            : words(inFull(parts.group(1), text.contains("/")), text);
-    String mask = parts.group(parts.groupCount());
-    int bits = mask == null ? Byte.SIZE * address.length : Integer.parseInt(mask);
-    if (bits > Byte.SIZE * address.length) {
+            ? octets(parts.group(1), text)
+            : words(inFull(parts.group(1), mask != null), text);
+    byte[] address = Arrays.copyOf(given, Math.max(given.length, V4_BYTES));
+    int bits = mask == null ? Byte.SIZE * address.length : Integers.wrapped(mask);
+    // Octets may be left out only as far as the mask does not cover them.
+    if (bits < 0 || bits > Byte.SIZE * address.length || bits / Byte.SIZE > given.length) {
       throw Wire.badText(TypeKind.INET, text);
     }
     return of(address, bits);
   }
 
-  private static byte[] octets(Matcher parts, String text) {
-    byte[] address = new byte[V4_BYTES];
-    for (int i = 0; i < V4_BYTES; i++) {
-      int octet = Integer.parseInt(parts.group(i + 1));
+  private static byte[] octets(String literal, String text) {
+    String[] numbers = literal.split("\\.", -1);
+    byte[] octets = new byte[numbers.length];
+    for (int i = 0; i < octets.length; i++) {
+      double octet = Double.parseDouble(numbers[i]);
       if (octet > 0xff) {
         throw Wire.badText(TypeKind.INET, text);
       }
-      address[i] = (byte) octet;
+      octets[i] = (byte) octet;
     }
-    return address;
+    return octets;
   }
 
   /** An octet that is left out is zero, and a colon before the mask means nothing. */

@@ -22,6 +22,11 @@ public final class Integers {
     return value;
   }
 
+  /** The low 32 bits of a number, which is all that some of PostgreSQL's readers keep. */
+  static int wrapped(String digits) {
+    return digits.chars().reduce(0, (value, digit) -> 10 * value + digit - '0');
+  }
+
   public static SqlException outOfRange(TypeKind kind) {
     return new SqlException(
         SqlState.NUMERIC_VALUE_OUT_OF_RANGE, Types.displayName(SqlType.of(kind)) + " out of range");

@@ -18,12 +18,14 @@ import turntable.sql.type.DateTimeTokens.Token;
  * fields.
  */
 final class IntervalParser {
+  private static final Pattern ISO_FORM = Pattern.compile("P[-+.:\\w]+");
   private static final Pattern ISO_PART = Pattern.compile("\\G(?:T|(-?[0-9.]+)([YMWDHS]))");
   private static final Pattern ISO_CLOCK_FORM =
       Pattern.compile("P([0-9]+)-([0-9]+)-([0-9]+)(?:T([0-9]+):([0-9]+):([0-9.]+))?");
   private static final Pattern YEARS_MONTHS = Pattern.compile("([+-]?)([0-9]+)-(-?[0-9]+)?");
 
   private final String text;
+  private final boolean iso;
   private final Set<TimeField> seen = EnumSet.noneOf(TimeField.class);
   private int years;
   private int months;
@@ -32,12 +34,13 @@ final class IntervalParser {
 
   private IntervalParser(String text) {
     this.text = text;
+    iso = ISO_FORM.matcher(text).matches();
   }
 
   static Interval parse(String text, IntervalModifier modifier) {
     IntervalParser parser = new IntervalParser(text);
     try {
-      if (text.startsWith("P")) {
+      if (parser.iso) {
         parser.readIso();
       } else {
         parser.readFields(modifier);
@@ -45,7 +48,7 @@ final class IntervalParser {
     } catch (ArithmeticException e) {
       throw parser.overflow();
     }
-    if (parser.seen.isEmpty() && !text.startsWith("PT")) {
+    if (parser.seen.isEmpty() && !parser.iso) {
       throw parser.badFormat();
     }
     long months = parser.years * 12L + parser.months;
@@ -66,13 +69,13 @@ final class IntervalParser {
         unit = null;
       } else if (token.shape() == Shape.WORD) {
         unit = TimeField.named(field);
-        if (unit == null) {
+        if (unit == null || unit.compareTo(TimeField.TIMEZONE_MINUTE) > 0) {
           throw badFormat();
         }
-      } else if (field.contains(":")) {
+      } else if (field.contains(":") && !YEARS_MONTHS.matcher(field).lookingAt()) {
         addClock(
             modifier.fields().equals("minute to second")
-                ? field.replaceFirst("^([+-]?)([0-9]+:[0-9]+)$", "$10:$2")
+                ? field.replaceFirst("^([+-]?)([0-9]+:[-0-9]*)$", "$10:$2")
                 : field);
         unit = TimeField.DAY;
       } else if (field.lastIndexOf('-') > 0) {
@@ -110,15 +113,19 @@ final class IntervalParser {
 
   private void addYearsAndMonths(String field) {
     Matcher parts = YEARS_MONTHS.matcher(field);
-    if (!parts.matches()) {
+    if (!parts.lookingAt()) {
       throw badFormat();
     }
+    BigInteger written = BigInteger.valueOf(new BigInteger(parts.group(2)).longValueExact());
     BigInteger extra = parts.group(3) == null ? BigInteger.ZERO : new BigInteger(parts.group(3));
     if (extra.signum() < 0 || extra.intValueExact() >= 12) {
       throw overflow();
     }
+    if (parts.end() < field.length()) {
+      throw badFormat();
+    }
     add(
-        parts.group(1) + new BigInteger(parts.group(2)).multiply(BigInteger.valueOf(12)).add(extra),
+        parts.group(1) + written.multiply(BigInteger.valueOf(12)).add(extra),
         TimeField.MONTH);
   }
 
@@ -151,7 +158,7 @@ final class IntervalParser {
       }
     }
     if (end < body.length()) {
-      if (text.matches("P[-0-9.eE:TYMWDHS]+")) {
+      if (text.matches("P[-+0-9.a-fA-FpPxX:TYMWHS]+")) {
         throw SqlException.unsupported("the ISO 8601 interval \"" + text + '"');
       }
       throw badFormat();
@@ -162,24 +169,21 @@ final class IntervalParser {
     if (!Numerics.isDecimal(number) || number.chars().anyMatch(Texts::isLetter)) {
       throw badFormat();
     }
-    BigDecimal value = new BigDecimal(number);
-    long whole = value.toBigInteger().longValueExact();
     // PostgreSQL reads an ISO number as one float, and any other's fraction by itself.
-    double fraction =
-        text.startsWith("P")
-            ? value.doubleValue() % 1
-            : value.remainder(BigDecimal.ONE).doubleValue();
-    claim(unit);
-    if (unit == TimeField.SECOND && fraction != 0) {
-      EnumSet.of(TimeField.MILLISECOND, TimeField.MICROSECOND).forEach(this::claim);
-    }
+    BigDecimal value =
+        iso ? new BigDecimal(isoNumber(number)) : new BigDecimal(number);
+    long whole = value.toBigInteger().longValueExact();
+    double fraction = value.remainder(BigDecimal.ONE).doubleValue();
     switch (unit) {
       case MICROSECOND -> addMicros(whole, fraction, 1);
       case MILLISECOND -> addMicros(whole, fraction, 1000);
       case SECOND -> addMicros(whole, fraction, DateTimes.SECOND);
       case MINUTE -> addMicros(whole, fraction, DateTimes.MINUTE);
       case HOUR -> addMicros(whole, fraction, DateTimes.HOUR);
-      case DAY -> addDays(whole, fraction, 1);
+      case DAY -> {
+        addDays(whole, 0, 1);
+        addMicros(0, fraction, DateTimes.DAY);
+      }
       case WEEK -> addDays(whole, fraction, 7);
       case MONTH -> {
         months = Math.addExact(months, Math.toIntExact(whole));
@@ -191,6 +195,18 @@ final class IntervalParser {
       case MILLENNIUM -> addYears(whole, fraction, 1000);
       default -> throw badFormat();
     }
+    claim(unit);
+    if (unit == TimeField.SECOND && fraction != 0) {
+      EnumSet.of(TimeField.MILLISECOND, TimeField.MICROSECOND).forEach(this::claim);
+    }
+  }
+
+  private double isoNumber(String number) {
+    double value = Double.parseDouble(number);
+    if (Double.isInfinite(value)) {
+      throw badFormat();
+    }
+    return value;
   }
 
   private void addMicros(long whole, double fraction, long size) {

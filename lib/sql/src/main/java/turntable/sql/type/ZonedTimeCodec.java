@@ -56,21 +56,19 @@ public record ZonedTimeCodec() implements LongCodec {
 
   @Override
   public Object fromText(String text, Environment environment) {
+    // A time reads the same texts, so it knows which are malformed.
+    long time = (Long) Types.codec(SqlType.of(TypeKind.TIME)).fromText(text, environment);
     Matcher parts = TEXT.matcher(Texts.trim(text));
     if (!parts.matches()) {
       throw SqlException.unsupported("a time with time zone written as \"" + text + '"');
     }
-    long time = (Long) Types.codec(SqlType.of(TypeKind.TIME)).fromText(parts.group(1), environment);
     if (parts.group(2) == null) {
       return parts.group(6) == null ? today(time, environment) : of(time, 0);
     }
     int seconds = 0;
     for (int group = 3; group <= 5; group++) {
-      int part = parts.group(group) == null ? 0 : Integer.parseInt(parts.group(group));
-      if (part >= 60) {
-        throw badOffset();
-      }
-      seconds = 60 * seconds + part;
+      seconds =
+          60 * seconds + (parts.group(group) == null ? 0 : Integer.parseInt(parts.group(group)));
     }
     return of(time, parts.group(2).equals("-") ? -seconds : seconds);
   }

@@ -38,7 +38,7 @@ public final class Zones {
       Resources.properties("zone-abbreviations.properties");
   private static final Pattern POSIX =
       Pattern.compile(
-          "(?:[^-+,0-9<]*|<[^>]*>)([+-]?)(0*[0-9]{1,3})(?::(0*[0-5]?[0-9])(?::(0*[0-5]?[0-9]))?)?([^-+,:0-9].*)?");
+          "(?:[^-+,0-9<]*|<[^>]*>)([+-]?)(0*[0-9]{1,3})(?::(0*[0-5]?[0-9])(?::(0*(?:60|[0-5]?[0-9])))?)?([^-+,0-9].*)?");
 
   private static final Properties CALLED = Resources.properties("zone-names.properties");
 
@@ -124,6 +124,10 @@ public final class Zones {
       return null;
     }
     if (posix.group(5) != null) {
+      // Minutes or seconds that are missing or too many, rather than the name of summer time.
+      if (posix.group(5).startsWith(":") && posix.group(4) == null) {
+        return null;
+      }
       throw SqlException.unsupported("a POSIX time zone with daylight-saving rules");
     }
     long seconds = 0;
