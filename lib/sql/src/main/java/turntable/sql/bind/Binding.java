@@ -172,7 +172,7 @@ final class Binding {
     if (value instanceof Expr.Reference(var source) && origins.containsKey(source.id())) {
       origins.put(column.id(), origins.get(source.id()));
     }
-    collations.declare(column, collations.of(value));
+    collations.declare(column, collations.toHold(value));
     Shown shown = shownValues.get(value);
     if (shown == null && value instanceof Expr.Reference(var source)) {
       shown = shownColumns.get(source.id());
@@ -193,7 +193,9 @@ final class Binding {
           field.value() instanceof Expr.Reference(var column)
               ? new Expr.Reference(column)
               : field.value();
-      shownValues.put(value, new Shown(relation.oid(), columns.get(own.size()).id()));
+      Definition.TableColumn stored = columns.get(own.size());
+      value = collations.with(value, Derivation.implicit(stored.effectiveCollation()));
+      shownValues.put(value, new Shown(relation.oid(), stored.id()));
       own.add(new Field(field.name(), value));
     }
     return own;
@@ -211,16 +213,18 @@ final class Binding {
     List<Column> columns = new ArrayList<>(definitions.size());
     for (Definition.TableColumn definition : definitions) {
       columns.add(column(definition.name(), definition.type()));
-      collations.declare(columns.getLast(), definition.effectiveCollation());
+      collations.declare(columns.getLast(), Derivation.implicit(definition.effectiveCollation()));
     }
     return columns;
   }
 
   /** New columns with the names and types of these. */
   List<Column> copies(List<Column> columns) {
-    List<Column> copies =
-        columns.stream().map(column -> column(column.name(), column.type())).toList();
-    collations.stack(copies, List.of(columns));
+    List<Column> copies = new ArrayList<>(columns.size());
+    for (Column column : columns) {
+      copies.add(column(column.name(), column.type()));
+      collations.declare(copies.getLast(), collations.of(column));
+    }
     return copies;
   }
 
@@ -367,7 +371,7 @@ final class Binding {
               shown == null ? 0 : shown.relationId(),
               origin.columnId(),
               modifiers.get(results.size()),
-              collations.of(new Expr.Reference(column))));
+              collations.ofResult(column)));
     }
     noteFunctionsOf(program);
     return new BoundStatement(

@@ -146,7 +146,9 @@ final class Coercions {
     }
     Literals.noteConversion(value, type);
     Expr source =
-        isUntyped(value) && type.kind() != TypeKind.UNKNOWN ? resolve(binding, value, type) : value;
+        isUntyped(value) && type.kind() != TypeKind.UNKNOWN
+            ? binding.collations().like(value, resolve(binding, value, type))
+            : value;
     if (source.type().equals(type)) {
       return source;
     }
@@ -155,7 +157,9 @@ final class Coercions {
       return null;
     }
     Expr folded = source instanceof Expr.Constant constant ? fold(cast, constant.value()) : null;
-    return folded != null ? folded : binding.call(cast, List.of(source));
+    return folded != null
+        ? binding.collations().like(source, folded)
+        : binding.call(cast, List.of(source));
   }
 
   /**
@@ -239,18 +243,22 @@ final class Coercions {
     return changed ? new Plan.Project(last.input(), assignments) : query;
   }
 
-  /** Checks that values of this type can be sorted and grouped. */
+  /** Checks that rows can be sorted and grouped by this value. */
   static Expr comparable(Binding binding, Expr value, boolean ordering) {
-    TypeKind kind = value.type().kind();
+    requireComparable(value.type(), ordering);
+    binding.collations().requireSortable(value);
+    return typed(binding, value);
+  }
+
+  static void requireComparable(SqlType type, boolean ordering) {
+    TypeKind kind = type.kind();
     if (kind == TypeKind.JSON || kind == TypeKind.VOID) {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION,
           "could not identify an "
               + (ordering ? "ordering" : "equality")
               + " operator for type "
-              + name(value.type()));
+              + name(type));
     }
-    binding.collations().requireSortable(value);
-    return typed(binding, value);
   }
 }

@@ -16,6 +16,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
@@ -27,9 +28,7 @@ import turntable.sql.type.Types;
  * collation of the columns that it is computed from, and none if theirs differ.
  */
 public final class Collations {
-  private static final String DEFAULT = "default";
-
-  /** Stands for the collation of a text that is made of columns whose own differ. */
+  /** Stands for the collation of a result that is made of columns whose own differ. */
   private static final String UNKNOWN = "";
 
   private static final String HINT = "Use the COLLATE clause to set the collation explicitly.";
@@ -51,74 +50,106 @@ public final class Collations {
   private final IdentityHashMap<Expression, String> named = new IdentityHashMap<>(0);
 
   /** The bound values of those, and the results of aggregates and the like. */
-  private final IdentityHashMap<Expr, String> ofValues = new IdentityHashMap<>(0);
+  private final IdentityHashMap<Expr, Derivation> ofValues = new IdentityHashMap<>(0);
 
   /** By id, the columns that have another than the default. */
-  private final Map<Integer, String> ofColumns = new HashMap<>(0);
+  private final Map<Integer, Derivation> ofColumns = new HashMap<>(0);
 
   /** The expressions that have been bound since such a column came. */
-  private final IdentityHashMap<Expression, Expr> bound = new IdentityHashMap<>(0);
+  private final IdentityHashMap<Expression, Derivation> bound = new IdentityHashMap<>(0);
 
   Collations() {}
 
-  void declare(Column column, @Nullable String collation) {
-    if (collation == null || collation.equals(DEFAULT)) {
+  private boolean allDefault() {
+    return ofColumns.isEmpty() && ofValues.isEmpty();
+  }
+
+  void declare(Column column, Derivation collation) {
+    if (collation.equals(Derivation.DEFAULT)) {
       ofColumns.remove(column.id());
     } else {
       ofColumns.put(column.id(), collation);
     }
   }
 
-  /** For columns that hold the rows of several others. */
-  void stack(List<Column> columns, List<List<Column>> sources) {
-    for (int i = 0; i < columns.size() && !ofColumns.isEmpty(); i++) {
-      int at = i;
-      declare(
-          columns.get(i),
-          merged(sources.stream().map(source -> new Expr.Reference(source.get(at)))));
+  /** For the rows of a FROM clause, whose columns are like a table's to the query above. */
+  void leave(Plan rows) {
+    if (!ofColumns.isEmpty()) {
+      rows.output().forEach(column -> declare(column, of(column).outside()));
     }
   }
 
-  /** Null for the default. */
-  @Nullable String of(Expr value) {
-    if ((ofColumns.isEmpty() && ofValues.isEmpty())
-        || Types.category(value.type().element()) != 'S') {
-      return null;
+  /** As the query that computes the column has it. */
+  Derivation of(Column column) {
+    return ofColumns.getOrDefault(column.id(), Derivation.DEFAULT);
+  }
+
+  /** For the column that will hold a value. One that only passes another on is like it. */
+  Derivation toHold(Expr value) {
+    return value instanceof Expr.Reference(var source) && !ofValues.containsKey(value)
+        ? of(source)
+        : of(value);
+  }
+
+  Derivation of(Expr value) {
+    if (allDefault() || !isText(value)) {
+      return Derivation.DEFAULT;
     }
-    String stated = ofValues.get(value);
+    Derivation stated = ofValues.get(value);
     if (stated != null) {
-      return stated.equals(DEFAULT) ? null : stated;
+      return stated;
     }
     return switch (value) {
-      case Expr.Reference reference -> ofColumns.get(reference.column().id());
-      case Expr.ScalarSubquery subquery -> ofColumns.get(subquery.query().output().getFirst().id());
-      default -> merged(Exprs.children(value).stream());
+      case Expr.Reference reference -> of(reference.column()).outside();
+      case Expr.ScalarSubquery subquery -> of(subquery.query().output().getFirst()).outside();
+      default ->
+          Exprs.children(value).stream().map(this::of).reduce(Derivation.DEFAULT, Derivation::meet);
     };
   }
 
-  private @Nullable String merged(Stream<? extends Expr> values) {
-    List<String> all = values.map(this::of).filter(Objects::nonNull).distinct().toList();
-    return all.isEmpty() ? null : all.size() == 1 ? all.getFirst() : UNKNOWN;
+  private static boolean isText(Expr value) {
+    return Coercions.isUntyped(value) || Types.category(value.type().element()) == 'S';
+  }
+
+  /** The value, with this collation from now on. */
+  Expr with(Expr value, Derivation collation) {
+    if (!isText(value) || of(value).equals(collation)) {
+      return value;
+    }
+    // The column's other uses share its reference.
+    Expr own = value instanceof Expr.Reference(var column) ? new Expr.Reference(column) : value;
+    ofValues.put(own, collation);
+    return own;
+  }
+
+  /** For a value that takes the place of another. */
+  Expr like(Expr before, Expr after) {
+    return allDefault() || !isText(before) ? after : with(after, of(before));
   }
 
   /** For a value that rows are sorted or grouped by. */
   void requireSortable(Expr value) {
-    // By now the conflict behind a subquery's column is forgotten.
-    if (value instanceof Expr.Reference && UNKNOWN.equals(of(value))) {
+    Derivation collation = of(value);
+    if (collation.equals(Derivation.NONE)) {
       throw new SqlException(
               SqlState.INDETERMINATE_COLLATION,
               "could not determine which collation to use for string comparison")
           .with('H', HINT);
     }
-    requireKnown(value);
+    requireNoConflict(collation);
   }
 
-  void requireKnown(Expr value) {
-    if (UNKNOWN.equals(of(value))) {
+  static void requireNoConflict(Derivation collation) {
+    if (collation.equals(Derivation.CONFLICT)) {
       throw new SqlException(
               SqlState.COLLATION_MISMATCH, "collation mismatch between implicit collations")
           .with('H', HINT);
     }
+  }
+
+  /** Null for the default. */
+  @Nullable String ofResult(Column column) {
+    return of(column).isKnown() ? of(column).name() : UNKNOWN;
   }
 
   /** The collation of a new table's or view's column; null if it is that of its type. */
@@ -144,30 +175,33 @@ public final class Collations {
   Expr note(Expression written, Expr value, BooleanSupplier older) {
     noteClauses(written, value.type());
     String stated = named.get(written);
-    if (stated == null && written instanceof Expression.Cast) {
-      stated = value.type().collation();
+    String ofDomain = written instanceof Expression.Cast ? value.type().collation() : null;
+    Expr result = value;
+    if (stated != null && !older.getAsBoolean()) {
+      result = with(value, Derivation.explicit(stated));
+    } else if (ofDomain != null) {
+      result = with(value, Derivation.implicit(ofDomain));
     }
-    if (stated != null
-        && !older.getAsBoolean()
-        && !(value instanceof Expr.Reference && written instanceof Expression.Cast)) {
-      ofValues.put(value, stated);
+    if (allDefault()) {
+      return result;
     }
-    if (ofColumns.isEmpty() && ofValues.isEmpty()) {
-      return value;
+    Derivation input =
+        operandsOf(written).stream()
+            .map(operand -> bound.getOrDefault(operand, Derivation.DEFAULT))
+            .reduce(Derivation::meet)
+            .orElse(Derivation.DEFAULT);
+    if (written instanceof Expression.FunctionCall || written instanceof Expression.SpecialForm) {
+      // The value of an aggregate or a NULLIF does not show all its arguments.
+      result = with(result, of(result).meet(input).meet(Derivation.DEFAULT));
     }
-    bound.put(written, value);
-    List<Expression> operands = operandsOf(written);
-    String own =
-        operands.stream().anyMatch(named::containsKey)
-            ? null
-            : merged(operands.stream().map(bound::get).filter(Objects::nonNull));
-    if (own != null && written instanceof Expression.FunctionCall) {
-      ofValues.putIfAbsent(value, own);
-    }
-    return UNKNOWN.equals(own) && needsOne(written)
-        ? new Expr.Call(
-            Functions.scalar("pg_without_collation", List.of(value.type())), List.of(value))
-        : value;
+    // An operand that is not yet a text is cast to one, which has a collation.
+    bound.put(
+        written,
+        result.type().equals(SqlType.TEXT) ? of(result) : of(result).meet(Derivation.DEFAULT));
+    return input.isKnown() || !needsOne(written)
+        ? result
+        : new Expr.Call(
+            Functions.scalar("pg_without_collation", List.of(value.type())), List.of(result));
   }
 
   private static List<Expression> operandsOf(Expression operation) {

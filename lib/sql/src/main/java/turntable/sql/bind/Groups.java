@@ -181,12 +181,9 @@ final class Groups {
     for (int i = 0; i < list.items().size(); i++) {
       Field item = list.items().get(i);
       Integer own = keysOfItems.get(i);
+      Expr value = own == null ? item(item.value()) : new Expr.Reference(keys.get(own).column());
       list.items()
-          .set(
-              i,
-              new Field(
-                  item.name(),
-                  own == null ? item(item.value()) : new Expr.Reference(keys.get(own).column())));
+          .set(i, new Field(item.name(), scope.binding().collations().like(item.value(), value)));
     }
   }
 

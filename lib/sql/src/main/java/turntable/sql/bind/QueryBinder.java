@@ -113,10 +113,14 @@ final class QueryBinder {
         types.add(row.get(i).type());
       }
       SqlType type = Casts.commonType(List.copyOf(types), "VALUES");
+      Collations collations = scope.binding().collations();
+      Derivation collation = Derivation.NONE;
       for (List<Expr> row : rows) {
         row.set(i, Coercions.exact(scope.binding(), row.get(i), type));
+        collation = collation.meet(collations.of(row.get(i)));
       }
       output.add(scope.binding().column("column" + (i + 1), type));
+      collations.declare(output.getLast(), collation.outside());
       if (rows.size() == 1) {
         scope.binding().shareFields(rows.getFirst().get(i), new Expr.Reference(output.getLast()));
       }

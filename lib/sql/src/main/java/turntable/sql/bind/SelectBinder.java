@@ -36,6 +36,7 @@ final class SelectBinder {
   /** {@code carried} holds the columns that a locking read needs after the select list's own. */
   Plan bind(List<Field> carried) {
     Block block = scope.block();
+    scope.binding().collations().leave(from);
     WindowBinder.define(select.windows(), scope);
     SelectList list = SelectList.bind(select.items(), scope);
     Plan plan = scope.filter(from, select.where());
@@ -89,7 +90,11 @@ final class SelectBinder {
     }
     Hoisting hoisting = scope.binding().hoisting();
     List<Plan.Window> windows = written.stream().map(hoisting::window).toList();
-    list.items().replaceAll(item -> new Field(item.name(), hoisting.overWindows(item.value())));
+    Collations collations = scope.binding().collations();
+    list.items()
+        .replaceAll(item ->
+            new Field(
+                item.name(), collations.like(item.value(), hoisting.overWindows(item.value()))));
     Set<Column> read = new HashSet<>();
     Stream.concat(
             Stream.concat(windows.stream(), late.stream())

@@ -188,6 +188,10 @@ final class SelectList {
     }
     Expr value = scope.bind(entry);
     index = Field.values(items).indexOf(value);
+    // An equal item cannot be the key if it lacks the collation that the entry may state.
+    if (index >= 0 && !scope.binding().collations().of(items.get(index).value()).isKnown()) {
+      index = -1;
+    }
     if (index < 0) {
       items.add(new Field(NO_NAME, value));
       noteSpelling(items.size() - 1, entry);

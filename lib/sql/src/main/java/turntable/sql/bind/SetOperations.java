@@ -10,7 +10,6 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
 import turntable.sql.plan.Column;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.syntax.Query;
@@ -29,6 +28,8 @@ final class SetOperations {
     }
     // A run holds operands of the same types under one associative operation.
     List<Plan> run = new ArrayList<>(List.of(QueryBinder.untyped(steps.getFirst().left(), scope)));
+    List<Derivation> collations =
+        run.getFirst().output().stream().map(binding.collations()::of).toList();
     Query.Combination previous = null;
     int levels = 0;
     for (Query.Combination step : steps) {
@@ -44,6 +45,7 @@ final class SetOperations {
       }
       List<Column> columns = run.getFirst().output();
       List<SqlType> types = commonTypes(step.kind(), columns, next.output());
+      collations = collationsAfter(step, collations, next.output(), binding);
       if (previous == null
           || previous.kind() != step.kind()
           || previous.all() != step.all()
@@ -63,24 +65,39 @@ final class SetOperations {
       previous = step;
     }
     binding.ascend(levels);
-    return combine(run, last, binding);
+    Plan combined = combine(run, last, binding);
+    for (int i = 0; i < collations.size(); i++) {
+      binding.collations().declare(combined.output().get(i), collations.get(i));
+    }
+    return combined;
+  }
+
+  private static boolean compares(Query.Combination how) {
+    return how.kind() != Plan.SetKind.UNION || !how.all();
+  }
+
+  private static List<Derivation> collationsAfter(
+      Query.Combination step, List<Derivation> left, List<Column> right, Binding binding) {
+    List<Derivation> after = new ArrayList<>();
+    for (int i = 0; i < left.size(); i++) {
+      Derivation met = left.get(i).meet(binding.collations().of(right.get(i)));
+      if (compares(step)) {
+        Collations.requireNoConflict(met);
+      }
+      after.add(met.outside());
+    }
+    return after;
   }
 
   private static Plan combine(List<Plan> run, Query.Combination how, Binding binding) {
-    if (how.kind() != Plan.SetKind.UNION || !how.all()) {
-      Exprs.references(run.getFirst().output())
-          .forEach(column -> Coercions.comparable(binding, column, false));
+    if (compares(how)) {
+      run.getFirst().output().forEach(column -> Coercions.requireComparable(column.type(), false));
     }
     return Trees.balanced(
         run,
-        (left, right) -> {
-          List<Column> output = binding.copies(left.output());
-          binding.collations().stack(output, List.of(left.output(), right.output()));
-          if (how.kind() != Plan.SetKind.UNION || !how.all()) {
-            Exprs.references(output).forEach(binding.collations()::requireKnown);
-          }
-          return new Plan.SetOperation(how.kind(), how.all(), left, right, output);
-        });
+        (left, right) ->
+            new Plan.SetOperation(
+                how.kind(), how.all(), left, right, binding.copies(left.output())));
   }
 
   static List<SqlType> commonTypes(Plan.SetKind kind, List<Column> left, List<Column> right) {

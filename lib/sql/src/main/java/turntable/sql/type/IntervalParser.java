@@ -124,9 +124,7 @@ final class IntervalParser {
     if (parts.end() < field.length()) {
       throw badFormat();
     }
-    add(
-        parts.group(1) + written.multiply(BigInteger.valueOf(12)).add(extra),
-        TimeField.MONTH);
+    add(parts.group(1) + written.multiply(BigInteger.valueOf(12)).add(extra), TimeField.MONTH);
   }
 
   private void readIso() {
@@ -170,8 +168,7 @@ final class IntervalParser {
       throw badFormat();
     }
     // PostgreSQL reads an ISO number as one float, and any other's fraction by itself.
-    BigDecimal value =
-        iso ? new BigDecimal(isoNumber(number)) : new BigDecimal(number);
+    BigDecimal value = iso ? new BigDecimal(isoNumber(number)) : new BigDecimal(number);
     long whole = value.toBigInteger().longValueExact();
     double fraction = value.remainder(BigDecimal.ONE).doubleValue();
     switch (unit) {

@@ -18,14 +18,12 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Collations;
 import turntable.sql.bind.ViewNeeds;
-import turntable.sql.parse.Parser;
 import turntable.sql.parse.RelationLiterals;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
-import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange.CreateView;
 import turntable.sql.type.TypeKind;
@@ -247,22 +245,19 @@ final class Views {
     if (query.dependencies().stream().anyMatch(read -> read.id() == old.id())) {
       throw SqlException.unsupported("a view that reads itself");
     }
-    List<TableColumn> before = ((Definition.View) old.rel().definition()).columns();
+    Definition.View was = (Definition.View) old.rel().definition();
+    List<TableColumn> before = was.columns();
     if (view.columns().size() < before.size()) {
       throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
     }
-    // A view of an earlier release has no collations in its columns.
     if (!withoutCollations(view.columns().subList(0, before.size()))
         .equals(withoutCollations(before))) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change name or data type of a view column");
     }
-    List<String> collations = collations(view);
-    List<String> collationsBefore = collations((Definition.View) old.rel().definition());
-    for (int i = 0; i < Math.min(collations.size(), collationsBefore.size()); i++) {
-      if (!collations.get(i).equals(collationsBefore.get(i))) {
-        throw SqlException.unsupported("changing the collation of a view's column");
-      }
+    if (hasSureCollations(was) && !view.columns().subList(0, before.size()).equals(before)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION, "cannot change collation of a view column");
     }
     editor.replace(old, old.rel().with(view));
   }
@@ -271,15 +266,12 @@ final class Views {
     return columns.stream().map(column -> column.withCollation(null)).toList();
   }
 
-  /** The collation that each item of the select list states. */
-  private static List<String> collations(Definition.View view) {
-    return ((Query) Parser.parseStatement(view.query())).body() instanceof Query.Select select
-        ? select.items().stream()
-            .map(item ->
-                item.value() instanceof Expression.Collate collate
-                    ? collate.collation()
-                    : "default")
-            .toList()
-        : List.of();
+  /**
+   * A view of an earlier release stored none. One that reads nothing may be a dump's placeholder,
+   * which states collations that PostgreSQL derives and Turntable does not, such as a name's.
+   */
+  private static boolean hasSureCollations(Definition.View view) {
+    return !view.dependencies().isEmpty()
+        && view.dependencies().stream().allMatch(read -> read.needs() != null);
   }
 }
