@@ -1,15 +1,18 @@
-# Some texts that PostgreSQL reads were errors
+# Some texts that PostgreSQL reads were errors, or other values
 
-**Showed.** The interval `1-`, the timestamp `20240210T1294`, the date `2024-Jan-005` and the address `::ffff:1.2.34` were errors. Comparing mutated texts then
-found two wrong values: `1011 2.5` as a timestamp, and the interval `P1.2M`, which PostgreSQL takes for a month, 5 days and 24 hours.
+**Showed.** The interval `1-`, the timestamp `20240210T1294`, the date `2024-Jan-005` and the address `::ffff:1.2.34` were errors. Mutated texts then gave
+other values than PostgreSQL's: `1011 2.5` and `bc today` as timestamps, and the intervals `P1.2M`, `P0.99999999999999999Y`, and `1:` in minutes and seconds.
 
 **Cause.** The readers followed the documented forms, and PostgreSQL's take more.
 
-**Fix.** One rule for each kind that was found: a clock without colons carries over, a part of a date may have a fraction, any letters may name a POSIX zone,
-a date may precede a time that ends with a zone, missing months and octets are zero, an ISO unit may repeat, and an ISO number is read as one float.
+**Tried.** One rule for each kind of text that was found. About one text in 7,000 was still an error.
 
-**Left.** A text with several mistakes may get the SQLSTATE of another of them.
+**Fix.** Each reader was set against PostgreSQL's, step by step. A word such as `J` or `T` labels the next number, whatever comes between. A time's range is checked
+last. Numbers are read as far as they are digits, and wrap where PostgreSQL's do. The limits on fields and characters are PostgreSQL's. An address may lack the octets
+that its mask leaves out. A malformed `timetz` gets its own SQLSTATE, not `0A000`.
 
-**Test.** "a malformed time or address" in `cases/edge-values.txt`.
+**Left.** A text with a number of ten digits or more and a second mistake may get the SQLSTATE of either.
+
+**Tests.** `MalformedTextsTest`, and "a malformed time or address" in `cases/edge-values.txt`.
 
 Found by: a developer, by comparing mutated texts with PostgreSQL.

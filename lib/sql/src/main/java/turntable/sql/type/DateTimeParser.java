@@ -119,9 +119,9 @@ final class DateTimeParser {
   private void joined(String field, String labelled) {
     int sign = field.indexOf('-');
     if (labelled.equals("j")) {
-      require(sign > 0);
-      int number = integer(field.substring(0, sign));
-      offset(field.substring(sign));
+      String digits = field.replaceFirst("[^0-9].*", "");
+      int number = integer(digits);
+      offset(field.substring(digits.length()));
       setJulianDay(number);
       setTime(0);
     } else if (labelled.isEmpty() && dateAllowed && (month == UNSET || day == UNSET)) {
@@ -425,10 +425,9 @@ final class DateTimeParser {
     if (kind == TypeKind.DATE) {
       return DateTimes.checkDate(date);
     }
-    long local = DateTimes.midnight(date) + clock;
     return kind == TypeKind.TIMESTAMP
-        ? DateTimes.checkTimestamp(local)
-        : DateTimes.toInstant(local, zone == null ? environment.timeZone() : zone);
+        ? DateTimes.checkTimestamp(DateTimes.midnight(date) + clock)
+        : DateTimes.toInstant(date, clock, zone == null ? environment.timeZone() : zone);
   }
 
   private long timeOfDay() {
@@ -451,11 +450,16 @@ final class DateTimeParser {
         beforeChrist && !julian ? 1 - year : shortYear ? year + (year < 70 ? 2000 : 1900) : year;
     try {
       return dayIsOfYear
-          ? LocalDate.of(fullYear, 1, 1).toEpochDay() + day - 1
+          ? wrapped(LocalDate.of(fullYear, 1, 1).toEpochDay() + day - 1)
           : LocalDate.of(fullYear, month, day).toEpochDay();
     } catch (DateTimeException e) {
       throw overflow();
     }
+  }
+
+  /** PostgreSQL finds a day of a year by its Julian number, in 32 bits. */
+  private static long wrapped(long epochDay) {
+    return (int) (epochDay + DateTimes.JULIAN_EPOCH) - DateTimes.JULIAN_EPOCH;
   }
 
   private boolean hasDate() {

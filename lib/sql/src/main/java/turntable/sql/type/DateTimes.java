@@ -32,6 +32,9 @@ public final class DateTimes {
   private static final long LAST_POSTGRES_TIMESTAMP_DATE =
       LocalDate.of(294_276, 12, 31).toEpochDay();
 
+  /** After which the calendar repeats. */
+  private static final long DAYS_IN_400_YEARS = 146_097;
+
   private DateTimes() {}
 
   public static boolean isFinite(long value) {
@@ -137,6 +140,15 @@ public final class DateTimes {
                 ? change.getOffsetBefore()
                 : change.getOffsetAfter();
     return checkTimestamp(local - offset.getTotalSeconds() * SECOND);
+  }
+
+  /** East of Greenwich, the day after PostgreSQL's last starts before its timestamps end. */
+  static long toInstant(long date, long clock, ZoneId zone) {
+    if (date == LAST_POSTGRES_TIMESTAMP_DATE + 1) {
+      long earlier = toInstant(midnight(date - DAYS_IN_400_YEARS) + clock, zone);
+      throw noTimestampOn(date(earlier) + DAYS_IN_400_YEARS);
+    }
+    return toInstant(midnight(date) + clock, zone);
   }
 
   /** Rounds a time or a timestamp to the digits of a second that its type keeps. */

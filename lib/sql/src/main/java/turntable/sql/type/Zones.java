@@ -34,6 +34,8 @@ public final class Zones {
                   id -> id,
                   (one, other) -> one.startsWith(ZoneHistories.PREFIX) ? one : other));
 
+  private static final Set<String> NOT_IN_JDK = Set.of("roc", "factory", "localtime", "posixrules");
+
   private static final Properties ABBREVIATIONS =
       Resources.properties("zone-abbreviations.properties");
   private static final Pattern POSIX =
@@ -118,6 +120,9 @@ public final class Zones {
     String id = NAMES.get(name);
     if (id != null) {
       return ZoneId.of(id);
+    }
+    if (NOT_IN_JDK.contains(name)) {
+      throw SqlException.unsupported("the time zone \"" + name + '"');
     }
     Matcher posix = POSIX.matcher(name);
     if (!posix.matches()) {

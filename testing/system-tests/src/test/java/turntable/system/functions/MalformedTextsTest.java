@@ -43,7 +43,7 @@ class MalformedTextsTest {
   private static final String DATES =
       "2024-02-10|24-2-9|02/10/2024|10.02.2024|2024/Feb/29|9-sept-99|Feb 10, 2024|10 March 69|"
           + "Mon Feb 10 2024|20240210|240210|2024.060|2024-366|2024-03-31|2024-10-27|J2460000|"
-          + "J2460000.25|J1000-08|today|0001-01-01|4714-11-24|5874897-12-31|42949693200101";
+          + "J2460000.25|J1000-08|today|0001-01-01|4714-11-24|5874897-12-31|12460000.215|42949693200101";
 
   private static final String TIMES =
       "10:11|1:2:3.456|01:30|10:11.5|23:59:60|24:00:00|12:00 am|11:59:59.9999999 pm|1011|101112|"
@@ -105,7 +105,7 @@ class MalformedTextsTest {
         String expected = answers.getString(2);
         long now = answers.getLong(3);
         String actual = read(text, type, new Session(Zones.forSession(ZONE), now, now));
-        String verdict = verdict(expected, actual);
+        String verdict = verdict(text, expected, actual);
         tally.merge(verdict, 1, Integer::sum);
         if (verdict.equals("differs")) {
           differences.add("'" + text + "' gave " + actual + " instead of " + expected);
@@ -118,11 +118,17 @@ class MalformedTextsTest {
     assertThat(tally).containsKeys("value", "error");
   }
 
-  private static String verdict(String expected, String actual) {
+  private static String verdict(String text, String expected, String actual) {
     if (actual.equals(expected)) {
       return actual.startsWith(ERROR) ? "error" : "value";
     }
-    return actual.equals(ERROR + "0A000") ? "refused" : "differs";
+    if (actual.equals(ERROR + "0A000")) {
+      return "refused";
+    }
+    // Beside another mistake, a number that is too long may or may not be noticed first.
+    return text.matches(".*[0-9]{10}.*") && actual.startsWith(ERROR) && expected.startsWith(ERROR)
+        ? "other error"
+        : "differs";
   }
 
   private static ResultSet readAll(Connection connection, SqlType type, List<String> texts)

@@ -25,6 +25,8 @@ class RefusedValuesTest {
         "SELECT make_timestamp(294250, 1, id, 0, 0, 0) FROM t",
         "SELECT to_timestamp(9223999999999 + id) FROM t",
         "SELECT to_timestamp('29425' || id, 'YYYY') FROM t",
+        "SELECT ('294277-01-01 00:00+0' || id)::timestamptz FROM t",
+        "SELECT at AT TIME ZONE 'ROC' FROM t",
         "UPDATE t SET list = columns",
         "UPDATE t SET list = ARRAY[columns::int[]]",
         "INSERT INTO t (id, list) SELECT g, columns FROM t, generate_series(2, 40000) g"
