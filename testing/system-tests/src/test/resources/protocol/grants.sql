@@ -22,6 +22,14 @@ GRANT RULE, SELECT ON pay TO grants_reader;
 GRANT DELETE ON fees TO grants_reader;
 GRANT DELETE ON ALL SEQUENCES IN SCHEMA public TO grants_reader;
 GRANT SELECT ON nothing TO nobody;
+GRANT TRIGGER ON pay TO GROUP grants_reader, GROUP grants_member;
+GRANT SELECT PRIVILEGES ON pay TO grants_none;
+GRANT SELECT ON pay TO grants_none CASCADE;
+GRANT SELECT ON pay TO none;
+GRANT SELECT ON pay TO "current_user";
+ALTER TABLE pay OWNER TO "session_user";
+CREATE ROLE grants_twice NOSUPERUSER SUPERUSER;
+DROP ROLE current_user;
 -- One who has a right, and does not own the object, is warned.
 SET ROLE grants_reader;
 BEGIN;
@@ -33,7 +41,9 @@ REVOKE DELETE ON fees FROM grants_reader;
 REVOKE USAGE ON SCHEMA grants FROM grants_owner;
 GRANT CREATE ON DATABASE grants_other TO grants_reader;
 REVOKE CONNECT ON DATABASE grants_other FROM PUBLIC;
+\set ECHO none
 GRANT CREATE ON DATABASE :"DBNAME" TO grants_reader;
+\set ECHO queries
 COMMIT;
 GRANT USAGE ON pay TO grants_none;
 -- Of several objects, those that it owns are changed.

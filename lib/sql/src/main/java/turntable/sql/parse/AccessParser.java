@@ -1,9 +1,12 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.syntax.AccessChange;
 import turntable.sql.syntax.AccessChange.AlterRole;
 import turntable.sql.syntax.AccessChange.CreateRole;
@@ -33,7 +36,9 @@ final class AccessParser {
 
   static Statement alterRole(Tokens in) {
     in.next();
-    String name = in.label();
+    in.refuse("ALTER ROLE ALL", "all");
+    String name = in.role();
+    in.refuse("ALTER GROUP", "add", "drop");
     in.refuse("renaming a role", "rename");
     in.refuse("ALTER ROLE IN DATABASE", "in");
     if (in.at("set") || in.at("reset")) {
@@ -46,14 +51,26 @@ final class AccessParser {
   static DropRole dropRole(Tokens in) {
     in.next();
     boolean ifExists = SchemaParser.ifExists(in);
-    return new DropRole(in.list(Tokens::name), ifExists);
+    return new DropRole(in.list(AccessParser::droppedRole), ifExists);
+  }
+
+  private static String droppedRole(Tokens in) {
+    if (in.peek().text().equals("public") || Tokens.OWN_ROLE.contains(in.peek().symbol())) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "cannot use special role specifier in DROP ROLE");
+    }
+    return in.name();
   }
 
   private static List<Option> options(Tokens in) {
     in.accept("with");
     List<Option> options = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
     while (!in.atStatementEnd()) {
       options.add(option(in));
+      if (!seen.add(options.getLast().name().replaceFirst("^no", ""))) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+      }
     }
     return options;
   }
@@ -69,7 +86,7 @@ final class AccessParser {
       return new Option("valid until", List.of(in.string()));
     }
     if (in.accept("in", "role") || in.accept("in", "group")) {
-      return new Option("in role", in.list(Tokens::label));
+      return new Option("in role", in.list(Tokens::role));
     }
     in.refuse("this role option", "role", "admin", "user", "sysid", "unencrypted");
     String word = in.peek().symbol();
@@ -84,7 +101,9 @@ final class AccessParser {
       throw in.unsupported("GRANT OPTION");
     }
     List<String> granted = in.list(Tokens::label);
-    in.accept("privileges");
+    if (granted.equals(List.of("all"))) {
+      in.accept("privileges");
+    }
     in.refuse("a privilege on a column", "(");
     if (!in.accept("on")) {
       return new GrantRole(revoke, granted, grantees(in, revoke));
@@ -118,11 +137,17 @@ final class AccessParser {
 
   private static List<String> grantees(Tokens in, boolean revoke) {
     in.expect(revoke ? "from" : "to");
-    in.accept("group");
-    List<String> grantees = in.list(Tokens::label);
+    List<String> grantees = in.list(AccessParser::grantee);
     in.refuse("GRANT OPTION", "with");
     in.refuse("GRANTED BY", "granted");
-    SchemaParser.cascade(in);
+    if (revoke) {
+      SchemaParser.cascade(in);
+    }
     return grantees;
+  }
+
+  private static String grantee(Tokens in) {
+    in.accept("group");
+    return in.role();
   }
 }

@@ -127,7 +127,7 @@ final class AlterParser {
       return drop(in);
     }
     if (in.accept("owner", "to")) {
-      return new SetOwner(in.label());
+      return new SetOwner(in.role());
     }
     if (in.accept("set", "engine")) {
       return engine(in);

@@ -42,7 +42,7 @@ final class DatabaseParser {
       return new SchemaChange.AlterDatabase(name, new SchemaChange.RenameTo(in.name()));
     }
     if (in.accept("owner", "to")) {
-      return new SchemaChange.AlterDatabase(name, new SchemaChange.SetOwner(in.label()));
+      return new SchemaChange.AlterDatabase(name, new SchemaChange.SetOwner(in.role()));
     }
     throw AlterParser.other(in, "ALTER DATABASE");
   }

@@ -17,6 +17,8 @@ import turntable.sql.syntax.Sourced;
  * statement uses.
  */
 final class Tokens {
+  static final Set<String> OWN_ROLE = Set.of("current_user", "current_role", "session_user");
+
   private static final int MAX_QUOTED_IN_ERROR = 200;
   private static final Set<String> CONTINUES_QUERY =
       Keywords.words(") union intersect except order limit offset fetch for");
@@ -184,6 +186,19 @@ final class Tokens {
       throw unexpected();
     }
     return next().text();
+  }
+
+  /** A role's name, or a word such as CURRENT_USER. */
+  String role() {
+    if (peek().text().equals("none")) {
+      throw new SqlException(SqlState.RESERVED_NAME, "role name \"none\" is reserved");
+    }
+    // In quotes such a word is a name, and no role can have it.
+    if (peek().kind() == Kind.QUOTED_NAME && OWN_ROLE.contains(peek().text())) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "role \"" + peek().text() + "\" does not exist");
+    }
+    return label();
   }
 
   String string() {

@@ -51,7 +51,7 @@ final class UserTypeParser {
       return new SchemaChange.SetSchema(in.name());
     }
     if (in.accept("owner", "to")) {
-      return new SchemaChange.SetOwner(in.label());
+      return new SchemaChange.SetOwner(in.role());
     }
     return kind == SchemaChange.ObjectKind.TYPE ? ofEnum(in) : ofDomain(in);
   }

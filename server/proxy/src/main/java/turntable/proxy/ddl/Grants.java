@@ -16,6 +16,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.proxy.dispatch.RoomExemption;
+import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
@@ -157,6 +158,9 @@ final class Grants {
   }
 
   private Stream<Item> objects(AccessChange.Grant grant, QualifiedName name) {
+    if (isOfSystem(grant.scope(), name) && editor.rights().administrator()) {
+      throw SqlException.unsupported("changing the rights on a system catalog");
+    }
     return switch (grant.scope()) {
       case TABLE -> {
         Item item = editor.relation(name);
@@ -171,6 +175,15 @@ final class Grants {
               .filter(item -> item.kind() == Entry.Kind.TABLE || item.kind() == Entry.Kind.VIEW);
       case ALL_SEQUENCES_IN_SCHEMA ->
           allIn(name).filter(item -> item.kind() == Entry.Kind.SEQUENCE);
+    };
+  }
+
+  private boolean isOfSystem(AccessChange.Scope scope, QualifiedName name) {
+    return switch (scope) {
+      case TABLE, SEQUENCE -> editor.systemRelation(name) != null;
+      case SCHEMA, ALL_TABLES_IN_SCHEMA, ALL_SEQUENCES_IN_SCHEMA ->
+          SystemCatalog.SCHEMAS.contains(name.name());
+      case DATABASE -> false;
     };
   }
 
