@@ -9,6 +9,6 @@
 
 **Cost.** Those commands take five seconds while a member is frozen or cut off. A dead one is still seen at once.
 
-**Test.** `RejoinTest.aMemberThatIsSlowToAnswerAnOperatorIsNotDown`.
+**Test.** `RejoinTest.aMemberThatIsSlowToAnswerAnOperatorIsNotDown`. The promise check (200 s, seed 3001, `--faults kill-all --pace 0.5`, three cores) broke P69 before the fix and kept it after.
 
 Found by: the tester of the promises.
