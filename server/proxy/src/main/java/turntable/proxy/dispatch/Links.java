@@ -10,6 +10,7 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Mirror;
@@ -121,5 +122,19 @@ record Links(
       }
       budget.backOff("the flip could not be committed in time");
     }
+  }
+
+  /**
+   * For the table whose keys are advisory locks and those of views, when it has no writer. It has
+   * no rows, so no lock need depend on an engine that is off. False if the other is off too.
+   */
+  boolean moveKeeperOfLocks(TableHead keeper, RetryBudget budget) {
+    Engine other = keeper.route().engine() == Engine.A ? Engine.B : Engine.A;
+    long id = keeper.id();
+    if (nodes().writer(other, id) == null) {
+      return false;
+    }
+    flip(new long[] {id}, other, false, budget);
+    return true;
   }
 }

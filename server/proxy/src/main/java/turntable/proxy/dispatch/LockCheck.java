@@ -23,7 +23,7 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
   }
 
   ReadPoint readPoint(long[] tableIds, List<StagedTable> locked, RetryBudget budget) {
-    ReadPoint point = confirmed(tableIds, locked, budget);
+    ReadPoint point = confirmed(tableIds, locked, false, budget);
     NamedLocks guard = work.guard();
     if (guard != null) {
       guard.confirm(budget);
@@ -33,10 +33,12 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
 
   /** For locks that belong to no transaction. */
   static void confirmAlone(Links links, LockOwner owner, StagedTable table, RetryBudget budget) {
-    new LockCheck(links, owner, new StagedWork()).confirmed(new long[0], List.of(table), budget);
+    new LockCheck(links, owner, new StagedWork())
+        .confirmed(new long[0], List.of(table), true, budget);
   }
 
-  private ReadPoint confirmed(long[] tableIds, List<StagedTable> locked, RetryBudget budget) {
+  private ReadPoint confirmed(
+      long[] tableIds, List<StagedTable> locked, boolean ofKeeper, RetryBudget budget) {
     if (locked.isEmpty()) {
       return links.readPoint(tableIds, budget);
     }
@@ -48,6 +50,9 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
       ReadPoint point = links.readPoint(ids, budget);
       if (locked.stream().allMatch(table -> confirm(table, point, budget))) {
         return point;
+      }
+      if (ofKeeper && links.writerOf(locked.getFirst()) == null) {
+        links.moveKeeperOfLocks(locked.getFirst().target().head(), budget);
       }
       budget.backOff("the transaction's locks could not be confirmed in time");
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -52,7 +51,6 @@ record LockRequest(
         throw new StalePlanException(asked);
       }
       TableHead head = requireNonNull(point.tables().get(id));
-      Engine other = head.route().engine() == Engine.A ? Engine.B : Engine.A;
       Member node = links.nodes().writer(head.route().engine(), id);
       if (node != null) {
         Request.Target target = new Request.Target(head, point.position());
@@ -60,11 +58,11 @@ record LockRequest(
         if (ask(node, target, cancellation, budget) instanceof Reply.Written written) {
           return new Granted(target, definition, requireNonNull(written.staged()), node);
         }
-      } else if (what.isKey() && links.nodes().writer(other, id) != null) {
-        // A view must not depend on an engine that none of its tables uses.
-        links.flip(new long[] {id}, other, false, budget);
-      } else if (loose) {
-        return null;
+      } else {
+        boolean moved = what.isKey() && links.moveKeeperOfLocks(head, budget);
+        if (loose && !moved) {
+          return null;
+        }
       }
       budget.backOff("the table's writer is not available");
     }

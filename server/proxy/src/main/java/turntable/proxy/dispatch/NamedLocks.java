@@ -97,6 +97,9 @@ public final class NamedLocks {
         }
         // Its answer may have been lost, and the lock granted.
         owner.release(step);
+        if (node == null) {
+          links.moveKeeperOfLocks(head, budget);
+        }
         budget.backOff("the keeper of advisory locks is not available");
       }
     } catch (RuntimeException failure) {

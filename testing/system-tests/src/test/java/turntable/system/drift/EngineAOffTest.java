@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
 
 /** When turntable.needs_engine_a is empty, engine A can be stopped. */
@@ -73,6 +75,23 @@ class EngineAOffTest {
     cluster.stop("engine-a-2");
     for (String statement : WORKLOAD) {
       assertThat(sql.answer(statement)).doesNotStartWith("error");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void advisoryLocksOutliveIt(boolean held) throws SQLException {
+    sql.run("SELECT pg_advisory_xact_lock(1)");
+    sql.run("ALTER TABLE pg_advisory.locks SET ENGINE a");
+    try (Sql holder = new Sql(cluster.connect())) {
+      if (held) {
+        holder.run("SELECT pg_advisory_lock(1)");
+      }
+      cluster.stop("engine-a-1");
+      cluster.stop("engine-a-2");
+      holder.await("SELECT count(*) FROM turntable.nodes WHERE role = 'engine-a'", "0", "SELECT 1");
+      assertThat(holder.answer("INSERT INTO t (v) VALUES (1) RETURNING v")).isEqualTo("1");
+      assertThat(sql.answer("SELECT pg_try_advisory_lock(1)")).isEqualTo(held ? "f" : "t");
     }
   }
 
