@@ -2,6 +2,7 @@ package turntable.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -9,8 +10,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import turntable.cli.backup.Backup;
+import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalSize;
+import turntable.cli.cluster.NodeDescription;
 
 @Command(
     name = "restore",
@@ -38,7 +41,16 @@ final class RestoreCommand implements Callable<Integer> {
     ClusterDirectory directory = where.directory();
     Backup backup = new Backup(source);
     if (directory.exists()) {
-      backup.restore(directory, directory.description(), where.cluster().nodes());
+      ClusterDescription cluster = directory.description();
+      List<NodeDescription> here = where.cluster().nodes();
+      backup.restore(directory, cluster, here);
+      if (cluster.s3() != null && !here.contains(Backup.uploader(cluster))) {
+        System.out.printf(
+            "Restored this machine's part, without the tables' files. Before you start any node,"
+                + " run restore on %s too, which uploads them to S3.%n",
+            Backup.uploader(cluster).machine());
+        return 0;
+      }
     } else {
       String password = System.getenv("PGPASSWORD");
       if (password == null) {

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.zip.GZIPInputStream;
@@ -46,23 +47,26 @@ final class ShapeArchive {
   /** Takes in whatever was saved and is not yet known here, perhaps by another controller. */
   synchronized void restore() {
     List<String> names = saved(store);
-    names.reversed().stream().filter(name -> !merged.contains(name)).forEach(this::restore);
+    if (!merged.containsAll(names)) {
+      usage.restore(names.reversed().stream().flatMap(name -> restore(name).stream()).toList());
+    }
     merged = names;
   }
 
-  private void restore(String name) {
-
+  private Optional<Usage.Contents> restore(String name) {
     byte[] bytes = store.get(name, 0, Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)));
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
       int format = in.read();
-      switch (format) {
-        case 1 ->
-            registry.restore(
-                Codec.of(ShapeRegistry.Contents.class, format).fromBytes(in.readAllBytes()));
+      return switch (format) {
+        case 1 -> {
+          registry.restore(
+              Codec.of(ShapeRegistry.Contents.class, format).fromBytes(in.readAllBytes()));
+          yield Optional.empty();
+        }
         case 2, FORMAT -> {
           Saved saved = Codec.of(Saved.class, format).fromBytes(in.readAllBytes());
           registry.restore(saved.shapes());
-          usage.restore(saved.usage());
+          yield Optional.of(saved.usage());
         }
         default ->
             throw new IllegalStateException(
@@ -71,7 +75,7 @@ final class ShapeArchive {
                     + format
                     + ", but this release reads only up to format "
                     + FORMAT);
-      }
+      };
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -88,7 +92,7 @@ final class ShapeArchive {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(bytes)) {
       out.write(FORMAT);
-      out.write(CODEC.toBytes(new Saved(shapes, usage.contents())));
+      out.write(CODEC.toBytes(new Saved(shapes, usage.takeForSaving())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

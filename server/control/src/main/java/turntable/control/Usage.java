@@ -1,13 +1,17 @@
 package turntable.control;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.function.BinaryOperator.maxBy;
+
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol.Calls;
 import turntable.controlapi.ControlProtocol.Use;
@@ -26,6 +30,10 @@ final class Usage {
   record FirstUse(long tableId, long atMillis) {}
 
   private final Map<Long, Map<Caller, Calls>> calls = new HashMap<>();
+
+  /** The part of those that no archive has yet. */
+  private final Map<Long, Map<Caller, Calls>> unsaved = new HashMap<>();
+
   private final Map<Long, Long> firstUses = new HashMap<>();
   private final Set<Long> dismissed = new HashSet<>();
   private long changes;
@@ -38,18 +46,19 @@ final class Usage {
       }
     });
     for (Calls more : seen) {
-      add(more);
+      add(calls, more, Calls::plus);
+      add(unsaved, more, Calls::plus);
       dismissed.remove(more.shape());
       changes++;
     }
   }
 
-  private void add(Calls more) {
+  private static void add(
+      Map<Long, Map<Caller, Calls>> calls, Calls more, BinaryOperator<Calls> merge) {
     Map<Caller, Calls> callers = calls.computeIfAbsent(more.shape(), _ -> new HashMap<>());
-    callers.merge(more.caller(), more, Calls::plus);
+    callers.merge(more.caller(), more, merge);
     while (callers.size() > Math.clamp(MAX_CALLERS / calls.size(), 1, MAX_CALLERS_PER_SHAPE)) {
-      callers.remove(
-          Collections.min(callers.values(), Comparator.comparingLong(Calls::lastMillis)).caller());
+      callers.remove(Collections.min(callers.values(), comparingLong(Calls::lastMillis)).caller());
     }
   }
 
@@ -87,19 +96,45 @@ final class Usage {
     firstUses.keySet().retainAll(tables);
   }
 
-  synchronized Contents contents() {
+  private static List<Calls> all(Map<Long, Map<Caller, Calls>> calls) {
+    return calls.values().stream().flatMap(callers -> callers.values().stream()).toList();
+  }
+
+  synchronized Contents takeForSaving() {
+    unsaved.clear();
     return new Contents(
-        calls.values().stream().flatMap(callers -> callers.values().stream()).toList(),
+        all(calls),
         firstUses.entrySet().stream()
             .map(use -> new FirstUse(use.getKey(), use.getValue()))
             .toList(),
         List.copyOf(dismissed));
   }
 
-  /** Adds saved contents beneath whatever has been reported since. */
-  synchronized void restore(Contents saved) {
-    saved.dismissed().stream().filter(shape -> !calls.containsKey(shape)).forEach(dismissed::add);
-    saved.calls().forEach(this::add);
-    saved.firstUses().forEach(use -> firstUses.merge(use.tableId(), use.atMillis(), Math::min));
+  /**
+   * Goes on from all that is saved, and what has been reported since the last save. The rest of
+   * what it knew is in there, or was overtaken while another controller worked.
+   */
+  synchronized void restore(List<Contents> archives) {
+    calls.clear();
+    dismissed.clear();
+    for (Contents saved : archives) {
+      // Archives that lie side by side come of one ancestor.
+      saved.calls().forEach(each -> add(calls, each, maxBy(comparingLong(Calls::count))));
+      saved.firstUses().forEach(use -> firstUses.merge(use.tableId(), use.atMillis(), Math::min));
+    }
+    all(unsaved).forEach(each -> add(calls, each, Calls::plus));
+    // A dismissal covers only the calls that its controller knew of.
+    Map<Long, Long> known = counts(all(calls));
+    for (Contents saved : archives) {
+      Map<Long, Long> covered = counts(saved.calls());
+      saved.dismissed().stream()
+          .filter(shape -> covered.getOrDefault(shape, 0L) >= known.getOrDefault(shape, 0L))
+          .forEach(dismissed::add);
+    }
+    dismissed.removeAll(unsaved.keySet());
+  }
+
+  private static Map<Long, Long> counts(List<Calls> calls) {
+    return calls.stream().collect(Collectors.toMap(Calls::shape, Calls::count, Long::sum));
   }
 }

@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.blob.MemoryStore;
+import turntable.controlapi.Caller;
+import turntable.controlapi.ControlProtocol.Calls;
 import turntable.controlapi.KnownShape;
 import turntable.net.Codec;
 import turntable.sql.type.SqlType;
@@ -29,6 +32,64 @@ class ShapeArchiveTest {
           "");
 
   private final MemoryStore store = new MemoryStore();
+  private long position;
+
+  private final class Controller {
+    final Usage usage = new Usage();
+    final ShapeArchive archive;
+
+    Controller() {
+      ShapeRegistry registry = new ShapeRegistry();
+      registry.put(SHAPE);
+      archive = new ShapeArchive(store, registry, usage, () -> ++position);
+    }
+
+    void run() {
+      usage.observe(List.of(), List.of(new Calls(SHAPE.key(), new Caller("ann", "job"), 1, 0)));
+    }
+
+    void dismiss() {
+      archive.restore();
+      usage.dismiss(SHAPE.key());
+      archive.saveIfChanged();
+    }
+
+    String takeOver() {
+      archive.restore();
+      return usage.callsOf(SHAPE.key()).stream().mapToLong(Calls::count).sum()
+          + (usage.isDismissed(SHAPE.key()) ? " dismissed" : " listed");
+    }
+  }
+
+  @Test
+  void anOldArchiveThatComesBackUndoesNothing() {
+    Controller controller = new Controller();
+    controller.run();
+    controller.archive.saveIfChanged();
+    String old = ShapeArchive.saved(store).getFirst();
+    byte[] bytes = store.get(old, 0, Integer.parseInt(old.substring(old.lastIndexOf('-') + 1)));
+    controller.dismiss();
+    store.put(old, bytes);
+    assertThat(controller.takeOver()).isEqualTo("1 dismissed");
+  }
+
+  @Test
+  void controllersThatTakeTurnsGoOnFromWhatTheOtherSaved() {
+    Controller first = new Controller();
+    Controller second = new Controller();
+    first.run();
+    first.dismiss();
+    assertThat(second.takeOver()).isEqualTo("1 dismissed");
+    first.run();
+    first.archive.saveIfChanged();
+    assertThat(second.takeOver()).isEqualTo("2 listed");
+    second.dismiss();
+    assertThat(first.takeOver()).isEqualTo("2 dismissed");
+
+    first.run();
+    second.dismiss();
+    assertThat(first.takeOver()).isEqualTo("3 listed");
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -42,7 +103,7 @@ class ShapeArchiveTest {
           format == 1
               ? Codec.of(ShapeRegistry.Contents.class, 1).toBytes(shapes)
               : Codec.of(ShapeArchive.Saved.class, 2)
-                  .toBytes(new ShapeArchive.Saved(shapes, new Usage().contents())));
+                  .toBytes(new ShapeArchive.Saved(shapes, new Usage().takeForSaving())));
     }
     String old = "shapes/0-" + bytes.size();
     store.put(old, bytes.toByteArray());

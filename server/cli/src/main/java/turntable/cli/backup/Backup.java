@@ -141,7 +141,7 @@ public final class Backup {
               blobDisks);
       copyObjects(blobs::put);
       blobs.placeIn(catalog);
-    } else if (nodes.contains(cluster.withRole(Member.Role.CONTROLLER).getFirst())) {
+    } else if (nodes.contains(uploader(cluster))) {
       try (BlobStore store = new S3Access(directory, cluster.s3()).open()) {
         copyObjects(store::put);
       }
@@ -155,6 +155,11 @@ public final class Backup {
         BackupFiles.publish(disk.getValue(), directory.dataDirectory(cluster.node(disk.getKey())));
       }
     }
+  }
+
+  /** With S3, the node whose machine uploads the files. Not every machine has the key. */
+  public static NodeDescription uploader(ClusterDescription cluster) {
+    return cluster.withRole(Member.Role.CONTROLLER).getFirst();
   }
 
   private interface Destination {

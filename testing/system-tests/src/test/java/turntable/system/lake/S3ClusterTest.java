@@ -82,6 +82,32 @@ final class S3ClusterTest {
             .toArray(String[]::new));
   }
 
+  private static void restoreOnTwoMachines() throws IOException {
+    Path description =
+        Files.writeString(
+            root.resolve("two.json"),
+            """
+            {"format": 1, "database": "turntable", "administrator": "admin",
+             "endpoint_port": 7000, "console_port": 7001,
+             "s3": {"endpoint": "%s", "region": "us-east-1", "bucket": "tests", "prefix": "two"},
+             "nodes": [
+              {"name": "catalog-1", "role": "catalog", "host": "127.0.0.2", "port": 7010, "memory_mb": 1024},
+              {"name": "engine-a-1", "role": "engine-a", "host": "127.0.0.1", "port": 7011, "memory_mb": 1024},
+              {"name": "proxy-1", "role": "proxy", "host": "127.0.0.1", "port": 7012, "sql_port": 7013, "memory_mb": 1024},
+              {"name": "controller-1", "role": "controller", "host": "127.0.0.1", "port": 7014, "memory_mb": 1024}]}
+            """
+                .formatted(s3.bucket().endpoint()));
+    String out = root.resolve("two").toString();
+    Shell.run(KEY, ProcessCluster.command("deploy", description.toString(), "--out", out))
+        .checked();
+    String backup = root.resolve("backup").toString();
+    assertThat(turntable(Map.of(), "two/machines/127.0.0.2", "restore", backup).checked())
+        .contains("run restore on 127.0.0.1")
+        .doesNotContain("Start them");
+    assertThat(turntable(Map.of(), "two/machines/127.0.0.1", "restore", backup).checked())
+        .contains("Start them");
+  }
+
   @Test
   void listsAndRangesAreAsWithBlobNodes() {
     try (S3Store store = new S3Store(s3.bucket().within("plain"), SeaweedFs.KEY)) {
@@ -216,6 +242,7 @@ final class S3ClusterTest {
         assertThat(Psql.query(restored, TOTALS)).isEqualTo(EXPECTED);
       }
     }
+    restoreOnTwoMachines();
     assertThat(
             Shell.run(
                     Map.of(),
