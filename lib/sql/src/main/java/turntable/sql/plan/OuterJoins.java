@@ -44,8 +44,7 @@ public final class OuterJoins {
    * The conditions that a row of one side must pass to be of any use. {@code keeping} is the kind
    * that keeps all of that side.
    */
-  private static List<Expr> forSide(
-      JoinKind kind, JoinKind keeping, List<Expr> above, Plan.Join join) {
+  static List<Expr> forSide(JoinKind kind, JoinKind keeping, List<Expr> above, Plan.Join join) {
     return switch (kind) {
       case INNER -> with(above, join.condition());
       case LEFT, RIGHT -> kind == keeping ? above : List.of(join.condition());

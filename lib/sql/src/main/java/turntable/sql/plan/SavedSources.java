@@ -34,6 +34,7 @@ public final class SavedSources {
   }
 
   private final List<Source> sources;
+  private final SourceConditions conditions;
   private final List<Plan> saved = new ArrayList<>();
 
   /** By id, how often each WITH query is read. */
@@ -45,16 +46,19 @@ public final class SavedSources {
   /** Equal plans are copies of one, since each that is bound has columns of its own. */
   private final Map<Plan, Integer> slots = new HashMap<>();
 
-  private SavedSources(List<Source> sources, List<Plan> queries) {
+  private SavedSources(List<Source> sources, Program.Write<Plan> write) {
     this.sources = new ArrayList<>(sources);
-    queries.forEach(query -> readsIn(query).forEach((id, n) -> reads.merge(id, n, Integer::sum)));
+    this.conditions = new SourceConditions(write.changes());
+    write
+        .queries()
+        .forEach(query -> readsIn(query).forEach((id, n) -> reads.merge(id, n, Integer::sum)));
   }
 
   public static BoundStatement split(BoundStatement statement) {
     if (!(statement.program() instanceof Program.Write<Plan> write)) {
       return statement;
     }
-    SavedSources splitter = new SavedSources(statement.sources(), write.queries());
+    SavedSources splitter = new SavedSources(statement.sources(), write);
     Plan changes =
         splitter.query(
             write.changes(), write.command() == Program.Command.INSERT ? Reach.SHARED : Reach.ALL);
@@ -119,7 +123,7 @@ public final class SavedSources {
     }
     // A join's conditions may be above it, so its rows could be many more than the write needs.
     if (reach == Reach.ALL && !(plan instanceof Plan.Join) && isWorthSaving(plan)) {
-      return scan(save(plan), plan.output());
+      return scan(save(conditions.filtered(plan)), plan.output());
     }
     if (plan instanceof Plan.With(int id, Plan definition, Plan input)) {
       if (Plans.freeColumns(definition).isEmpty()) {
@@ -178,7 +182,8 @@ public final class SavedSources {
 
   private Plan underProjections(Plan node, List<Column> read, Map<Integer, Integer> ownReads) {
     if (!isRepeatable(node)) {
-      return visit(new Plan.Project(node, Plans.passOn(read)), Reach.ALL, ownReads);
+      return visit(
+          new Plan.Project(conditions.filtered(node), Plans.passOn(read)), Reach.ALL, ownReads);
     }
     return Plans.mapExpressions(
         Plans.mapChildren(node, input -> underProjections(input, columnsRead(node), ownReads)),
@@ -248,7 +253,7 @@ public final class SavedSources {
                         || node instanceof Plan.Limit));
   }
 
-  private static boolean isVolatile(Expr expr) {
+  static boolean isVolatile(Expr expr) {
     return expr instanceof Expr.Call call
         && call.function().volatility() == ScalarFunction.Volatility.VOLATILE;
   }

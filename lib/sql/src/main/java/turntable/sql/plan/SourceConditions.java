@@ -1,0 +1,112 @@
+package turntable.sql.plan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The conditions of a write that bear on each subquery that it joins. A saved subquery is planned
+ * alone, so it must be given them, or it would compute rows that PostgreSQL never does, and could
+ * fail there.
+ */
+final class SourceConditions {
+  /** A node's rows that fail its terms are dropped further up. */
+  private final IdentityHashMap<Plan, List<Expr>> byNode = new IdentityHashMap<>();
+
+  SourceConditions(Plan changes) {
+    walk(changes, List.of());
+  }
+
+  /** A node of the write, without rows that the write rules out. */
+  Plan filtered(Plan node) {
+    List<Expr> terms = new ArrayList<>(byNode.getOrDefault(node, List.of()));
+    // A term that stays behind may be the guard of one that can fail.
+    if (terms.removeIf(term -> !isWithin(term, node) || !isRepeatable(term))) {
+      terms.removeIf(SourceConditions::mayFail);
+    }
+    return terms.isEmpty() ? node : new Plan.Filter(node, Exprs.and(terms));
+  }
+
+  private void walk(Plan node, List<Expr> terms) {
+    byNode.put(node, terms);
+    switch (node) {
+      case Plan.With with -> walk(with.input(), terms);
+      case Plan.Filter(Plan input, Expr condition) ->
+          walk(input, Stream.concat(Exprs.conjuncts(condition).stream(), terms.stream()).toList());
+      case Plan.Project project -> walk(project.input(), under(project, terms));
+      case Plan.Join join -> {
+        walkSide(join.left(), OuterJoins.forSide(join.kind(), Plan.JoinKind.LEFT, terms, join));
+        walkSide(join.right(), OuterJoins.forSide(join.kind(), Plan.JoinKind.RIGHT, terms, join));
+      }
+      default -> {}
+    }
+  }
+
+  private void walkSide(Plan side, List<Expr> conditions) {
+    List<Expr> terms = new ArrayList<>();
+    conditions.forEach(condition -> terms.addAll(Exprs.conjuncts(condition)));
+    if (!(side instanceof Plan.Join)) {
+      addImplied(terms);
+      terms.removeIf(term -> Exprs.freeColumns(term).isEmpty() || !isWithin(term, side));
+    }
+    walk(side, terms);
+  }
+
+  private static List<Expr> under(Plan.Project project, List<Expr> terms) {
+    Map<Integer, Expr> renamed = new HashMap<>();
+    project.assignments().stream()
+        .filter(each -> each.value() instanceof Expr.Reference)
+        .forEach(each -> renamed.put(each.column().id(), each.value()));
+    return Exprs.map(terms, term -> Exprs.substitute(term, renamed));
+  }
+
+  /** From a = b and b = 5 follows a = 5. One value for each column is enough. */
+  private static void addImplied(List<Expr> terms) {
+    Map<Expr, Expr> values = new HashMap<>();
+    for (int known = -1; known < values.size(); ) {
+      known = values.size();
+      for (Expr term : List.copyOf(terms)) {
+        if (term instanceof Expr.Compare(var how, Expr left, Expr right)
+            && how == Expr.Comparison.EQUAL) {
+          imply(left, right, values, terms);
+          imply(right, left, values, terms);
+        }
+      }
+    }
+  }
+
+  private static void imply(Expr column, Expr equal, Map<Expr, Expr> values, List<Expr> terms) {
+    if (!(column instanceof Expr.Reference)) {
+      return;
+    }
+    if (Exprs.freeColumns(equal).isEmpty() && isRepeatable(equal)) {
+      values.putIfAbsent(column, equal);
+    } else if (equal instanceof Expr.Reference && !values.containsKey(column)) {
+      Expr value = values.get(equal);
+      if (value != null) {
+        values.put(column, value);
+        terms.add(new Expr.Compare(Expr.Comparison.EQUAL, column, value));
+      }
+    }
+  }
+
+  private static boolean isWithin(Expr term, Plan node) {
+    return node.output().containsAll(Exprs.freeColumns(term));
+  }
+
+  private static boolean isRepeatable(Expr term) {
+    return !Exprs.any(term, part -> Exprs.subquery(part) != null || SavedSources.isVolatile(part));
+  }
+
+  private static boolean mayFail(Expr term) {
+    return Exprs.any(
+        term,
+        part ->
+            part instanceof Expr.Call call
+                && !call.function().isTotal()
+                && !Exprs.freeColumns(call).isEmpty());
+  }
+}
