@@ -13,7 +13,6 @@ These are open, and no fix has been tried. None stores a wrong row.
 | --- | --- | --- |
 | `unattached-index` | `ON CONFLICT` takes an index that each partition has but that is not yet valid | The table's key does not say whether its index is valid |
 | | A partition's unique index gets `0A000` before its table has one, so a dump from before the `ATTACH` may not restore; so does its constraint for the table's index | Only a key of the table, of the same kind, is enforced |
-| `key-copies` | `SET CONSTRAINTS` knows no copy of a foreign key, and a referenced row that moves names its partition | The copies are only names, and a move is not told from an update |
 | `rename-beside-definition` | Renaming a label and adding it again, beside another's new table, gets `55P04` at the commit in place of `40001` | New labels are released in that table's texts too |
 | `older-star-in-dump` | The text of an older view with a star over `turntable.routes` has a column too many, so its dump may not restore | It is shown as written |
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -111,12 +112,19 @@ public record PartitionTree(Entries entries, Item table) {
 
   /** The undivided member for a row that has these values in all its partitioning columns. */
   public Item leafFor(List<Integer> columnIds, List<@Nullable Object> values) {
-    @Nullable Object[] row =
-        table.table().columns().stream()
-            .map(column -> columnIds.indexOf(column.id()))
-            .<@Nullable Object>map(place -> place < 0 ? null : values.get(place))
-            .toArray();
-    return requireNonNull(entries.byId(allBounds().router(table.table()).applyAsLong(row)));
+    return requireNonNull(entries.byId(router(columnIds).applyAsLong(values)));
+  }
+
+  /** As {@link #leafFor}, for the ids of many rows' members. For one thread. */
+  public ToLongFunction<List<@Nullable Object>> router(List<Integer> columnIds) {
+    ToLongFunction<@Nullable Object[]> router = allBounds().router(table.table());
+    List<Integer> places =
+        table.table().columns().stream().map(column -> columnIds.indexOf(column.id())).toList();
+    return values ->
+        router.applyAsLong(
+            places.stream()
+                .<@Nullable Object>map(place -> place < 0 ? null : values.get(place))
+                .toArray());
   }
 
   public Item parent(Item partition) {

@@ -19,7 +19,11 @@ import turntable.sql.schema.Definition;
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public record KeyCopies(Entries entries) {
   /** It is the copy for {@code partition}, which is either its child or its parent. */
-  public record Copy(Item key, Item partition, String name, Item child, Item parent) {}
+  public record Copy(Item key, Item partition, String name, Item child, Item parent) {
+    public boolean ofParent() {
+      return partition.id() == parent.id();
+    }
+  }
 
   /** Those that a table or a partition has among its constraints. */
   public List<Copy> of(Item member) {
@@ -64,7 +68,8 @@ public record KeyCopies(Entries entries) {
     return Math.max(copy.key().id(), copy.partition().id());
   }
 
-  private Stream<Item> below(Item member) {
+  /** The partitions under a member, at all levels. */
+  public Stream<Item> below(Item member) {
     return member.partitioning() == null
         ? Stream.empty()
         : PartitionTree.of(member, entries).childrenByBound(member).stream()

@@ -9,15 +9,13 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.QualifiedName;
 
-/** Finds what a name in SET CONSTRAINTS means. */
-public final class NamedConstraints {
-  private NamedConstraints() {}
-
+/** What a name in SET CONSTRAINTS means. */
+public record NamedConstraints(List<Item> keys, List<KeyCopies.Copy> copies) {
   /**
    * The deferrable constraints of this name in the first schema that has any constraint of it. With
    * {@code all}, there must be no others.
    */
-  public static List<Item> deferrable(QualifiedName name, boolean all, Editor editor) {
+  public static NamedConstraints deferrable(QualifiedName name, boolean all, Editor editor) {
     editor.requireSchemaOf(name);
     Entries entries = editor.entries();
     Scope scope = editor.workspace().scope();
@@ -26,15 +24,19 @@ public final class NamedConstraints {
       Item schema =
           entries.schema(
               each.equals(Scope.TEMP) && scope.tempSchema() != null ? scope.tempSchema() : each);
+      List<Item> members = schema == null ? List.of() : entries.dependents(schema.id()).toList();
+      List<KeyCopies.Copy> copies =
+          members.stream()
+              .filter(member -> member.kind() == Entry.Kind.TABLE || member.partition() != null)
+              .flatMap(member -> new KeyCopies(entries).of(member).stream())
+              .filter(copy -> copy.name().equals(name.name()))
+              .toList();
       List<Item> tables =
-          schema == null
-              ? List.of()
-              : entries
-                  .dependents(schema.id())
-                  .filter(table ->
-                      table.kind() == Entry.Kind.TABLE && constraints.exists(table, name.name()))
-                  .toList();
-      if (tables.isEmpty()) {
+          members.stream()
+              .filter(table ->
+                  table.kind() == Entry.Kind.TABLE && constraints.exists(table, name.name()))
+              .toList();
+      if (tables.isEmpty() && copies.isEmpty()) {
         continue;
       }
       List<Item> keys =
@@ -42,11 +44,13 @@ public final class NamedConstraints {
               .flatMap(table -> new ForeignKeys(editor).find(table, name.name()).stream())
               .filter(key -> key.foreignKey().rules().deferrable())
               .toList();
-      if (all && keys.size() < tables.size()) {
+      List<KeyCopies.Copy> deferrable =
+          copies.stream().filter(copy -> copy.key().foreignKey().rules().deferrable()).toList();
+      if (all && keys.size() + deferrable.size() < tables.size() + copies.size()) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.name() + "\" is not deferrable");
       }
-      return keys;
+      return new NamedConstraints(keys, deferrable);
     }
     throw new SqlException(
         SqlState.UNDEFINED_OBJECT, "constraint \"" + name.name() + "\" does not exist");

@@ -29,19 +29,45 @@ import turntable.sql.schema.KeyRules;
  * @param trails the length of their trails
  * @param all whether all deferrable keys are deferred, if that was stated
  * @param byKey the same for single keys, stated since
+ * @param byCopy the same for their copies, stated since then
  */
 record DeferredChecks(
     PStack<KeyChange> waiting,
     long bytes,
     int trails,
     @Nullable Boolean all,
-    Map<Long, Boolean> byKey) {
-  static final DeferredChecks NONE = new DeferredChecks(ConsPStack.empty(), 0, 0, null, Map.of());
+    Map<Long, Boolean> byKey,
+    Map<Copy, Boolean> byCopy) {
+  /** What a key has for one partition of its parent, or of its child. */
+  record Copy(long keyId, boolean ofParent, long partitionId) {}
+
+  static final DeferredChecks NONE =
+      new DeferredChecks(ConsPStack.empty(), 0, 0, null, Map.of(), Map.of());
 
   boolean defers(Item key) {
     KeyRules rules = key.foreignKey().rules();
     return rules.deferrable()
         && byKey.getOrDefault(key.id(), Objects.requireNonNullElse(all, rules.initiallyDeferred()));
+  }
+
+  /** For the rows of one partition. */
+  boolean defers(Item key, boolean ofParent, long partitionId) {
+    return key.foreignKey().rules().deferrable()
+        && byCopy.getOrDefault(new Copy(key.id(), ofParent, partitionId), defers(key));
+  }
+
+  /** The partitions on one side whose timing is not the key's. */
+  List<Long> exceptions(Item key, boolean ofParent) {
+    return byCopy.keySet().stream()
+        .filter(copy -> copy.keyId() == key.id() && copy.ofParent() == ofParent)
+        .map(Copy::partitionId)
+        .filter(id -> defers(key, ofParent, id) != defers(key))
+        .sorted()
+        .toList();
+  }
+
+  boolean defersAny(Item key, boolean ofParent) {
+    return defers(key) || !exceptions(key, ofParent).isEmpty();
   }
 
   DeferredChecks plus(KeyChange change) {
@@ -54,29 +80,38 @@ record DeferredChecks(
       report = report.withoutTrail();
     }
     return new DeferredChecks(
-        waiting.plus(new KeyChange(change.keyId(), change.ofParent(), report)),
+        waiting.plus(change.with(report)),
         total,
         trails + report.trailLength(),
         all,
-        byKey);
+        byKey,
+        byCopy);
   }
 
   DeferredChecks withoutWaiting() {
-    return new DeferredChecks(ConsPStack.empty(), 0, 0, all, byKey);
+    return new DeferredChecks(ConsPStack.empty(), 0, 0, all, byKey, byCopy);
   }
 
   DeferredChecks withTimingOf(DeferredChecks other) {
-    return new DeferredChecks(waiting, bytes, trails, other.all, other.byKey);
+    return new DeferredChecks(waiting, bytes, trails, other.all, other.byKey, other.byCopy);
   }
 
   DeferredChecks withAll(boolean deferred) {
-    return new DeferredChecks(waiting, bytes, trails, deferred, Map.of());
+    return new DeferredChecks(waiting, bytes, trails, deferred, Map.of(), Map.of());
   }
 
   DeferredChecks with(long keyId, boolean deferred) {
     Map<Long, Boolean> stated = new HashMap<>(byKey);
     stated.put(keyId, deferred);
-    return new DeferredChecks(waiting, bytes, trails, all, stated);
+    Map<Copy, Boolean> others = new HashMap<>(byCopy);
+    others.keySet().removeIf(copy -> copy.keyId() == keyId);
+    return new DeferredChecks(waiting, bytes, trails, all, stated, others);
+  }
+
+  DeferredChecks with(List<Copy> copies, boolean deferred) {
+    Map<Copy, Boolean> stated = new HashMap<>(byCopy);
+    copies.forEach(copy -> stated.put(copy, deferred));
+    return new DeferredChecks(waiting, bytes, trails, all, byKey, stated);
   }
 
   List<KeyChange> oldestFirst() {
@@ -154,7 +189,10 @@ record DeferredChecks(
 
   /** A detached partition's checks wait under its own copy of the key. Its rows have new ids. */
   DeferredChecks following(Item key, long partitionId, Item copy) {
-    DeferredChecks checks = byKey.containsKey(key.id()) ? with(copy.id(), defers(key)) : this;
+    DeferredChecks checks =
+        byKey.containsKey(key.id()) || byCopy.containsKey(new Copy(key.id(), false, partitionId))
+            ? with(copy.id(), defers(key, false, partitionId))
+            : this;
     for (KeyChange change : oldestFirst()) {
       if (change.keyId() == key.id()
           && !change.ofParent()
@@ -162,7 +200,10 @@ record DeferredChecks(
         checks =
             checks.plus(
                 new KeyChange(
-                    copy.id(), false, new KeyReport(change.report().keys(), List.of(0L), null)));
+                    copy.id(),
+                    false,
+                    copy.foreignKey().child().tableId(),
+                    new KeyReport(change.report().keys(), List.of(0L), null)));
       }
     }
     return checks;

@@ -2,9 +2,12 @@ package turntable.proxy.session;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.Editor;
+import turntable.proxy.ddl.KeyCopies;
 import turntable.proxy.ddl.NamedConstraints;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.RerunException;
@@ -109,7 +112,9 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
       Editor editor =
           new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
       for (QualifiedName name : set.names()) {
-        for (Item key : NamedConstraints.deferrable(name, set.deferred(), editor)) {
+        NamedConstraints named = NamedConstraints.deferrable(name, set.deferred(), editor);
+        checks = checks.with(withLower(named.copies(), editor.entries()), set.deferred());
+        for (Item key : named.keys()) {
           checks = checks.with(key.id(), set.deferred());
         }
       }
@@ -117,5 +122,15 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
     transaction.savepoints().setTiming(checks);
     new KeyEnforcer(session, planning, queries).runDeferred(false);
     return Answer.done("SET CONSTRAINTS");
+  }
+
+  /** A copy's timing is also that of the copies for the partitions under its own. */
+  private static List<DeferredChecks.Copy> withLower(List<KeyCopies.Copy> copies, Entries entries) {
+    return copies.stream()
+        .flatMap(copy ->
+            Stream.concat(
+                    Stream.of(copy.partition()), new KeyCopies(entries).below(copy.partition()))
+                .map(each -> new DeferredChecks.Copy(copy.key().id(), copy.ofParent(), each.id())))
+        .toList();
   }
 }

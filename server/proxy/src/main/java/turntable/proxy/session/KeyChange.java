@@ -12,8 +12,9 @@ import turntable.engineapi.Values;
  * What one write did to one side of a foreign key.
  *
  * @param ofParent whether the write was to the table that the key refers to
+ * @param namedId the table or partition that the write named
  */
-record KeyChange(long keyId, boolean ofParent, KeyReport report) {
+record KeyChange(long keyId, boolean ofParent, long namedId, KeyReport report) {
   List<List<@Nullable Object>> rows() {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     Values.decodeRows(report.keys()).forEach(row -> rows.add(Arrays.asList(row)));
@@ -25,6 +26,10 @@ record KeyChange(long keyId, boolean ofParent, KeyReport report) {
     for (List<@Nullable Object> row : rows) {
       all.writeBytes(Values.encode(row));
     }
-    return new KeyChange(keyId, ofParent, report.withKeys(all.toByteArray()));
+    return with(report.withKeys(all.toByteArray()));
+  }
+
+  KeyChange with(KeyReport other) {
+    return new KeyChange(keyId, ofParent, namedId, other);
   }
 }

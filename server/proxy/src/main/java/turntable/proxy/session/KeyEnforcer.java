@@ -27,9 +27,13 @@ import turntable.proxy.session.KeyList.Sql;
 import turntable.proxy.session.Planning.Confirmed;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.TypeMentions;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.schema.Access;
 import turntable.sql.schema.KeyRules.Action;
+import turntable.sql.schema.Partition;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -85,10 +89,32 @@ final class KeyEnforcer {
       KeyReport report = watched.reportOf(i);
       boolean holdsOff = !report.partitions().isEmpty() || report.trailLength() > 0;
       if (report.keys().length > 0 || (holdsOff && sides.get(i).watch().deferred())) {
-        changes.add(new KeyChange(sides.get(i).keyId(), sides.get(i).watch().referenced(), report));
+        changes.add(
+            new KeyChange(
+                sides.get(i).keyId(),
+                sides.get(i).watch().referenced(),
+                namedBy(confirmed),
+                report));
       }
     }
     return result;
+  }
+
+  /** The partition that an update names, or else the write's table. */
+  private static long namedBy(Confirmed write) {
+    long table = requireNonNull(write.plan().statement().target()).id();
+    for (BoundStatement.Use use : write.plan().bound().uses()) {
+      Item item =
+          use.privilege() == Access.Privilege.UPDATE
+              ? write.entries().byId(use.relationId())
+              : null;
+      if (item != null
+          && item.partition() != null
+          && PartitionTree.of(item, write.entries()).table().id() == table) {
+        return item.id();
+      }
+    }
+    return table;
   }
 
   /** Works through the queue. Checks that are deferred are left with the transaction. */
@@ -152,8 +178,8 @@ final class KeyEnforcer {
     List<KeyChange> due = new ArrayList<>();
     for (KeyChange change : before.oldestFirst()) {
       Item key = transaction.entries().byId(change.keyId());
-      if (key != null && !all && before.defers(key)) {
-        transaction.setChecks(transaction.checks().plus(change));
+      if (key != null && !all && before.defersAny(key, change.ofParent())) {
+        checkOrDefer(key, change);
       } else if (key != null) {
         due.add(change);
       }
@@ -167,33 +193,74 @@ final class KeyEnforcer {
   }
 
   private void checkOrDefer(Item key, KeyChange change) {
-    if (transaction.checks().defers(key)) {
-      transaction.setChecks(transaction.checks().plus(change));
+    DeferredChecks checks = transaction.checks();
+    if (!checks.exceptions(key, change.ofParent()).isEmpty()) {
+      checkOrDeferByPartition(key, change);
+    } else if (checks.defers(key)) {
+      transaction.setChecks(checks.plus(change));
     } else {
       check(key, change);
     }
   }
 
+  /** For a key whose copies have timings of their own. */
+  private void checkOrDeferByPartition(Item key, KeyChange change) {
+    DeferredChecks checks = transaction.checks();
+    Entries entries = transaction.entries();
+    Link link = Link.of(key, entries);
+    KeyReport report = change.report();
+    List<Long> waiting =
+        report.partitions().stream()
+            .filter(id -> id == 0 || checks.defers(key, change.ofParent(), id))
+            .toList();
+    KeyChange later = change.with(new KeyReport(report.keys(), waiting, report.trail()));
+    if (change.ofParent()) {
+      KeyHolders holders = new KeyHolders(link, entries);
+      List<List<@Nullable Object>> due = new ArrayList<>();
+      List<List<@Nullable Object>> deferred = new ArrayList<>();
+      for (List<@Nullable Object> row : change.rows()) {
+        (checks.defers(key, true, holders.idOf(row)) ? deferred : due).add(row);
+      }
+      check(key, change.with(due));
+      later = later.with(deferred);
+    } else {
+      // A report does not say in which partitions each key is, so all are checked again later.
+      PartitionTree tree = new PartitionTree(entries, link.child().table());
+      Stream<String> due =
+          tree.partitions().stream()
+              .filter(each -> each.partitioning() == null && !checks.defers(key, false, each.id()))
+              .map(tree::condition);
+      checkChildren(link, change, TypeMentions.closeExpression(Partition.any(due)));
+    }
+    transaction.setChecks(checks.plus(later));
+  }
+
   private void check(Item key, KeyChange change) {
     Link link = Link.of(key, transaction.entries());
-    Keys keys = keys(link, change, change.rows());
     if (change.ofParent()) {
-      keys.batches().forEach(batch -> requireNoChild(link, batch, true));
-      return;
+      oldKeys(link, change, change.rows())
+          .batches()
+          .forEach(batch -> requireNoChild(link, batch, true));
+    } else {
+      checkChildren(link, change, null);
     }
+  }
+
+  /** With {@code only}, a child that does not meet that condition may lack its parent. */
+  private void checkChildren(Link link, KeyChange change, @Nullable String only) {
     Map<Boolean, List<List<@Nullable Object>>> withNull =
-        keys.values().stream().collect(Collectors.partitioningBy(row -> row.contains(null)));
+        change.rows().stream().collect(Collectors.partitioningBy(row -> row.contains(null)));
     if (link.key().rules().full()) {
       for (List<@Nullable Object> row : requireNonNull(withNull.get(true))) {
         Keys one = keys(link, change, List.of(row));
-        if (run(one, queries -> queries.findChildWhere("true")) > 0) {
+        if (run(one, queries -> queries.findChildWhere(only == null ? "true" : only)) > 0) {
           throw fromPartitionOf(one, link).partlyNull(transaction.entries());
         }
       }
     }
     keys(link, change, requireNonNull(withNull.get(false)))
         .batches()
-        .forEach(batch -> requireParents(link, batch));
+        .forEach(batch -> requireParents(link, batch, only));
   }
 
   private static Keys keys(Link link, KeyChange change, List<List<@Nullable Object>> values) {
@@ -203,9 +270,14 @@ final class KeyEnforcer {
   }
 
   /** A key without a parent does no harm once its rows have gone again. */
-  private void requireParents(Link link, Keys keys) {
+  private void requireParents(Link link, Keys keys, @Nullable String only) {
     int count = keys.values().size();
-    if (locksParents(keys) || run(keys, queries -> queries.findChild(false, false)) == 0) {
+    if (locksParents(keys)
+        || run(
+                keys,
+                queries ->
+                    only == null ? queries.findChild(false, false) : queries.findChildWhere(only))
+            == 0) {
       return;
     }
     if (count == 1) {
@@ -217,7 +289,7 @@ final class KeyEnforcer {
     int middle = Math.max(1, count / 2);
     Stream.of(keys.part(0, 1), keys.part(1, middle), keys.part(middle, count))
         .filter(part -> !part.values().isEmpty())
-        .forEach(part -> requireParents(link, part));
+        .forEach(part -> requireParents(link, part, only));
   }
 
   /**
@@ -251,8 +323,7 @@ final class KeyEnforcer {
     if (count == 1) {
       Entries entries = transaction.entries();
       Item holder =
-          new PartitionTree(entries, link.parent().table())
-              .leafFor(link.key().parent().columnIds(), keys.values().getFirst());
+          new KeyHolders(link, entries).of(keys.values().getFirst(), keys.change().rows());
       throw link.stillReferenced(
           shown(link.parent(), keys),
           holder,
@@ -295,10 +366,15 @@ final class KeyEnforcer {
     }
     Link link = Link.of(key, transaction.entries());
     int width = link.parent().columns().size();
-    Keys old = oldKeys(link, change, rows);
+    KeyHolders holders = new KeyHolders(link, transaction.entries());
+    Keys old =
+        oldKeys(
+            link,
+            change.with(rows.stream().map(row -> holders.lost(row, change.namedId())).toList()),
+            rows);
     Action action = deleted ? link.key().rules().onDelete() : link.key().rules().onUpdate();
     switch (action) {
-      case NO_ACTION -> checkOrDefer(key, change.with(old.values()));
+      case NO_ACTION -> checkOrDefer(key, old.change());
       case RESTRICT -> old.batches().forEach(batch -> requireNoChild(link, batch, false));
       case CASCADE -> {
         if (deleted) {

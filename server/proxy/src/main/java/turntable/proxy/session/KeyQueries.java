@@ -51,7 +51,7 @@ record KeyQueries(Link link, KeyList keys) {
             + (lock ? " FOR KEY SHARE OF c" : ""));
   }
 
-  /** A row if any child that meets a condition has the one key, NULLs included. */
+  /** A row if any child that meets a condition has one of the keys. A lone key may have NULLs. */
   Sql findChildWhere(String condition) {
     return keys.sql(
         "SELECT 1 FROM "

@@ -42,7 +42,7 @@ final class KeySides {
           continue;
         }
         List<Integer> columns = end.columnIds().stream().map(ids::indexOf).toList();
-        boolean deferred = transaction.checks().defers(key);
+        boolean deferred = transaction.checks().defersAny(key, referenced);
         if (referenced
             ? ChangedColumns.mayLose(write, table, columns)
             : ChangedColumns.mayGain(write, table, columns)
@@ -70,7 +70,7 @@ final class KeySides {
       return transaction.checks().awaits(key);
     }
     if (write.command() != Program.Command.UPDATE
-        || (key.foreignKey().valid() && !transaction.checks().defers(key))) {
+        || (key.foreignKey().valid() && !transaction.checks().defersAny(key, false))) {
       return false;
     }
     Item child = treeOf(key.foreignKey().child(), entries).table();
