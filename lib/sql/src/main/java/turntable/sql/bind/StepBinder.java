@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -82,9 +84,52 @@ final class StepBinder {
   }
 
   private void add(Source source) {
-    if (!seen.add(source.id())) {
-      return;
+    if (seen.add(source.id())) {
+      addAfterInputs(drawingByTurns(source));
     }
+  }
+
+  /**
+   * See {@link SharedDraws}. Adds the write that this one reads, if that is to compute its rows.
+   */
+  private Source drawingByTurns(Source source) {
+    if (!(source.program() instanceof Program.Write<Plan> insert)
+        || insert.command() != Program.Command.INSERT) {
+      return source;
+    }
+    Plan.SharedScan scan = SharedDraws.onlySource(insert.changes());
+    Source input =
+        common.stream()
+            .filter(each -> scan != null && each.id() == scan.id())
+            .findFirst()
+            .orElse(null);
+    if (input == null
+        || !(input.program() instanceof Program.Write<Plan> write)
+        || !SharedDraws.between(write, new Program.Read<>(insert.changes()))
+        || timesRead(input) > 1) {
+      return source;
+    }
+    Plan returning = requireNonNull(write.returning());
+    List<Column> returned = returning.output();
+    List<Column> keys = returned.subList(visible(write, binding).output().size(), returned.size());
+    Plan rows = SharedDraws.over(insert.changes(), returning, keys);
+    if (rows == null) {
+      return source;
+    }
+    add(new Source(input.id(), write.with(write.target(), rows, false)));
+    Plan passed = new Plan.SharedScan(input.id(), binding.copies(insert.changes().output()));
+    return new Source(
+        source.id(), insert.map(query -> query.equals(insert.changes()) ? passed : query));
+  }
+
+  private int timesRead(Source source) {
+    return Stream.concat(common.stream(), Stream.of(main))
+        .flatMap(reader -> reader.program().queries().stream())
+        .mapToInt(query -> CommonTables.uses(query, source.id()))
+        .sum();
+  }
+
+  private void addAfterInputs(Source source) {
     common.stream().filter(other -> reads(source, other)).forEach(this::add);
     // A query that several parts read is computed once, so that they agree on its rows.
     if (source.id() >= 0
@@ -102,7 +147,12 @@ final class StepBinder {
             : null;
     int touches = target == null ? -1 : touched.getOrDefault(target.id(), -1);
     List<Column> output = visible(program, binding).output();
-    int feeds = source.id() < 0 ? -1 : firstHidden + touched.size() + common.indexOf(source);
+    int feeds =
+        source.id() < 0
+            ? -1
+            : firstHidden
+                + touched.size()
+                + common.stream().map(Source::id).toList().indexOf(source.id());
     parts.add(new WriteSteps.Part(program, feeds, touches, output.size()));
     if (feeds >= 0) {
       tables.redefine(source.id(), WriteSteps.rows(feeds, output, binding));

@@ -77,8 +77,9 @@ public final class CachedPlan {
     boolean readsTable =
         written.relations().stream()
             .anyMatch(relation -> relation.definition() instanceof Definition.Table);
+    // A step goes to an engine even if it reads no table.
     sessionValues =
-        readsTable && !readsSystemView
+        (readsTable || form instanceof StatementText.Step) && !readsSystemView
             ? SessionValues.of(written)
             : new SessionValues(written, List.of());
     BoundStatement bound = sessionValues.asParameters(written.parameters().size());

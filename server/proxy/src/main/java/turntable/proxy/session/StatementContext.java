@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.Planner;
 import turntable.kernel.vector.BatchStream;
@@ -115,7 +116,16 @@ final class StatementContext implements Environment {
 
   /** The given arguments, then the session's values that a plan takes as its last parameters. */
   List<@Nullable Object> withSessionValues(List<@Nullable Object> arguments, SessionValues values) {
-    drawnLater = values.calls().isEmpty() ? List.of() : values.drawnFrom();
+    return withSessionValues(arguments, values, List.of());
+  }
+
+  /** PostgreSQL would also draw from {@code meanwhile} between the statement's rows. */
+  List<@Nullable Object> withSessionValues(
+      List<@Nullable Object> arguments, SessionValues values, List<Relation> meanwhile) {
+    drawnLater =
+        values.calls().isEmpty()
+            ? List.of()
+            : Stream.concat(values.drawnFrom().stream(), meanwhile.stream()).toList();
     List<@Nullable Object> all = new ArrayList<>(arguments);
     all.addAll(Arrays.asList(firstRow(values.row(), arguments)));
     return all;

@@ -18,6 +18,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
@@ -52,6 +53,9 @@ final class StepRunner {
 
   /** The keys are checked once all steps have run, as at the end of any statement. */
   Result run(KeyEnforcer enforcer, List<Boolean> binary) {
+    if (confirmed.plan().steps().stream().anyMatch(step -> step.plan().readsSystemView())) {
+      throw SqlException.unsupported("reading a system view in a write");
+    }
     confirmed.plan().steps().forEach(step -> step.plan().constantErrors().raise(parameters));
     Result answer = null;
     for (CachedPlan.Step step : confirmed.plan().steps()) {
@@ -79,13 +83,25 @@ final class StepRunner {
         plan.sessionValues().calls().isEmpty()
             ? new ArrayList<>(parameters)
             : new StatementContext(session, confirmed.entries())
-                .withSessionValues(parameters, plan.sessionValues());
+                .withSessionValues(parameters, plan.sessionValues(), drawnBetweenRowsOf(plan));
     Invocation invocation = queries.invocation(arguments, binary, null);
     if (!plan.writes()) {
       return queries.dispatch(step, plan.statement(), invocation);
     }
     return enforcer.write(
         step, invocation, KeySides.of(plan, confirmed.entries(), session.transaction()));
+  }
+
+  /** A step has ended before the next begins, so the value that it drew for each row is gone. */
+  private List<Relation> drawnBetweenRowsOf(CachedPlan reader) {
+    return confirmed.plan().steps().stream()
+        .filter(step ->
+            step.step().feeds() >= 0
+                && parameters.get(step.step().feeds()) instanceof List<?> rows
+                && rows.size() > 1
+                && reader.sessionValues().asksForEachRowOf(step.step().feeds()))
+        .flatMap(step -> step.plan().sessionValues().drawnFrom().stream())
+        .toList();
   }
 
   private void charge(Result.Chunk chunk) {
