@@ -67,6 +67,8 @@ public final class EngineProtocol {
       Method.of("engine.statements", Nothing.class, Long.class);
   public static final Method<Nothing, LockWaits> LOCK_WAITS =
       Method.of("engine.lockWaits", Nothing.class, LockWaits.class);
+  public static final Method<Nothing, long[]> LOCKED_TABLES =
+      Method.of("engine.lockedTables", Nothing.class, long[].class);
   public static final Method<HistoryOf, History> HISTORY =
       Method.of("engine.history", HistoryOf.class, History.class);
 

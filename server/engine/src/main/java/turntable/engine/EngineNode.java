@@ -112,6 +112,7 @@ public final class EngineNode implements AutoCloseable {
         EngineProtocol.LOCK_WAITS, _ -> CompletableFuture.completedFuture(writer.lockWaits()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
     Transactions transactions = writer.transactions();
+    transport.serveBlocking(EngineProtocol.LOCKED_TABLES, _ -> transactions.lockedTables());
     transport.serveBriefly(EngineProtocol.HAND_OVER, transactions::handOver);
     transport.serveBlocking(EngineProtocol.FORWARD, silently(transactions::forwarded));
     transport.serveBriefly(EngineProtocol.RELEASE, silently(transactions::release));

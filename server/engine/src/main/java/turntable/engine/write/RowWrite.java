@@ -27,22 +27,7 @@ public final class RowWrite {
   private final List<Long> ids = new ArrayList<>();
   private final Set<Long> done = new HashSet<>();
 
-  /** The lock that stays on a row that an insert has met. */
-  private final LockMode keptOnConflict;
-
-  RowWrite(WriteRun run, LockedRows rows) {
-    this(run, rows, run.strength());
-  }
-
-  /**
-   * Files can stand for the lock of an update, and a stronger one would take memory for each row.
-   */
-  public static RowWrite ofChunk(WriteRun run, LockedRows rows) {
-    return new RowWrite(run, rows, LockMode.FOR_NO_KEY_UPDATE);
-  }
-
-  private RowWrite(WriteRun run, LockedRows rows, LockMode keptOnConflict) {
-    this.keptOnConflict = keptOnConflict;
+  public RowWrite(WriteRun run, LockedRows rows) {
     this.run = run;
     this.layout = run.layout();
     this.rows = rows;
@@ -165,7 +150,7 @@ public final class RowWrite {
       LockMode mode = run.strength() == LockMode.FOR_UPDATE ? LockMode.CHANGE_KEY : LockMode.CHANGE;
       LockedRows.Slot slot = rows.takeRow(layout.primaryKey(hint), hint.id(), mode);
       if (slot != null && key.equals(layout.key(key.constraint(), requireNonNull(slot.row())))) {
-        slot.keep(keptOnConflict);
+        slot.keep(run.strength());
         return slot.row();
       }
       if (!tried.add(hint.stamp())) {

@@ -309,6 +309,15 @@ public final class Transactions {
     }
   }
 
+  /** The tables on which any holds a lock, or waits for one. */
+  public long[] lockedTables() {
+    return open.values().stream()
+        .flatMap(transaction -> transaction.holders().keySet().stream())
+        .mapToLong(TableWriter::tableId)
+        .distinct()
+        .toArray();
+  }
+
   public void dropIdleWriters() {
     writers.dropIdle();
   }

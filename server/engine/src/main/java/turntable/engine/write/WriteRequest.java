@@ -407,7 +407,7 @@ final class WriteRequest {
       }
       if (effect.byKey().size() > MAX_SHORT_ROWS && run.request().commitId() == null) {
         // The transaction may stay open, and only listed keys are charged for their locks.
-        held.trade(held.step(), new StagedRegion(held.writer(), change, base), listed, null);
+        held.trade(held.step(), new StagedRegion(held.writer(), change, base, false), listed, null);
       }
     }
     StagedPart kept = held.keep(part, listed, effect.beyondRows(), sawNewer);

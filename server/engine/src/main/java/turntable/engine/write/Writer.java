@@ -252,9 +252,9 @@ public final class Writer {
                 locking.writer().layout().key(RowKey.PRIMARY, List.copyOf(request.key())),
                 request.mode());
     try {
-      if (!locking.lockTable(!request.nowait())
+      if (!locking.acquireInTurn(null, locking.tableMode(), !request.nowait())
           || !keys.keySet().stream()
-              .allMatch(key -> locking.acquireAdvisory(key, request.mode(), !request.nowait()))) {
+              .allMatch(key -> locking.acquireInTurn(key, request.mode(), !request.nowait()))) {
         locking.releaseStep();
         return new Reply.Again(Reply.Why.WOULD_WAIT);
       }

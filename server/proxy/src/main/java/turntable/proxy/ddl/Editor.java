@@ -51,6 +51,7 @@ public final class Editor {
   private final Set<Long> repartitioned = new LinkedHashSet<>();
 
   private boolean commitsAtOnce;
+  private boolean onlyRenames;
 
   public Editor(Workspace workspace) {
     this.workspace = workspace;
@@ -64,6 +65,11 @@ public final class Editor {
 
   boolean commitsAtOnce() {
     return commitsAtOnce;
+  }
+
+  /** Says that its statement changes no definition but in the names that it has for others. */
+  void noteOnlyRenames() {
+    onlyRenames = true;
   }
 
   public Entries entries() {
@@ -347,10 +353,20 @@ public final class Editor {
   }
 
   Item replace(Item item, Entry.Name name, StoredObject object) {
-    if (item.kind() == Entry.Kind.TABLE) {
+    if (leavesWriters(item, object)) {
+      workspace.lock(item, LockMode.SHARE_UPDATE_EXCLUSIVE, false);
+    } else if (item.kind() == Entry.Kind.TABLE) {
       workspace.lock(item);
     }
     return replaceUnlocked(item, name, object);
+  }
+
+  /** A table's writer knows its types by the names that they had, and its indexes by their text. */
+  private boolean leavesWriters(Item item, StoredObject object) {
+    return onlyRenames
+        && item.kind() == Entry.Kind.TABLE
+        && object instanceof StoredObject.Rel rel
+        && TableChanges.haveSameIndexes(item.table(), (Definition.Table) rel.definition());
   }
 
   /**
@@ -361,7 +377,7 @@ public final class Editor {
     requireLocksUntouched(item, name, object);
     if (item.kind() == Entry.Kind.TABLE && object instanceof StoredObject.Rel rel) {
       LockMode needed = TableChanges.needs(item.table(), (Definition.Table) rel.definition());
-      if (needed != null) {
+      if (needed != null && !leavesWriters(item, object)) {
         workspace.lock(item, needed, false);
       }
       if (rel.partitioning() != null && !TableChanges.isAnnotated(item, name, rel)) {

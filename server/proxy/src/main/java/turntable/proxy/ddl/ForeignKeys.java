@@ -320,7 +320,8 @@ final class ForeignKeys {
                         + "\" of relation \""
                         + table.name()
                         + "\" is not a foreign key constraint"));
-    replace(item, item.foreignKey().with(item.foreignKey().rules().with(retime.timing())));
+    // No plan has the timing in it, so the parent's writers may go on.
+    editor.replace(item, item.foreignKey().with(item.foreignKey().rules().with(retime.timing())));
   }
 
   /** Says whether writes to a table heed the keys from and to it. */
@@ -342,11 +343,6 @@ final class ForeignKeys {
               key.clearedIds(),
               key.valid()));
     }
-  }
-
-  Item replace(Item item, ForeignKey changed) {
-    redefineTables(changed, LockMode.SHARE_ROW_EXCLUSIVE);
-    return editor.replace(item, changed);
   }
 
   void drop(Item item) {

@@ -104,6 +104,11 @@ public final class SchemaChanges {
       case Alter alter -> {
         Alter meant = meaning(alter, editor);
         TableLocks.lockIfView(meant, editor);
+        if (meant.alterations().stream()
+            .allMatch(each ->
+                each instanceof SchemaChange.RenameTo || each instanceof SchemaChange.SetSchema)) {
+          editor.noteOnlyRenames();
+        }
         new Alterations(editor).alter(meant);
         yield "ALTER " + alter.kind();
       }

@@ -57,6 +57,11 @@ final class TableChanges {
         changed.with(unindexed((Table) changed.definition())));
   }
 
+  static boolean haveSameIndexes(Table old, Table changed) {
+    return old.indexes().equals(changed.indexes())
+        && old.withoutKeyNames().uniqueKeys().equals(changed.withoutKeyNames().uniqueKeys());
+  }
+
   static boolean keepsUniqueKeys(Table old, Table changed) {
     return changed.withoutKeyNames().uniqueKeys().containsAll(old.withoutKeyNames().uniqueKeys());
   }

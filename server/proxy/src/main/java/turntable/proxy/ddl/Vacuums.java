@@ -2,9 +2,12 @@ package turntable.proxy.ddl;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
+import turntable.metadata.Rights;
 import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -44,15 +47,19 @@ public final class Vacuums {
         .anyMatch(each -> each.name().equals(option) && Options.flag(each));
   }
 
-  /** PostgreSQL passes over a table that the role does not own. */
-  private static void lock(Item table, Statement.Vacuum vacuum, Editor editor) {
-    if (!editor.rights().actsAs(table.access().owner())) {
+  /**
+   * Gives {@code take} the mode, and whether not to wait. PostgreSQL passes over a table that the
+   * role does not own.
+   */
+  public static void lock(
+      Item table, Statement.Vacuum vacuum, Rights rights, BiConsumer<LockMode, Boolean> take) {
+    if (!rights.actsAs(table.access().owner())) {
       return;
     }
     LockMode mode =
         has("full", vacuum) ? LockMode.ACCESS_EXCLUSIVE : LockMode.SHARE_UPDATE_EXCLUSIVE;
     try {
-      editor.workspace().lock(table, mode, has("skip_locked", vacuum));
+      take.accept(mode, has("skip_locked", vacuum));
     } catch (SqlException error) {
       if (error.state() != SqlState.LOCK_NOT_AVAILABLE || !has("skip_locked", vacuum)) {
         throw error;
@@ -80,8 +87,14 @@ public final class Vacuums {
         continue;
       }
       Item table = editor.relation(named.table());
-      if (table.kind() == Entry.Kind.TABLE) {
-        lock(table, vacuum, editor);
+      if (table.kind() == Entry.Kind.TABLE || table.partition() != null) {
+        Item whole =
+            table.partition() == null ? table : PartitionTree.of(table, editor.entries()).table();
+        lock(
+            table,
+            vacuum,
+            editor.rights(),
+            (mode, nowait) -> editor.workspace().lock(whole, mode, nowait));
         named.columns().forEach(column -> Editor.column(table, column));
       }
     }

@@ -65,6 +65,9 @@ public interface Dispatcher extends Runner {
   /** Who is waiting for a lock on the nodes that answer. */
   List<EngineProtocol.LockWait> lockWaits();
 
+  /** In order, the ids of the tables that have any lock on the nodes that answer. */
+  long[] lockedTables();
+
   /** The table's retained versions, oldest first, without their changes. */
   List<TableLog.Version> history(long tableId);
 

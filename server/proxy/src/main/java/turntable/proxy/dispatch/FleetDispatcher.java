@@ -260,6 +260,16 @@ public final class FleetDispatcher implements Dispatcher {
     return waits.stream().filter(wait -> !notBegun.contains(wait.waiter())).toList();
   }
 
+  @Override
+  public long[] lockedTables() {
+    return Stream.of(Engine.values())
+        .flatMap(engine -> askAll(engine, EngineProtocol.LOCKED_TABLES))
+        .flatMapToLong(Arrays::stream)
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
   private Set<Long> withoutSnapshot(long[] owners) {
     Deadline deadline = Deadline.after(PROXY_WAIT);
     List<CompletableFuture<long[]>> replies =

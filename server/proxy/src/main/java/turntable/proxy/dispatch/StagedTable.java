@@ -247,7 +247,7 @@ final class StagedTable {
         last != null
             && canFold(part)
             && canFold(parts.getLast())
-            && (part.grant() == null) == (parts.getLast().grant() == null);
+            && claimAlike(part.grant(), parts.getLast().grant());
     boolean inFiles =
         part.kind() == StagedPart.Kind.BULK || Math.abs(part.rowDelta()) > MAX_ROWS_IN_LOG;
     // What a fold leaves in memory is sent and read again by the next.
@@ -262,6 +262,11 @@ final class StagedTable {
             weight + (last == null ? 0 : last.weight()),
             joins ? requireNonNull(last).runStart() : parts.size()));
     add(part);
+  }
+
+  /** A folded part has one claim, with one strength. */
+  private static boolean claimAlike(@Nullable Grant one, @Nullable Grant other) {
+    return one == null ? other == null : other != null && one.forUpdate() == other.forUpdate();
   }
 
   /** Not one that empties the table, or locks it in a way that writes do not. */

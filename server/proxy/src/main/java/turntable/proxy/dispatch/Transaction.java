@@ -47,7 +47,7 @@ public interface Transaction extends Runner {
 
   /**
    * Takes a lock that lasts through flips, but that the commit does not check. A failure may end it
-   * unnoticed. For a table it must be ACCESS SHARE, which also lasts through new definitions.
+   * unnoticed, so no change may rely on it. ACCESS SHARE also lasts through new definitions.
    *
    * @param known a read point of the statement, if it has one
    */

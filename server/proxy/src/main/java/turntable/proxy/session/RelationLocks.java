@@ -84,6 +84,14 @@ record RelationLocks(Services services, TransactionState transaction) {
       boolean nowait,
       @Nullable ReadPoint known,
       Cancellation cancellation) {
+    if (nowait
+        && isShared(item, entries)
+        && transaction.hasTaken(item.id(), mode)
+        && !transaction.modesTaken().has(item.id(), mode)) {
+      // A stronger lock stands for it, but only the writer knows whether another is waiting.
+      takeLoosely(item, entries, mode, true, cancellation);
+    }
+    transaction.modesTaken().note(item.id(), mode);
     if (!mode.onlyReads()) {
       return transaction.work().lock(lockable(item, entries), mode, nowait, cancellation);
     }
@@ -97,6 +105,13 @@ record RelationLocks(Services services, TransactionState transaction) {
         .lockLoosely(lockable(item, entries), LockMode.ACCESS_SHARE, nowait, known, cancellation);
     transaction.view().reads().noteLocked(item.id());
     return true;
+  }
+
+  /** For a lock that only makes others wait, and that no change relies on. */
+  void takeLoosely(
+      Item item, Entries entries, LockMode mode, boolean nowait, Cancellation cancellation) {
+    transaction.work().lockLoosely(lockable(item, entries), mode, nowait, null, cancellation);
+    transaction.modesTaken().note(item.id(), mode);
   }
 
   /**
@@ -117,8 +132,9 @@ record RelationLocks(Services services, TransactionState transaction) {
     return took;
   }
 
-  /** In the order in which the statement names them. */
+  /** In the order in which the statement names them. It notes the modes of the others. */
   private Map<Item, LockMode> missing(CachedPlan plan, Entries entries) {
+    transaction.modesTaken().noteTargetOf(plan.statement());
     if (plan.steps().isEmpty() && plan.usesOnlyItsTarget()) {
       return Map.of();
     }
@@ -136,9 +152,13 @@ record RelationLocks(Services services, TransactionState transaction) {
     Map<Item, LockMode> missing = new LinkedHashMap<>();
     for (Names.Lookup lookup : plan.lookups()) {
       Item item = lookup.found();
-      if (item != null && (isShared(item, entries) || isSequenceRead(item, plan, entries))) {
+      if (item != null
+          && (isShared(item, entries) || isSequenceRead(item, plan, entries))
+          && uses(plan.bound(), item.id())) {
         LockMode mode = written.getOrDefault(item.id(), LockMode.ACCESS_SHARE);
-        if (!transaction.hasTaken(item.id(), mode) && uses(plan.bound(), item.id())) {
+        if (transaction.hasTaken(item.id(), mode)) {
+          transaction.modesTaken().note(item.id(), mode);
+        } else {
           missing.put(item, mode);
         }
       }

@@ -25,6 +25,7 @@ final class Savepoints {
       long portals,
       TransactionView.Mark view,
       int definitionLocks,
+      int modesTaken,
       boolean readOnly,
       DeferredChecks checks,
       SessionMemory.Mark memory,
@@ -133,6 +134,7 @@ final class Savepoints {
         portals.mark(),
         transaction.view().mark(),
         transaction.definitionLocks().count(),
+        transaction.modesTaken().count(),
         transaction.modes().readOnly(),
         transaction.checks(),
         memory.mark(),
@@ -150,6 +152,7 @@ final class Savepoints {
     memory.undoTo(savepoint.memory());
     transaction.view().undoTo(savepoint.view());
     transaction.definitionLocks().forgetAfter(savepoint.definitionLocks());
+    transaction.modesTaken().forgetAfter(savepoint.modesTaken());
     settings.restore(savepoint.settings());
     transaction.setChecks(savepoint.checks());
     AdvisoryLocks advisory = transaction.advisoryIfUsed();

@@ -66,7 +66,8 @@ final class SchemaCommands {
     if (!vacuum.analyzeOnly()) {
       transaction.requireAlone("VACUUM");
     }
-    if (!vacuum.analyzeOnly() || !transaction.sharesWork(call.last())) {
+    boolean alone = !vacuum.analyzeOnly() || !transaction.sharesWork(call.last());
+    if (alone) {
       Vacuums.each(vacuum)
           .forEach(one -> {
             untilCurrent(() -> Vacuums.check(one, editor(call, LockMode.SHARE_UPDATE_EXCLUSIVE)));
@@ -74,6 +75,9 @@ final class SchemaCommands {
           });
     } else {
       untilCurrent(() -> Vacuums.check(vacuum, editor(call, LockMode.SHARE_UPDATE_EXCLUSIVE)));
+    }
+    if (vacuum.tables().isEmpty()) {
+      new EveryTable(session, vacuum).lock(alone);
     }
     return Answer.done(vacuum.analyzeOnly() ? "ANALYZE" : "VACUUM");
   }

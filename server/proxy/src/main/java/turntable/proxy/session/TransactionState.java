@@ -31,6 +31,7 @@ final class TransactionState {
   private final Portals portals;
   private final SessionMemory memory;
   private final DefinitionLocks definitionLocks;
+  private final ModesTaken modesTaken = new ModesTaken();
   private final TransactionModes modes;
   private final TransactionView view;
   private final StagedChanges staged;
@@ -311,6 +312,10 @@ final class TransactionState {
     return staged.entries();
   }
 
+  ModesTaken modesTaken() {
+    return modesTaken;
+  }
+
   DefinitionLocks definitionLocks() {
     return definitionLocks;
   }
@@ -412,6 +417,7 @@ final class TransactionState {
     savepoints.forgetTimings();
     view.clear();
     definitionLocks.forgetAfter(0);
+    modesTaken.forgetAfter(0);
     loneStatement = false;
     if (work != null) {
       work.rollback();

@@ -133,7 +133,7 @@ public final class ChunkedWrite {
       while (!rest.hasEnded()) {
         WriteRun chunk = run.against(table);
         LockedRows rows = new LockedRows(chunk, locking);
-        RowWrite next = RowWrite.ofChunk(chunk, rows);
+        RowWrite next = new RowWrite(chunk, rows);
         List<Batch> more =
             rows.unlessFailing(() -> rest.applyTo(next, this::isFirstForItsRow, true));
         finish(rows, next, more, rest.hasEnded());
@@ -196,7 +196,7 @@ public final class ChunkedWrite {
     List<Proposal> proposals =
         run.toProposals(waiting).stream().filter(this::isFirstForItsRow).toList();
     waiting.clear();
-    RowWrite write = RowWrite.ofChunk(chunk, rows);
+    RowWrite write = new RowWrite(chunk, rows);
     finish(rows, write, run.returned(rows.unlessFailing(() -> write.apply(proposals))), last);
   }
 
@@ -249,6 +249,7 @@ public final class ChunkedWrite {
             keys,
             base,
             run.position(),
+            locksForUpdate(),
             key -> Fold.restamped(rows.peek(key), stamp));
     memory.require(Math.max(0, fold.listed().size() - listedBefore), 0);
     StagedPart part =
@@ -264,6 +265,14 @@ public final class ChunkedWrite {
     locks.trade(firstStep, fold.region(), fold.listed(), passesOn ? part : null);
     held = next;
     return fold.change();
+  }
+
+  /** An upsert that sets a key column does, whatever the value. */
+  private boolean locksForUpdate() {
+    Program.OnConflict<PlannedQuery> onConflict = run.program().onConflict();
+    return onConflict != null
+        && onConflict.update() != null
+        && run.program().strength() == Program.Strength.UPDATE;
   }
 
   /** Only another writer's commit can have got past the locks of the earlier chunks. */

@@ -35,6 +35,7 @@ record Fold(
   /**
    * @param lockedRows those of earlier folds
    * @param base a version at which all the keys were locked already
+   * @param forUpdate whether all the rows are locked FOR UPDATE
    * @param unchanged gives a locked row as it is, under a new stamp, or null if that is not known
    */
   static Fold of(
@@ -44,9 +45,10 @@ record Fold(
       Map<RowKey, LockMode> locks,
       Version base,
       long position,
+      boolean forUpdate,
       Function<RowKey, @Nullable Row> unchanged) {
     // Rows are quicker to find before they are in files.
-    StagedRegion written = new StagedRegion(writer, both(lockedRows, changes), base);
+    StagedRegion written = new StagedRegion(writer, both(lockedRows, changes), base, forUpdate);
     Map<RowKey, LockMode> listed = new LinkedHashMap<>();
     locks.forEach((key, mode) -> {
       if (!written.locks(key, mode)) {
@@ -55,12 +57,13 @@ record Fold(
     });
 
     List<Row> leftAlone = new ArrayList<>();
+    LockMode claimed = forUpdate ? LockMode.FOR_UPDATE : LockMode.FOR_NO_KEY_UPDATE;
     if (listed.size() > MAX_UNCHANGED_ROWS) {
       listed
           .entrySet()
           .removeIf(lock -> {
             Row row =
-                lock.getKey().primary() && lock.getValue() == LockMode.FOR_NO_KEY_UPDATE
+                lock.getKey().primary() && lock.getValue() == claimed
                     ? unchanged.apply(lock.getKey())
                     : null;
             return row != null && leftAlone.add(row);
@@ -75,7 +78,10 @@ record Fold(
     }
     Change merged = writer.changes().merge(changes, position);
     return new Fold(
-        merged, locked, new StagedRegion(writer, both(locked, List.of(merged)), base), listed);
+        merged,
+        locked,
+        new StagedRegion(writer, both(locked, List.of(merged)), base, forUpdate),
+        listed);
   }
 
   private static Change both(List<Change> lower, List<Change> upper) {
@@ -109,6 +115,7 @@ record Fold(
         lockedRows.isEmpty()
             ? new byte[0]
             : locking.writer().changes().encode(lockedRows.getFirst()),
+        region.isForUpdate(),
         beyondRows || !listed.isEmpty() || !lockedRows.isEmpty(),
         sawNewer,
         0);

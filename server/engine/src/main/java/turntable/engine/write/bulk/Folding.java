@@ -67,6 +67,7 @@ public record Folding(Services services, Job job, Request.Fold request) {
             locks,
             base,
             base.position(),
+            grants.getLast().forUpdate(),
             key -> Fold.restamped(key.findIn(committed), stamp));
     boolean beyondRows = grants.stream().anyMatch(Grant::beyondRows);
     StagedPart part =

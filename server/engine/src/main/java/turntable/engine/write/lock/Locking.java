@@ -37,8 +37,9 @@ public record Locking(
     return writer.locks().acquire(holder, key, mode, step, patient, waiting);
   }
 
-  public boolean acquireAdvisory(RowKey key, LockMode mode, boolean patient) {
-    return writer.locks().acquireAdvisory(holder, key, mode, step, patient, waiting);
+  /** A null key is the table. See {@link Locks#acquireInTurn}. */
+  public boolean acquireInTurn(@Nullable RowKey key, LockMode mode, boolean patient) {
+    return writer.locks().acquireInTurn(holder, key, mode, step, patient, waiting);
   }
 
   /** Locks a region, and returns the version that has every earlier write to it. */
@@ -86,7 +87,8 @@ public record Locking(
             tenure -> {
               holder.requireRoomFor(encoded);
               return part.with(
-                  new Grant(step, tenure, tableMode, encoded, NO_ROWS, beyondRows, sawNewer, 0));
+                  new Grant(
+                      step, tenure, tableMode, encoded, NO_ROWS, false, beyondRows, sawNewer, 0));
             });
   }
 

@@ -155,18 +155,25 @@ public final class Locks {
   }
 
   /**
-   * Locks a key as PostgreSQL does an advisory lock: in turn, and without {@code patient} not ahead
-   * of any waiter that it conflicts with, even one that waits for this holder.
+   * Locks a key or the table as PostgreSQL does for LOCK and advisory locks: in turn, and without
+   * {@code patient} not ahead of any waiter that it conflicts with, even one that waits for this
+   * holder.
    */
-  boolean acquireAdvisory(
-      Holder holder, RowKey key, LockMode mode, int step, boolean patient, Waiting waiting) {
+  boolean acquireInTurn(
+      Holder holder,
+      @Nullable RowKey key,
+      LockMode mode,
+      int step,
+      boolean patient,
+      Waiting waiting) {
+    awaitPlaces(holder, key, mode, waiting);
     boolean inTurn = mode != LockMode.READ;
     return (patient || !inTurn || !isWantedAgainst(holder, key, mode))
         && acquire(holder, key, mode, step, patient, inTurn, waiting);
   }
 
-  private synchronized boolean isWantedAgainst(Holder holder, RowKey key, LockMode mode) {
-    Lock lock = keys.get(key);
+  private synchronized boolean isWantedAgainst(Holder holder, @Nullable RowKey key, LockMode mode) {
+    Lock lock = key == null ? table : keys.get(key);
     return lock != null && lock.isWantedAgainst(holder, mode);
   }
 

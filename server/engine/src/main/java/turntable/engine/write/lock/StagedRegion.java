@@ -21,6 +21,7 @@ public final class StagedRegion implements WrittenRegion {
   private final Change change;
   private final Snapshot before;
   private final Snapshot after;
+  private final boolean forUpdate;
 
   public StagedRegion(TableWriter writer, StagedPart part) {
     this(
@@ -30,16 +31,23 @@ public final class StagedRegion implements WrittenRegion {
                 .filter(encoded -> encoded.length > 0)
                 .map(writer.changes()::decode)
                 .toList()),
-        new Version(part.baseVersion(), part.basePosition()));
+        new Version(part.baseVersion(), part.basePosition()),
+        requireNonNull(part.grant()).forUpdate());
   }
 
   /** At {@code base}, the keys must have been locked already. */
-  public StagedRegion(TableWriter writer, Change change, Version base) {
+  public StagedRegion(TableWriter writer, Change change, Version base, boolean forUpdate) {
+    this.forUpdate = forUpdate;
     this.changes = writer.changes();
     this.layout = writer.layout();
     this.change = change;
     this.before = changes.at(base);
     this.after = before.with(change);
+  }
+
+  /** Whether it holds its rows FOR UPDATE even where their keys stay. */
+  public boolean isForUpdate() {
+    return forUpdate;
   }
 
   /** The table at the base, with the change on top. */
@@ -76,7 +84,11 @@ public final class StagedRegion implements WrittenRegion {
   }
 
   private LockMode modeOf(@Nullable Row old, @Nullable Row row) {
-    return old != null && row != null && old.id() == row.id() && layout.haveSameKeyColumns(old, row)
+    return !forUpdate
+            && old != null
+            && row != null
+            && old.id() == row.id()
+            && layout.haveSameKeyColumns(old, row)
         ? LockMode.CHANGE
         : LockMode.CHANGE_KEY;
   }
