@@ -24,13 +24,17 @@
 **The search.** 330 random pairs of 37 statements, each in an open transaction, were compared with PostgreSQL in their waits and in what they left. 19 differed. In 16 a key was renamed, which locked like a new
 foreign key and could refuse a new view. Names of keys now make no new schema version. The other three wait in PostgreSQL, and not here, for a change that rewrites the table.
 
+**Also fixed.** `ALTER CONSTRAINT` kept the parent's writers off, to make their plans stale. No plan has a key's timing in it, so it now leaves the parent alone.
+A new name for a schema, a type or a sequence kept writers off each table whose defaults or columns mention it. A writer goes by neither, so that commit now says `SameRows`
+(`cases/renames-beside-writers.txt`). It still waits for other changes to those tables, and for their writers if an index's text changes.
+
 **Open.** These still lock more than PostgreSQL does. No answer is wrong.
 
 | What | Why |
 | --- | --- |
 | A partition is locked with its table | See below |
-| Renaming a unique index waits for other changes to its table, and `ALTER CONSTRAINT` for the parent's writers | The name is in the table's entry, and the parent's writers check the key |
-| A change to a type or a schema's name keeps writers off the tables that use it | A table's definition has its types in full, and its writer checks rows by that |
+| A new name for a unique index, a schema or a type waits for other changes to the tables that mention it | The name is in the table's entry |
+| A change to an enum's labels or a domain's rules keeps writers off the tables that use it | A table's definition has its types in full, and its writer checks rows by that |
 | A write after the transaction's own `CREATE UNIQUE INDEX` waits for all row locks | The writer knows only committed keys, so the transaction must have the table alone |
 | A long write locks a row that has replaced one of its own | Its files already cover that key. Only writing the new row again on top undoes that, and a written row must be locked. |
 

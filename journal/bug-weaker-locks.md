@@ -4,9 +4,10 @@
 
 **Cause.** The first two change nothing here, and a sequence's row is read by a function.
 
-**Fix.** `ANALYZE` and `VACUUM` lock the tables that they name, one at a time outside a transaction block, and `SKIP_LOCKED` works. A transaction that reads a sequence holds off its `DROP` and its renaming.
+**Fix.** `ANALYZE` and `VACUUM` lock their tables, one at a time outside a transaction block, and `SKIP_LOCKED` works. If they name none, they first ask the engines which tables have any lock, and wait only for those.
+In a block, `ANALYZE` has to hold them all. It does so as a reader would, so no later statement has to confirm them. A transaction that reads a sequence holds off its `DROP` and its renaming.
 
-**Cost.** A few round trips for each table or sequence.
+**Cost.** A few round trips for each table or sequence, or one to each engine node.
 
 **Test.** `cases/lock-modes.txt`.
 
@@ -16,10 +17,11 @@
 - It would need five round trips for two, and the table's writer. It could use neither the result cache nor another node when that writer is frozen.
 - It has one snapshot and writes nothing, so it sees what it would have seen just before the locker came. Only the missing wait tells them apart.
 
-A read that must wait can be put in a transaction block. `ANALYZE` or `VACUUM` of all tables locks none, as that would open a writer for each of 40,000 tables to do nothing.
+A read that must wait can be put in a transaction block.
 The open case is in `cases/relation-locks.txt`.
 
-**Open: a holder's `NOWAIT` passes those that wait for it,** where PostgreSQL gives `55P03`. No holder conflicts with the lock that it gets. The writer could test the queue, but the proxy
-does not ask it for a mode that an earlier one covers, so both would have to change. That was not tried. The tester of the fixes found it, and its case is in `cases/lock-modes.txt`.
+**A holder's `NOWAIT` passed those that wait for it,** where PostgreSQL 15 gives `55P03` unless the holder has that very mode. The writer now tests the queue. The proxy did not ask it for a mode
+that a stronger lock covers, so it notes each mode that a statement stands for (`ModesTaken`), and asks about any other. The referee of the interleavings has lost its excuse for this.
+The tester of the fixes found it, and its cases are in `cases/lock-modes.txt`.
 
 Found by: the checker of the promises.

@@ -174,9 +174,14 @@ public final class EngineProtocol {
       List<Holding> holdings,
       List<Place> places) {}
 
-  /** A session's place in a queue. {@code key} is null for the table's own lock. */
+  /** A session's place in a queue. {@code key} is null for the table's own lock, or a claim. */
   public record Place(
-      int session, long transaction, Address caller, byte @Nullable [] key, LockMode mode) {}
+      int session,
+      long transaction,
+      Address caller,
+      byte @Nullable [] key,
+      LockMode mode,
+      long nanosLeft) {}
 
   public record Holding(
       long transaction,

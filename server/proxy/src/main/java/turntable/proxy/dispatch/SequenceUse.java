@@ -103,6 +103,10 @@ public final class SequenceUse {
     }
   }
 
+  public boolean hasUsed(long sequenceId) {
+    return used.contains(sequenceId);
+  }
+
   /** Names a new alteration, which others wait for until it is ended. */
   public SequenceRequest.Holder beginAlteration() {
     long alteration = links.newId();

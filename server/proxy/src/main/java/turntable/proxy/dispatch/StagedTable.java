@@ -147,6 +147,10 @@ final class StagedTable {
     neverFoldPresentParts();
   }
 
+  void relyOnEpoch(long epoch) {
+    oldestEpoch = Math.min(oldestEpoch, epoch);
+  }
+
   void requireTrusted() {
     if (oldestEpoch < target.head().route().trustedSince()) {
       beyondUse = true;
@@ -324,7 +328,7 @@ final class StagedTable {
     }
     sealed = null;
     hadIncrements |= part.kind() == StagedPart.Kind.INCREMENT;
-    oldestEpoch = Math.min(oldestEpoch, part.epoch());
+    relyOnEpoch(part.epoch());
     parts.add(part);
   }
 

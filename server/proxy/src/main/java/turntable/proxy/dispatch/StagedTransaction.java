@@ -377,6 +377,14 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public void relyOnEpoch(long tableId, long epoch) {
+    StagedTable staged = work.table(tableId);
+    if (staged != null) {
+      staged.relyOnEpoch(epoch);
+    }
+  }
+
+  @Override
   public void truncate(Relation table, long definedAt, Cancellation cancellation) {
     lock(new Lockable(table, definedAt), LockMode.ACCESS_EXCLUSIVE, false, cancellation);
     StagedTable staged = work.table(table.id());

@@ -61,6 +61,9 @@ public interface Transaction extends Runner {
   /** Whether it has such a lock on a table or a view, and will not commit without it. */
   boolean holds(long id, LockMode mode);
 
+  /** Makes the commit fail if a table that it holds has been moved by force since this epoch. */
+  void relyOnEpoch(long tableId, long epoch);
+
   /** Locks the table and empties it. */
   void truncate(Relation table, long definedAt, Cancellation cancellation);
 

@@ -28,7 +28,9 @@ final class LockEvents {
 
   private static String name(EngineProtocol.LockWait wait, Entries entries) {
     Item item = entries.byId(wait.tableId());
-    if (wait.whole() || (item != null && item.kind() == Entry.Kind.VIEW)) {
+    if (wait.whole()
+        || (item != null
+            && (item.kind() == Entry.Kind.VIEW || item.kind() == Entry.Kind.SEQUENCE))) {
       return RELATION;
     }
     if (item == null || item.kind() != Entry.Kind.TABLE) {

@@ -279,7 +279,7 @@ final class Planning {
           && plan.agreesWith(point)
           && plan.scope().equals(session.scope())) {
         transaction.view().pin(point);
-        transaction.view().reads().noteReadAt(point.position());
+        transaction.view().reads().noteReadAt(point);
         transaction.view().requireSuitable(plan);
         return new Confirmed(plan, runner, point, entries);
       }

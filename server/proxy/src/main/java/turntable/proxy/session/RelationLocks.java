@@ -43,7 +43,7 @@ record RelationLocks(Services services, TransactionState transaction) {
         && isLasting(item, entries);
   }
 
-  private static boolean isLasting(Item item, Entries entries) {
+  static boolean isLasting(Item item, Entries entries) {
     return item.entry().definedAt() != 0 && !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX);
   }
 
@@ -189,7 +189,7 @@ record RelationLocks(Services services, TransactionState transaction) {
 
   /**
    * Refuses a commit whose reader's lock was lost and taken by another. Otherwise the commit holds
-   * the lock anew, in a way that the catalog checks.
+   * the lock anew, in a way that the catalog checks, along with the epoch of its read.
    */
   void protectReads(Transaction work) {
     RelationsRead reads = transaction.view().reads();
@@ -197,6 +197,7 @@ record RelationLocks(Services services, TransactionState transaction) {
     List<Long> open = reads.ids().stream().filter(id -> !work.holds(id, LockMode.READ)).toList();
     for (int attempt = 1; reads.areIntact(committed); attempt++) {
       if (open.isEmpty()) {
+        reads.epochs().forEach(work::relyOnEpoch);
         return;
       }
       try {

@@ -1,9 +1,11 @@
 package turntable.proxy.session;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 
 /**
@@ -16,11 +18,31 @@ final class RelationsRead {
   /** By id, the position at which it was first read. */
   private final SequencedMap<Long, Long> reads = new LinkedHashMap<>();
 
+  /** By table, the epoch under which it was first read. */
+  private final Map<Long, Long> epochs = new HashMap<>();
+
   /** Up to this position, no commit has held one exclusively since it was read. */
   private long intactThrough;
 
   void noteLocked(long id) {
     reads.put(id, NOT_YET);
+  }
+
+  void noteReadAt(ReadPoint point) {
+    if (!reads.isEmpty()) {
+      noteReadAt(point.position());
+      point
+          .tables()
+          .forEach((id, table) -> {
+            if (has(id)) {
+              epochs.putIfAbsent(id, table.route().epoch());
+            }
+          });
+    }
+  }
+
+  Map<Long, Long> epochs() {
+    return epochs;
   }
 
   /** For a position that was confirmed after the latest locks were granted. */
@@ -48,7 +70,7 @@ final class RelationsRead {
 
   void forgetAfter(int count) {
     while (reads.size() > count) {
-      reads.pollLastEntry();
+      epochs.remove(reads.pollLastEntry().getKey());
     }
   }
 

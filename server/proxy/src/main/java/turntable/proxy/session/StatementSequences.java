@@ -8,6 +8,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.SequenceClient;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -83,11 +84,28 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   @Override
   public SequenceState alter(
       SequenceRef sequence, Definition.Sequence options, @Nullable Long restart) {
+    awaitTurn(sequence);
     return hold(
         sequence,
         (holder, unused) ->
             new SequenceRequest.Alter(
                 holder, options.increment(), options.min(), options.max(), restart, unused));
+  }
+
+  /**
+   * Those who wait for a sequence poll, so alterations queue for a lock first. One who has used it
+   * goes ahead, as the others wait for it.
+   */
+  private void awaitTurn(SequenceRef sequence) {
+    TransactionState transaction = session.transaction();
+    Entries entries = transaction.entries();
+    Item item = entries.byId(sequence.id());
+    if (item != null
+        && RelationLocks.isLasting(item, entries)
+        && !transaction.sequences().hasUsed(item.id())) {
+      new RelationLocks(session.services(), transaction)
+          .takeLoosely(item, entries, LockMode.SHARE_ROW_EXCLUSIVE, false, session.cancellation());
+    }
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
 
 /** Work that is under way when its table flips. */
@@ -164,6 +165,36 @@ class FlipsTest {
   void aForcedFlipRefusesOpenWork() {
     one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
     two.must("ALTER TABLE t SET ENGINE b FORCE");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE t; UPDATE other SET v = 1",
+        "UPDATE other SET v = t.id FROM t WHERE t.id = 1",
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE t; UPDATE other SET v = 1",
+        "DECLARE c CURSOR FOR TABLE t; FETCH c; UPDATE other SET v = 1",
+        "CREATE TABLE copied AS TABLE t"
+      })
+  void aForcedFlipRefusesWhatWasWrittenAfterReadingTheTable(String work) {
+    one.must("BEGIN", work);
+    two.must("ALTER TABLE t SET ENGINE b FORCE");
+    one.must("TABLE t");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT sum(v) FROM other")).isEqualTo("0");
+
+    one.must("BEGIN", work);
+    two.must("ALTER TABLE t SET ENGINE a");
+    one.must("COMMIT");
+  }
+
+  @Test
+  void aForcedFlipRefusesAWriteThatFollowsItButRestsOnAnEarlierRead() {
+    one.must("BEGIN", "TABLE t");
+    two.must("ALTER TABLE t SET ENGINE b FORCE");
+    one.must("UPDATE t SET v = 1");
     assertThat(one.run("COMMIT")).isEqualTo("error 40001");
     assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo("0");
   }

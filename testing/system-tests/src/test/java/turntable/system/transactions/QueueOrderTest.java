@@ -96,6 +96,23 @@ class QueueOrderTest extends TappedCluster {
     assertThat(valueAtTheEnd()).isEqualTo("123");
   }
 
+  @Test
+  void furtherFlipsDoNotKeepItLonger() throws SQLException {
+    two.must("BEGIN", APPEND.formatted(1));
+    awaitWaiters(1, start("proxy-1", APPEND.formatted(3)));
+    Tap.Trap slow = holdAfterFlip();
+    one.must("ALTER TABLE t SET ENGINE b");
+    two.must("COMMIT");
+    slow.awaitSprung();
+    CompletableFuture<String> newcomer = start("proxy-2", APPEND.formatted(2));
+    for (int flips = 0; !newcomer.isDone(); flips++) {
+      two.must("ALTER TABLE t SET ENGINE " + "ab".charAt(flips % 2));
+      two.must("SELECT FROM t WHERE id = 2 FOR UPDATE", "SELECT pg_sleep(0.1)");
+    }
+    slow.open();
+    assertThat(valueAtTheEnd()).isEqualTo("123");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -117,5 +134,40 @@ class QueueOrderTest extends TappedCluster {
     one.must("ALTER TABLE t SET ENGINE b");
     two.must(end);
     assertThat(valueAtTheEnd()).isEqualTo("12345678");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "id > 0, id = 1, false",
+    "id > 0, id = 1, true",
+    "id > 0, id > 0, false",
+    "id > 0, id > 0, true",
+    "id = 1, id > 0, false"
+  })
+  void soDoThoseWhoWaitForALargeWriteOrWithOne(String held, String wanted, boolean flip)
+      throws SQLException {
+    one.must("INSERT INTO t SELECT generate_series(3, 1500), 0");
+    two.must("BEGIN", "UPDATE t SET v = 0 WHERE " + held);
+    for (int place = 1; place <= 6; place++) {
+      String sql = "UPDATE t SET v = v * 10 + " + place + " WHERE " + wanted;
+      awaitWaiters(place, start("proxy-" + (1 + place % 2), sql));
+    }
+    if (flip) {
+      one.must("ALTER TABLE t SET ENGINE b");
+    }
+    two.must("COMMIT");
+    assertThat(valueAtTheEnd()).isEqualTo("123456");
+  }
+
+  @Test
+  void soDoAlterationsOfASequence() throws SQLException {
+    one.must("CREATE SEQUENCE s");
+    two.must("BEGIN", "ALTER SEQUENCE s RESTART");
+    for (int place = 1; place <= 6; place++) {
+      String sql = "ALTER SEQUENCE s RESTART; " + APPEND.formatted(place);
+      awaitWaiters(place, start("proxy-" + (1 + place % 2), sql));
+    }
+    two.must("COMMIT");
+    assertThat(valueAtTheEnd()).isEqualTo("123456");
   }
 }

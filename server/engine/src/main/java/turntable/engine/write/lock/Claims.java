@@ -98,15 +98,28 @@ final class Claims {
    * Without {@code patient}, it returns false if another is in the way.
    */
   boolean claim(Holder holder, Region region, int step, boolean patient, Waiting waiting) {
+    if (patient) {
+      locks.awaitPlaces(holder, null, Places.CLAIM, waiting);
+    }
+    try (Lines.Visit visit =
+        locks.lines().visit(new Places.Place(waiting.session(), holder, null, Places.CLAIM))) {
+      return claim(holder, region, step, patient, waiting, visit);
+    }
+  }
+
+  private boolean claim(
+      Holder holder, Region region, int step, boolean patient, Waiting waiting, Lines.Visit visit) {
     for (Duration patience = FIRST_CLAIM_PATIENCE; ; patience = patience.multipliedBy(2)) {
       Claim claim = new Claim(holder, step, region);
       Claim rival = rivalOrAnnounce(claim);
       for (; rival != null && patient; rival = rivalOrAnnounce(claim)) {
-        locks.awaitEnd(holder, rival.gone, rival.holder, waiting);
+        visit.await(rival.gone, rival.holder, waiting);
       }
       if (rival != null) {
         return false;
       }
+      locks.places().take(waiting.session(), null, Places.CLAIM);
+      visit.moveOn();
       // Claiming a region again replaces the claim. Those who hold keys can then pass, and finish.
       withdraw(each -> each != claim && each.region.equals(region));
       Deadline giveUp = Deadline.after(patience);
@@ -121,7 +134,7 @@ final class Claims {
       if (!patient) {
         return false;
       }
-      locks.awaitEnd(holder, obstacle.gone(), obstacle.holder(), waiting);
+      visit.await(obstacle.gone(), obstacle.holder(), waiting);
     }
   }
 

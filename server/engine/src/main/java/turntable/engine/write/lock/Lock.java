@@ -21,7 +21,7 @@ final class Lock {
   private static final long LEAST_TURN_NANOS = 100_000;
 
   /** About what a flip takes. */
-  private static final long LONG_TURN_NANOS = 5_000_000;
+  static final long LONG_TURN_NANOS = 5_000_000;
 
   /** One holder's lock in one mode. Holds form a list, as thousands may share a table's lock. */
   static final class Hold {

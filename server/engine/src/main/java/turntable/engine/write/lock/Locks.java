@@ -48,6 +48,7 @@ public final class Locks {
   /** Linked, so that going through it is quick again once a large write has left. */
   private final Map<RowKey, Lock> keys = new LinkedHashMap<>();
 
+  private final Lines lines = new Lines(this);
   private final Claims claims = new Claims(this, keys);
   private final Turns turns = new Turns(this, keys);
 
@@ -74,6 +75,10 @@ public final class Locks {
 
   public Places places() {
     return places;
+  }
+
+  Lines lines() {
+    return lines;
   }
 
   Claims claims() {
@@ -187,55 +192,58 @@ public final class Locks {
       Waiting waiting) {
     awaitPlaces(holder, key, mode, waiting);
     long apartThrough = 0;
-    while (true) {
-      long version = claims.version();
-      Claims.Claim claim = key == null ? null : claims.over(key, mode, holder, apartThrough);
-      if (claim == null) {
-        apartThrough = version;
-      }
-      // One who holds keys passes a claim that is still waiting, as it may be waiting for them.
-      if (claim != null && (claim.granted || !holder.holdsKeys)) {
-        if (claim.granted && !patient && !claim.holder.makesWayFor(holder.caller)) {
-          return false;
+    Lock lock;
+    Lock.Waiter waiter;
+    try (Lines.Visit visit = lines.visit(new Places.Place(waiting.session(), holder, key, mode))) {
+      while (true) {
+        long version = claims.version();
+        Claims.Claim claim = key == null ? null : claims.over(key, mode, holder, apartThrough);
+        if (claim == null) {
+          apartThrough = version;
         }
-        awaitEnd(holder, claim.gone, claim.holder, waiting);
-        continue;
-      }
-      Lock lock;
-      Lock.Waiter waiter;
-      synchronized (this) {
-        if (key != null && version != claims.version()) {
+        // One who holds keys passes a claim that is still waiting, as it may be waiting for them.
+        if (claim != null && (claim.granted || !holder.holdsKeys)) {
+          if (claim.granted && !patient && !claim.holder.makesWayFor(holder.caller)) {
+            return false;
+          }
+          visit.await(claim.gone, claim.holder, waiting);
           continue;
         }
-        requireOpen(holder);
-        if (claim != null) {
-          claim.suspects.add(requireNonNull(key));
+        synchronized (this) {
+          if (key != null && version != claims.version()) {
+            continue;
+          }
+          requireOpen(holder);
+          if (claim != null) {
+            claim.suspects.add(requireNonNull(key));
+          }
+          lock = key == null ? table : keys.computeIfAbsent(key, Lock::new);
+          if (lock.obstacle(holder, mode) == null && lock.ahead(holder, mode, inTurn).isEmpty()) {
+            lock.grant(holder, mode, step);
+            places.take(waiting.session(), key, mode);
+            return true;
+          }
+          if (!patient
+              && (lock.queueLength() > 0
+                  || !lock.blockers(holder, mode).stream()
+                      .allMatch(each -> each.makesWayFor(holder.caller)))) {
+            return false;
+          }
+          waiting.requirePatienceFor(lock.expectedWaitNanos(step));
+          waiter = new Lock.Waiter(holder, mode, step, inTurn, new CompletableFuture<>());
+          lock.enqueue(waiter);
+          holder.waits.add(waiter.granted());
+          holder.session = waiting.session();
+          places.take(waiting.session(), key, mode);
+          break;
         }
-        lock = key == null ? table : keys.computeIfAbsent(key, Lock::new);
-        if (lock.obstacle(holder, mode) == null && lock.ahead(holder, mode, inTurn).isEmpty()) {
-          lock.grant(holder, mode, step);
-          places.take(waiting.session(), key);
-          return true;
-        }
-        if (!patient
-            && (lock.queueLength() > 0
-                || !lock.blockers(holder, mode).stream()
-                    .allMatch(each -> each.makesWayFor(holder.caller)))) {
-          return false;
-        }
-        waiting.requirePatienceFor(lock.expectedWaitNanos(step));
-        waiter = new Lock.Waiter(holder, mode, step, inTurn, new CompletableFuture<>());
-        lock.enqueue(waiter);
-        holder.waits.add(waiter.granted());
-        holder.session = waiting.session();
-        places.take(waiting.session(), key);
       }
-      awaitTurn(lock, waiter, waiting);
-      return true;
     }
+    awaitTurn(lock, waiter, waiting);
+    return true;
   }
 
-  private void awaitPlaces(Holder holder, @Nullable RowKey key, LockMode mode, Waiting waiting) {
+  void awaitPlaces(Holder holder, @Nullable RowKey key, LockMode mode, Waiting waiting) {
     while (true) {
       Places.Kept kept = places.ahead(waiting.session(), key, mode);
       if (kept == null) {
@@ -244,7 +252,7 @@ public final class Locks {
       await(
           holder,
           kept.gone(),
-          new Waiting.Blockers(List.of(), List.of(kept.place().holder())),
+          () -> new Waiting.Blockers(List.of(), List.of(kept.place().holder())),
           waiting);
     }
   }
@@ -278,7 +286,10 @@ public final class Locks {
           });
       // After a flip the fence would turn one waiter after another away, and they would race.
       if (hasJustResumed(lock)) {
-        requireCurrent(lock);
+        requireCurrent();
+        synchronized (this) {
+          lock.restartTurn();
+        }
       }
     } finally {
       synchronized (this) {
@@ -296,22 +307,18 @@ public final class Locks {
     return lock.hasJustResumed();
   }
 
-  private void requireCurrent(Lock lock) {
+  void requireCurrent() {
     if (superseded.getAsBoolean()) {
       retireEarly();
       throw AgainException.overtaken();
     }
-    synchronized (this) {
-      lock.restartTurn();
-    }
   }
 
   void awaitEnd(Holder holder, CompletableFuture<Void> end, Holder blocker, Waiting waiting) {
-    await(holder, end, new Waiting.Blockers(List.of(blocker), List.of()), waiting);
+    await(holder, end, () -> new Waiting.Blockers(List.of(blocker), List.of()), waiting);
   }
 
-  private void await(
-      Holder holder, CompletableFuture<Void> end, Waiting.Blockers blockers, Waiting waiting) {
+  void await(Holder holder, CompletableFuture<Void> end, Waiting.Cause cause, Waiting waiting) {
     CompletableFuture<Void> own = end.copy();
     synchronized (this) {
       requireOpen(holder);
@@ -319,7 +326,7 @@ public final class Locks {
       holder.session = waiting.session();
     }
     try {
-      waiting.until(own, () -> blockers);
+      waiting.until(own, cause);
     } finally {
       synchronized (this) {
         holder.stopWaiting(own);
@@ -503,7 +510,7 @@ public final class Locks {
             .filter(lock -> lock.queueLength() > 0)
             .flatMap(Lock::places);
     places.keep(
-        Stream.of(held, queued, places.handOver().stream())
+        Stream.of(held, queued, lines.places(), places.handOver().stream())
             .flatMap(each -> each)
             .filter(place -> place.session() != 0)
             .toList(),

@@ -1,5 +1,7 @@
 package turntable.engine.write.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,15 +20,27 @@ import turntable.net.Deadline;
  * and those behind it, and newcomers, stay out of the queue until it has or its time is up.
  */
 public final class Places {
-  /** {@code key} is null for the table's own lock. */
-  record Place(int session, Holder holder, @Nullable RowKey key, LockMode mode) {
+  /** The mode of a place for a claim. It has no conflict with those of the table. */
+  static final LockMode CLAIM = LockMode.CHANGE_KEY;
+
+  /**
+   * @param key null for the table's own lock, and for a claim
+   * @param until null unless it has been kept before. Further flips do not give it more time.
+   */
+  record Place(
+      int session, Holder holder, @Nullable RowKey key, LockMode mode, @Nullable Deadline until) {
+    Place(int session, Holder holder, @Nullable RowKey key, LockMode mode) {
+      this(session, holder, key, mode, null);
+    }
+
     static Place of(EngineProtocol.Place given, Layout layout) {
       byte[] key = given.key();
       return new Place(
           given.session(),
           new Holder(given.transaction(), given.caller()),
           key == null ? null : LockedKeys.decode(key, layout).keySet().iterator().next(),
-          given.mode());
+          given.mode(),
+          Deadline.after(Duration.ofNanos(given.nanosLeft())));
     }
 
     EngineProtocol.Place toGive() {
@@ -35,11 +49,12 @@ public final class Places {
           holder.transaction,
           holder.caller,
           key == null ? null : LockedKeys.encode(Map.of(key, mode)),
-          mode);
+          mode,
+          requireNonNull(until).remainingNanos());
     }
   }
 
-  record Kept(Place place, Deadline until, CompletableFuture<Void> gone) {}
+  record Kept(Place place, CompletableFuture<Void> gone) {}
 
   private final Map<@Nullable RowKey, List<Kept>> byKey = new HashMap<>(0);
   private volatile boolean any;
@@ -50,11 +65,14 @@ public final class Places {
   }
 
   synchronized void keep(List<Place> places, Duration time) {
-    Deadline until = Deadline.after(time);
     for (Place place : places) {
+      Deadline until = place.until() == null ? Deadline.after(time) : place.until().atMost(time);
       byKey
           .computeIfAbsent(place.key(), _ -> new ArrayList<>())
-          .add(new Kept(place, until, new CompletableFuture<>()));
+          .add(
+              new Kept(
+                  new Place(place.session(), place.holder(), place.key(), place.mode(), until),
+                  new CompletableFuture<>()));
       any = true;
     }
   }
@@ -79,16 +97,20 @@ public final class Places {
   }
 
   /** For a session that now has the lock, or stands in its queue. */
-  void take(int session, @Nullable RowKey key) {
+  void take(int session, @Nullable RowKey key, LockMode mode) {
     if (any) {
       synchronized (this) {
-        remove(key, kept -> kept.place().session() == session);
+        remove(
+            key,
+            kept ->
+                kept.place().session() == session
+                    && (key != null || (kept.place().mode() == CLAIM) == (mode == CLAIM)));
       }
     }
   }
 
   public void expire() {
-    removeIf(kept -> kept.until().passed());
+    removeIf(kept -> requireNonNull(kept.place().until()).passed());
   }
 
   /** Gives up all that are left, in their order. */

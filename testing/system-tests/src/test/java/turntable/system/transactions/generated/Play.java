@@ -278,7 +278,7 @@ final class Play {
     tally.add((flip.force() ? "forced flips" : "flips") + (locked ? " of a locked table" : ""));
     if (flip.force()) {
       interrupt(busy(each -> each.statement().tables().contains(flip.table())));
-      sessions.forEach(session -> session.transaction.forcedOff(flip.table()));
+      sessions.forEach(session -> session.transaction.forcedOff(flip.table(), session.isBusy()));
     }
     settle();
   }

@@ -237,6 +237,9 @@ final class Referee {
     Answer actual = session.actual().join();
     Statement statement = session.statement();
     Transaction transaction = session.transaction;
+    if (statement.startsWith("COMMIT") && !actual.isError() && transaction.mustNotCommit()) {
+      throw wrong(session, "40001, as it read a table that was then moved by force");
+    }
     note("#   " + statement.session() + " gets " + actual);
     tally.add(actual.isError() ? "answers: " + actual.text() : "answers: no error");
     transaction.wrote |= statement.changesRows() && !actual.isError() && actual.hasRows();
@@ -301,9 +304,6 @@ final class Referee {
         && !statement.isPlainRead()
         && (statement.neverWaits() || othersWait(session))) {
       return parted("a lock was lost, and no wait shows who took it");
-    }
-    if (statement.startsWith("LOCK") && statement.neverWaits() && othersWait(session)) {
-      return parted("a holder's NOWAIT went ahead of those that wait for it");
     }
     return wrong(session, expected);
   }

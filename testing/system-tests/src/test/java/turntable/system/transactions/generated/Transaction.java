@@ -40,6 +40,7 @@ final class Transaction {
   private final Set<String> redefinedSinceSnapshot = new HashSet<>();
   private boolean mayHaveLostRead;
   private boolean mayHaveLostLocks;
+  private boolean readBeforeForce;
 
   /** Whether a write of it has returned rows, so that its commit surely changes some. */
   boolean wrote;
@@ -57,9 +58,18 @@ final class Transaction {
     mayHaveLostLocks |= statements.stream().anyMatch(statement -> !statement.tables().isEmpty());
   }
 
-  void forcedOff(String table) {
+  /** A {@code busy} one may not have read the table yet. */
+  void forcedOff(String table, boolean busy) {
+    readBeforeForce |=
+        !busy
+            && statements.stream()
+                .anyMatch(each -> each.isPlainRead() && each.sources().contains(table));
     mayHaveLostLocks |= locks(table);
     mayHaveLostRead |= statements.stream().anyMatch(each -> each.sources().contains(table));
+  }
+
+  boolean mustNotCommit() {
+    return readBeforeForce && wrote && !failed && lastStarting("ROLLBACK TO") < 0;
   }
 
   boolean locks(String table) {
@@ -154,16 +164,23 @@ final class Transaction {
   }
 
   /**
-   * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, and under
-   * REPEATABLE READ where a table's rows and its definition or a key are of different times. A
-   * planned flip is no reason.
+   * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, at a commit
+   * of changes after a table that was read has moved by force, and under REPEATABLE READ where a
+   * table's rows and its definition or a key are of different times. A planned flip is no reason.
    */
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
+        || (mayHaveLostRead && commitsChanges(statement))
         || meetsNewDefinition(statement)
         || (statement.mayAddKey()
             && !Collections.disjoint(lostKeysSinceSnapshot, statement.targets()))
         || (!statement.redefines() && followsOwnChangeOfNewerRows(statement));
+  }
+
+  private boolean commitsChanges(Statement statement) {
+    return (statement.startsWith("COMMIT") || lastStarting("BEGIN") < 0)
+        && statements.stream()
+            .anyMatch(each -> each.changesRows() || each.redefines() || each.startsWith("CREATE"));
   }
 
   private boolean followsOwnChangeOfNewerRows(Statement statement) {

@@ -1,0 +1,16 @@
+# Those who waited for a large write, or for a sequence, lost their order (P53)
+
+**Showed.** Six updates of one row that had queued behind an update of 3,000 rows were applied last first. Six large updates, or six `ALTER SEQUENCE`, went in any order.
+
+**Cause.** A large write holds a claim, which has no queue. Its waiters all woke when it ended, and raced. Those who wait for a sequence poll the catalog.
+
+**Fix.** Those who wait for one claim, or with a claim for one row, stand in a line (`Lines`). Each goes on once the one before it has its lock, is in the key's queue or waits again. Their places pass on at a flip.
+An alteration of a sequence first queues for a lock of its own, unless its transaction has used the sequence and so goes ahead.
+
+**Another bug, found in reading that code.** Each flip gave a kept place a new second. If its session never came back, the row stayed blocked for as long as flips came faster than that. A place now carries the time that it has left.
+
+**Cost.** The first in a line takes a read point, to learn of a flip. `ALTER SEQUENCE` takes two more round trips.
+
+**Test.** `QueueOrderTest`.
+
+Found by: the tester of the promises.

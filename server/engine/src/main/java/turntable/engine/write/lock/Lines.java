@@ -1,0 +1,126 @@
+package turntable.engine.write.lock;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.net.Deadline;
+
+/**
+ * The order of those who wait in no key's queue: for a claim to end, or with a claim of their own.
+ * Once their obstacle has gone, each goes on when the one before it has its lock or waits again.
+ * The monitor of the table's {@link Locks} guards it.
+ */
+final class Lines {
+  /** Those who wait for one obstacle. Requests for different keys need no order. */
+  private static final class Line {
+    private final Map<RowKey, CompletableFuture<Void>> lastForKey = new HashMap<>();
+    private CompletableFuture<Void> lastClaim;
+
+    Line(CompletableFuture<Void> gone) {
+      lastClaim = gone;
+    }
+
+    /** Returns the newcomer's turn. A null key stands for a claim. */
+    CompletableFuture<Void> join(@Nullable RowKey key, CompletableFuture<Void> movedOn) {
+      if (key != null) {
+        CompletableFuture<Void> turn = lastForKey.getOrDefault(key, lastClaim);
+        lastForKey.put(key, CompletableFuture.allOf(turn, movedOn));
+        return turn;
+      }
+      CompletableFuture<Void> turn =
+          lastForKey.isEmpty()
+              ? lastClaim
+              : CompletableFuture.allOf(lastForKey.values().toArray(CompletableFuture[]::new));
+      lastForKey.clear();
+      lastClaim = CompletableFuture.allOf(turn, movedOn);
+      return turn;
+    }
+  }
+
+  /**
+   * One request's waits. It must be closed once that has its lock, is in a queue, or has failed.
+   */
+  final class Visit implements AutoCloseable {
+    private final Places.Place place;
+    private @Nullable CompletableFuture<Void> movedOn;
+
+    private Visit(Places.Place place) {
+      this.place = place;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void await(CompletableFuture<Void> gone, Holder blocker, Waiting waiting) {
+      CompletableFuture<Void> left = movedOn;
+      CompletableFuture<Void> turn;
+      movedOn = new CompletableFuture<>();
+      synchronized (locks) {
+        visits.add(this);
+        byObstacle.keySet().removeIf(CompletableFuture::isDone);
+        turn = byObstacle.computeIfAbsent(gone, Line::new).join(place.key(), movedOn);
+        locks.places().take(place.session(), place.key(), place.mode());
+      }
+      if (left != null) {
+        left.complete(null);
+      }
+      Deadline longWait = Deadline.after(Duration.ofNanos(Lock.LONG_TURN_NANOS));
+      locks.await(
+          place.holder(),
+          turn,
+          () -> new Waiting.Blockers(gone.isDone() ? List.of() : List.of(blocker), List.of()),
+          waiting);
+      // After a flip the fence would turn one after another away, and they would race.
+      if (turn == gone && longWait.passed() && hasOthers()) {
+        locks.requireCurrent();
+      }
+    }
+
+    @Override
+    public void close() {
+      moveOn();
+    }
+
+    /** Lets the next go. It may yet wait again. */
+    void moveOn() {
+      if (movedOn != null) {
+        synchronized (locks) {
+          visits.remove(this);
+          if (visits.isEmpty()) {
+            byObstacle.clear();
+          }
+        }
+        movedOn.complete(null);
+        movedOn = null;
+      }
+    }
+  }
+
+  private final Locks locks;
+  private final Set<Visit> visits = new LinkedHashSet<>();
+  private final IdentityHashMap<CompletableFuture<Void>, Line> byObstacle =
+      new IdentityHashMap<>(0);
+
+  Lines(Locks locks) {
+    this.locks = locks;
+  }
+
+  Visit visit(Places.Place place) {
+    return new Visit(place);
+  }
+
+  private boolean hasOthers() {
+    synchronized (locks) {
+      return visits.size() > 1;
+    }
+  }
+
+  Stream<Places.Place> places() {
+    return visits.stream().map(visit -> visit.place);
+  }
+}
