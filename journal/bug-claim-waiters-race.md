@@ -13,4 +13,9 @@ An alteration of a sequence first queues for a lock of its own, unless its trans
 
 **Test.** `QueueOrderTest`.
 
+**Open.** A long write that waits for one row stands in no queue, so a later write of that row passes it. A `nextval` and an alteration that wait for one sequence poll, and go on in either order.
+
+The long write was made to queue for the row. That kept the order when only one row was in its way. It must let that row go before it waits for a second, or it would deadlock with transfers that take the two in the other order,
+so the order is still lost there. And while it stands in a queue, its claim does not hold new writers back, which is how it gets past busy rows. The try was dropped. The case is in `cases/lock-modes.txt`.
+
 Found by: the tester of the promises.

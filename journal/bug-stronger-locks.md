@@ -38,8 +38,16 @@ A new name for a schema, a type or a sequence kept writers off each table whose 
 | A write after the transaction's own `CREATE UNIQUE INDEX` waits for all row locks | The writer knows only committed keys, so the transaction must have the table alone |
 | A long write locks a row that has replaced one of its own | Its files already cover that key. Only writing the new row again on top undoes that, and a written row must be locked. |
 
-A lock for each partition was designed, and not built. A partitioned table is stored as one, with one writer and one fence. Emptying or dropping a partition is a new definition, which ends the staged rows
-of all partitions, so no writer could go on beside it. Readers of another partition could, but under `REPEATABLE READ` they would then get `40001` where they now make the other side wait.
-A statement that names the parent would have to lock just the partitions that it can reach, and the planner does not prune.
+**Failed tries.** Each was built, and compared with PostgreSQL on both engines. Each traded a wait for an error or a wrong answer.
+
+| Try | What happened |
+| --- | --- |
+| A partition gets a lock of its own, as a view has, and `TRUNCATE` takes that and only `EXCLUSIVE` on the table | A reader of another partition was passed, as it should be, but under `REPEATABLE READ` it then got `40001`. A reader of the parent was passed too, and saw rows vanish. Writers of other partitions still waited. |
+| A new label commits with `SameRows`, as a new name does | An update that was waiting for a row met the label in it, which its plan lacked, and got `22P03`. So did a later write in place of its `23502`, from the writer's old definition. |
+| A write after the transaction's own unique index takes only its usual locks | It stored a duplicate, since the writer checks only committed keys. |
+| A unique index is renamed with no lock on its table | An open `ADD COLUMN` got `40001` at its commit, as the two definitions could not be merged. |
+
+A partitioned table is stored as one, with one writer and one fence. Emptying or dropping a partition is a new definition, which ends the staged rows of all partitions, so no writer can go on beside it.
+A statement that names the parent would have to lock just the partitions that it can reach, and the planner does not prune. For the unique index, the writer's keys, claims and hand-overs would all need the transaction's own definition.
 
 Found by: the checker of the promises.
