@@ -50,6 +50,12 @@ class EarlierReadsTest extends TwoClients {
     other.must("ALTER TABLE t SET ENGINE a FORCE");
   }
 
+  /** For a commit, which the forced flip itself would refuse if it came after the read. */
+  private void beginWithLostLock(String level) {
+    one.must("ROLLBACK", "BEGIN ISOLATION LEVEL " + level, "LOCK t IN ACCESS SHARE MODE");
+    loseLock();
+  }
+
   @ParameterizedTest
   @MethodSource("exclusiveChanges")
   void aChangeThatWouldShowWaits(String change) {
@@ -92,7 +98,8 @@ class EarlierReadsTest extends TwoClients {
         "BEGIN; TRUNCATE t; ROLLBACK"
       })
   void aLostLockCostsNothingIfItsRivalLetsGo(String change) {
-    loseLock();
+    beginWithLostLock("READ COMMITTED");
+    one.must(READ);
     other.must(change);
     assertThat(one.must("INSERT INTO archive TABLE t", "COMMIT", "TABLE archive")).isEqualTo(ROWS);
   }
@@ -109,9 +116,8 @@ class EarlierReadsTest extends TwoClients {
   void whatWasWrittenOnTheStrengthOfALostLockIsNotCommitted(
       String level, String read, String change) {
     other.must("CREATE VIEW w AS TABLE t");
-    one.must(
-        "ROLLBACK", "BEGIN ISOLATION LEVEL " + level, read, "INSERT INTO archive VALUES (1, 1)");
-    loseLock();
+    beginWithLostLock(level);
+    one.must(read, "INSERT INTO archive VALUES (1, 1)");
     other.must("BEGIN", change);
     assertThat(one.run("COMMIT")).isEqualTo(REFUSED);
     assertThat(one.must("SELECT count(*) FROM archive")).isEqualTo("0");
