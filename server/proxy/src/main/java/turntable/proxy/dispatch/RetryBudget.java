@@ -29,8 +29,14 @@ public final class RetryBudget implements AutoCloseable {
   private static final long FIRST_BACKOFF_NANOS = 500_000;
   private static final int MAX_DOUBLINGS = 8;
 
-  /** Less may be a run of waits that were each too brief to tell from computing. */
-  private static final long SURELY_COMPUTED_NANOS = Duration.ofMillis(500).toNanos();
+  /** Less may be a run of waits that were each too brief to tell, or a cold node loading code. */
+  private static final long SURELY_COMPUTED_NANOS = Duration.ofMillis(1_500).toNanos();
+
+  /**
+   * A cold proxy takes seconds over a short statement. So this much of its own time is a wait, and
+   * leaves the doubt whole for the cold nodes and lock holders that the statement meets next.
+   */
+  private static final long COLD_NANOS = Duration.ofSeconds(2).toNanos();
 
   /**
    * A script of any length meets some slow steps even on a calm cluster. So it may wait this much
@@ -50,6 +56,9 @@ public final class RetryBudget implements AutoCloseable {
 
   /** How much more estimated time will earn nothing. */
   private long doubtedNanos = TimeLimits.DOUBTED.toNanos();
+
+  /** The request's time between steps, which is the proxy's own or the client's. */
+  private long gapsNanos;
 
   /** How much of the present step has been found to be no wait. */
   private long creditedNanos;
@@ -120,10 +129,20 @@ public final class RetryBudget implements AutoCloseable {
   }
 
   private void endGap(long now) {
-    putOff(0, now - changedAt);
+    putOff(0, worthOfGap(now));
+    gapsNanos += now - changedAt;
     fallBehind(changedAt - now);
     changedAt = now;
     creditedNanos = 0;
+  }
+
+  private long worthOfGap(long now) {
+    return withoutCold(gapsNanos + now - changedAt) - withoutCold(gapsNanos);
+  }
+
+  /** Gaps that use up the whole doubt by themselves are a slow client's, or long by nature. */
+  private static long withoutCold(long gaps) {
+    return gaps > COLD_NANOS + TimeLimits.DOUBTED.toNanos() ? gaps : Math.max(0, gaps - COLD_NANOS);
   }
 
   public static <T> T waitFor(Function<Deadline, T> step) {
@@ -201,6 +220,7 @@ public final class RetryBudget implements AutoCloseable {
       // In a pipeline of short requests, no single one would get far enough to earn anything.
       if (!behind || now - arrivedAt < PIPELINED_NANOS) {
         doubtedNanos = TimeLimits.DOUBTED.toNanos();
+        gapsNanos = 0;
         pace.reset();
       }
       fallBehind(changedAt - now);
@@ -215,7 +235,7 @@ public final class RetryBudget implements AutoCloseable {
 
   /** The deadline that a step would have if it began now. */
   public Deadline remaining() {
-    long earned = openSteps > 0 ? 0 : System.nanoTime() - changedAt - doubtedNanos;
+    long earned = openSteps > 0 ? 0 : worthOfGap(System.nanoTime()) - doubtedNanos;
     return earned > 0 ? new Deadline(deadline.nanoTime() + earned) : deadline;
   }
 

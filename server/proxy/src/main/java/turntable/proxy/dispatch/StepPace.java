@@ -6,7 +6,8 @@ import java.util.function.LongSupplier;
 /**
  * Tells the time that a request's round trips need from the time that they wait. A request of up to
  * about 150 short statements has room for both in its deadline. A longer script has not, so it
- * earns back what its steps need, at the pace that it had until then.
+ * earns back what its steps need, at the pace that it had until then. Where the nodes are far
+ * apart, any request earns back what the distance adds.
  */
 final class StepPace {
   /** What a step may take on a sound cluster, besides its work. */
@@ -38,7 +39,14 @@ final class StepPace {
   private long allowedNanos;
   private long savedNanos;
   private long scriptStepNanos;
-  private long unearnedNanos;
+  private long neededNanos;
+
+  /** The part of that which the distance explains. */
+  private long distanceNanos;
+
+  /** How much of either has been earned back. */
+  private long takenNanos;
+
   private boolean script;
 
   /** {@code roundTripNanos} is that of the idle network between the nodes. */
@@ -52,7 +60,9 @@ final class StepPace {
     allowedNanos = 0;
     savedNanos = 0;
     scriptStepNanos = 0;
-    unearnedNanos = 0;
+    neededNanos = 0;
+    distanceNanos = 0;
+    takenNanos = 0;
     script = false;
   }
 
@@ -70,29 +80,26 @@ final class StepPace {
   long noteStep(long took, long unexplained) {
     if (took >= LEAST_TRIP_NANOS) {
       steps++;
-      allow(
-          Math.max(
-              Math.max(STEP_NANOS, scriptStepNanos), TRIPS_PER_STEP * roundTripNanos.getAsLong()));
+      // The distance makes no script: a cold node takes its own slowness for distance.
+      allowedNanos += STEP_NANOS;
+      long far = TRIPS_PER_STEP * roundTripNanos.getAsLong();
+      savedNanos += Math.max(Math.max(STEP_NANOS, scriptStepNanos), far);
+      distanceNanos += Math.max(0, Math.min(unexplained, far) - STEP_NANOS);
     }
     long needed = Math.min(unexplained, savedNanos);
     savedNanos = Math.min(savedNanos - needed, MOST_SAVED_NANOS);
-    unearnedNanos += script ? needed : Math.max(needed, Math.min(unexplained, SLOWEST_STEP_NANOS));
+    neededNanos += script ? needed : Math.max(needed, Math.min(unexplained, SLOWEST_STEP_NANOS));
     if (!script && allowedNanos > SCRIPT_NANOS) {
       script = true;
-      scriptStepNanos = LEEWAY * unearnedNanos / Math.max(1, steps);
+      scriptStepNanos = LEEWAY * neededNanos / Math.max(1, steps);
     }
     return unexplained - needed;
   }
 
   /** What has been earned back since the last call. */
   long takeEarned() {
-    long earned = script ? unearnedNanos : 0;
-    unearnedNanos -= earned;
+    long earned = Math.max(0, (script ? neededNanos : distanceNanos) - takenNanos);
+    takenNanos += earned;
     return earned;
-  }
-
-  private void allow(long nanos) {
-    allowedNanos += nanos;
-    savedNanos += nanos;
   }
 }

@@ -35,6 +35,20 @@ class RetryBudgetTest {
   }
 
   @Test
+  void aColdNodesFirstComputingEarnsNothing() {
+    RetryBudget budget = new RetryBudget();
+    Deadline first = budget.deadline();
+    long nanos = Duration.ofMillis(750).toNanos();
+    budget.during(() -> {
+      try (RetryBudget step = RetryBudget.resume()) {
+        Futures.awaitFor(new CompletableFuture<>(), nanos);
+        step.noteAttempt(nanos, nanos, true);
+      }
+    });
+    assertThat(budget.deadline()).isEqualTo(first);
+  }
+
+  @Test
   void workNeverSavesUpMoreThanOneAllowance() {
     RetryBudget budget = new RetryBudget();
     budget.excuse(Duration.ofHours(1).toNanos());

@@ -126,6 +126,7 @@ class ClusterSimulationTest {
             "pipeline of writes: done later",
             "pipeline, slow link: some refused in time",
             "timeout with no catalog: 57014 after 1 s",
+            "slow proxy, then a slow holder: 40001 after 9 s",
             "outages close together: 1",
             "lock through waves: away 55P03, back 55P03, away 55P03, back 55P03, n = 1");
   }

@@ -35,6 +35,7 @@ public final class Waits {
     Scenarios.play(
         arguments, "pipeline, slow link", bed -> pipeline(bed, List.of(INCREMENT), 150, 95));
     Scenarios.play(arguments, "timeout with no catalog", Waits::timeOutWithNoCatalog);
+    Scenarios.play(arguments, "slow proxy, then a slow holder", Waits::followSlowHolder);
     Scenarios.play(arguments, "outages close together", Waits::loseEngineTwice);
     Scenarios.play(arguments, "lock through waves", Waits::lockThroughWaves);
   }
@@ -60,6 +61,19 @@ public final class Waits {
     long start = bed.world().now();
     String outcome = bed.meanwhile(() -> client.run(READ).number()).join();
     return outcome + " after " + (bed.world().now() - start) / 1_000_000_000 + " s";
+  }
+
+  /** The sleep stands for a cold proxy's own work. Neither it nor the holder lasts long. */
+  private static String followSlowHolder(Testbed bed) {
+    Client holder = bed.client(1);
+    Scenarios.createCounter(holder, "t");
+    holder.run("BEGIN; " + INCREMENT);
+    long start = bed.world().now();
+    CompletableFuture<String> outcome =
+        bed.meanwhile(() -> bed.client(2).run("SELECT pg_sleep(3); " + INCREMENT).count());
+    bed.pause(6_000);
+    bed.cluster().members.keySet().forEach(Box::kill);
+    return outcome.join() + " after " + (bed.world().now() - start) / 1_000_000_000 + " s";
   }
 
   /** A write waits for the end of a short outage, although a long one has only just ended. */
