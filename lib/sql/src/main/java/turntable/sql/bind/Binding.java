@@ -247,6 +247,10 @@ final class Binding {
     return new Plan.Project(input, assignments);
   }
 
+  boolean mayReadSession() {
+    return volatility.compareTo(ScalarFunction.Volatility.SESSION) >= 0;
+  }
+
   /** Every call is made here, so that the statement's volatility is known. */
   Expr call(ScalarFunction function, List<Expr> arguments) {
     note(function.volatility());

@@ -40,6 +40,9 @@ final class SelectBinder {
     WindowBinder.define(select.windows(), scope);
     SelectList list = SelectList.bind(select.items(), scope);
     Plan plan = scope.filter(from, select.where());
+    if (select.where() != null && query.locking().isEmpty() && scope.binding().mayReadSession()) {
+      plan = Gate.first(plan);
+    }
     Expr having =
         select.having() == null ? null : scope.in(Clause.HAVING).condition(select.having());
     Ordering ordering = new Ordering(query, select.distinct(), select.distinctOn(), list, scope);
