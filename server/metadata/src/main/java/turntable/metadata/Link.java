@@ -52,8 +52,13 @@ public record Link(Item item, End child, End parent) {
     List<String> from = child.quoted("c.");
     List<String> to = parent.quoted("p.");
     return IntStream.range(0, from.size())
-        .mapToObj(i -> to.get(i) + " = " + from.get(i))
+        .mapToObj(i -> to.get(i) + " = " + from.get(i) + collation(i))
         .collect(Collectors.joining(" AND "));
+  }
+
+  /** Two columns' collations may conflict, though all compare alike. */
+  private String collation(int column) {
+    return child.columns().get(column).effectiveCollation() == null ? "" : " COLLATE \"C\"";
   }
 
   /** The columns that ON DELETE SET NULL or SET DEFAULT sets. */

@@ -246,7 +246,7 @@ final class Coercions {
   /** Checks that rows can be sorted and grouped by this value. */
   static Expr comparable(Binding binding, Expr value, boolean ordering) {
     requireComparable(value.type(), ordering);
-    binding.collations().requireSortable(value);
+    binding.collations().requireSortable(value, ordering);
     return typed(binding, value);
   }
 

@@ -127,10 +127,13 @@ public final class Collations {
     return allDefault() || !isText(before) ? after : with(after, of(before));
   }
 
-  /** For a value that rows are sorted or grouped by. */
-  void requireSortable(Expr value) {
+  /**
+   * For a value that rows are sorted or grouped by. A column without a collation can be grouped, as
+   * the check of a unique index's keys does.
+   */
+  void requireSortable(Expr value, boolean ordering) {
     Derivation collation = of(value);
-    if (collation.equals(Derivation.NONE)) {
+    if (ordering && collation.equals(Derivation.NONE)) {
       throw new SqlException(
               SqlState.INDETERMINATE_COLLATION,
               "could not determine which collation to use for string comparison")
