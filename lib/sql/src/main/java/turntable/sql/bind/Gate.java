@@ -34,7 +34,8 @@ final class Gate {
 
   private static boolean isOne(Expr term) {
     return Exprs.any(
-            term, node -> node instanceof Expr.Call call && call.function().name().equals("set_config"))
+            term,
+            node -> node instanceof Expr.Call call && call.function().name().equals("set_config"))
         && !hasOwnEffect(term)
         && Exprs.freeColumns(term).isEmpty();
   }

@@ -1,12 +1,17 @@
 package turntable.sql.plan;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.function.Functions;
+import turntable.sql.function.PutOffError;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
@@ -17,8 +22,10 @@ import turntable.sql.type.TypeKind;
  * are the same for every row. They become its last parameters, so that either engine can run it.
  *
  * @param calls empty unless that rids the statement of every call that needs the session
+ * @param guarded those that must fail only if a row needs them. Each has a parameter for its error,
+ *     and these come before the values.
  */
-public record SessionValues(BoundStatement statement, List<Expr> calls) {
+public record SessionValues(BoundStatement statement, List<Expr> calls, List<Expr> guarded) {
   private static final Set<String> STEADY =
       Set.of(
           "version",
@@ -37,6 +44,10 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
 
   private static final Set<TypeKind> NAMES =
       Set.of(TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC);
+
+  public SessionValues(BoundStatement statement, List<Expr> calls) {
+    this(statement, calls, GuardedCalls.among(calls, statement.program()));
+  }
 
   public static SessionValues of(BoundStatement statement) {
     List<Expr> calls = sessionCalls(statement);
@@ -59,15 +70,46 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
       return statement;
     }
     Program<Plan> program =
-        statement
-            .program()
-            .map(query ->
-                replace(
-                    query, call -> new Expr.Parameter(first + calls.indexOf(call), call.type())));
+        statement.program().map(query -> replace(query, call -> asParameter(call, first)));
     List<SqlType> parameters =
-        Stream.concat(statement.parameters().stream().limit(first), calls.stream().map(Expr::type))
-            .toList();
-    return statement.with(program, parameters);
+        new ArrayList<>(statement.parameters().stream().limit(first).toList());
+    guarded.forEach(_ -> parameters.add(SqlType.TEXT));
+    calls.forEach(call -> parameters.add(call.type()));
+    return statement.with(program, List.copyOf(parameters));
+  }
+
+  public int parameterCount() {
+    return guarded.size() + calls.size();
+  }
+
+  private Expr asParameter(Expr call, int first) {
+    Expr value = new Expr.Parameter(first + guarded.size() + calls.indexOf(call), call.type());
+    return guarded.contains(call)
+        ? new Expr.Call(
+            Functions.scalar("pg_unless_failed", List.of(call.type(), SqlType.TEXT)),
+            List.of(value, new Expr.Parameter(first + guarded.indexOf(call), SqlType.TEXT)))
+        : value;
+  }
+
+  /** The values of those parameters. {@code run} gives the one row of a plan. */
+  public List<@Nullable Object> compute(Function<Plan, @Nullable Object[]> run) {
+    if (guarded.isEmpty()) {
+      return Arrays.asList(run.apply(row(calls)));
+    }
+    @Nullable Object[] values = new Object[parameterCount()];
+    for (int i = 0; i < calls.size(); i++) {
+      Expr call = calls.get(i);
+      try {
+        values[guarded.size() + i] = run.apply(row(List.of(call)))[0];
+      } catch (SqlException error) {
+        String putOff = PutOffError.textOf(error);
+        if (putOff == null || !guarded.contains(call)) {
+          throw error;
+        }
+        values[guarded.indexOf(call)] = putOff;
+      }
+    }
+    return Arrays.asList(values);
   }
 
   /** The sequences that the statement draws from. */
@@ -112,7 +154,7 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
   }
 
   /** One row with the calls' values, computed from the statement's own parameters. */
-  public Plan row() {
+  private static Plan row(List<Expr> calls) {
     return new Plan.Values(
         List.of(calls),
         IntStream.range(0, calls.size())

@@ -57,7 +57,7 @@ public record StandInA(Resources resources) implements QueryEngine {
 
   private static BoundStatement bind(StatementText.Postgres text) {
     SessionValues session = SessionValues.of(bindAsWritten(text));
-    return session.asParameters(text.parameters().size() - session.calls().size());
+    return session.asParameters(text.parameters().size() - session.parameterCount());
   }
 
   private static BoundStatement bindAsWritten(StatementText.Postgres text) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +126,7 @@ final class StatementContext implements Environment {
             ? List.of()
             : Stream.concat(values.drawnFrom().stream(), meanwhile.stream()).toList();
     List<@Nullable Object> all = new ArrayList<>(arguments);
-    all.addAll(Arrays.asList(firstRow(values.row(), arguments)));
+    all.addAll(values.compute(row -> firstRow(row, arguments)));
     return all;
   }
 
