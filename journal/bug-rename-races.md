@@ -11,7 +11,7 @@ The later commit gets `40001`, where PostgreSQL commits both; a statement on its
 
 **What was stranded before** is mended by a proxy that starts (`StrandedNames`). Views, partitions and types have ids, so they are exact. A default has only a name: one that
 means nothing gets the table's own sequence of that name, or, if its schema has gone, the only such sequence. One whose sequence was itself renamed gives `42P01` until it is set again, and one
-whose name has been given to another sequence cannot be told from one that means it. Test: `StoredTextsTest`.
+whose name has been given to another sequence cannot be told from one that means it. Neither can be mended: the default has the old name alone, the sequence the new one alone, and the catalog keeps no earlier names. A guess could draw ids from the wrong sequence. The release gave the same `42P01`. Test: `StoredTextsTest`.
 
 **An independent try** held: 20 races in both orders stranded nothing.
 
@@ -24,6 +24,9 @@ trade names beside it. The cost is one more look at the newest definitions befor
 
 **A try that failed.** `LateDependents` at first also passed on a type's new name. A tester showed that the renamer's own statements had by then read the other's new default by the old name, which
 could be another type's, and stored a wrong value; and that partitions' indexes kept the old name. That is undone. Tests: two in `RenameRacesTest`.
+
+**Other errors in place of `40001`.** A transaction that had renamed a label and added it again got `55P04` for another's new default, at the commit or in a statement, and `22P02` or another type's value was
+as possible. Such a transaction can never commit, so it is now refused as soon as it hears of the other's (`LateDependents.areStranded`). Test: `RenameRacesTest`, which also retries.
 
 **Open.** `rename-beside-definition`: three forms keep the `40001`, which a retry cures, because carrying the change over would store what is wrong. A domain that gains a check has not seen the other's rows, and PostgreSQL
 commits them although they break it. A transaction that has renamed a type, its schema or a label, or changed a domain, may have written to the other's new table under that table's older copy. And a default has no ids, so if

@@ -54,6 +54,18 @@ public final class ViewNeeds {
         .toList();
   }
 
+  /** Whether a stored view is from before needs were recorded. */
+  public static boolean areMissing(List<Definition.Dependency> listed) {
+    return listed.isEmpty() || listed.stream().anyMatch(read -> read.needs() == null);
+  }
+
+  /** Whether a system view has gained a column since then, which such a view does not see. */
+  public static boolean isNewer(String schema, String systemView, String column) {
+    return schema.equals("turntable")
+        && systemView.equals("routes")
+        && column.equals("merge_increments");
+  }
+
   private Set<Integer> columnsOf(long relationId) {
     return named.computeIfAbsent(relationId, _ -> new TreeSet<>());
   }

@@ -50,6 +50,20 @@ public final class LateDependents {
     return renewed;
   }
 
+  /**
+   * Whether another has made something of a type in a form that the transaction has done away with.
+   * It can then never commit, and its statements would misread that one's texts.
+   */
+  public static boolean areStranded(List<EntryChange> staged, Entries committed, Entries own) {
+    return staged.stream()
+        .anyMatch(change ->
+            change instanceof EntryChange.RequireNoChildren(long id)
+                && own.byId(id) instanceof Item type
+                && type.kind() == Entry.Kind.TYPE
+                && Claims.committedOn(type, own).findAny().isPresent()
+                && !hasOnlyGrown(type, staged, committed));
+  }
+
   /** The entries that it has replaced, whose claims have all come after it last did so. */
   private List<Item> claimedSince() {
     Set<Long> settled = new LinkedHashSet<>();
@@ -99,10 +113,10 @@ public final class LateDependents {
    * Whether it is an enum that has at no time had another name, or other labels but new ones. Its
    * own statements may have used a late user, whose texts and copies know only the committed form.
    */
-  private boolean hasOnlyGrown(Item type) {
+  private static boolean hasOnlyGrown(Item type, List<EntryChange> staged, Entries committed) {
     return committed.byId(type.id()) instanceof Item was
         && was.type().named() instanceof NamedType.Enumeration old
-        && stagedEntries()
+        && entriesIn(staged)
             .filter(entry -> entry.id() == type.id())
             .allMatch(entry ->
                 StoredObject.fromBytes(entry.definition()) instanceof StoredObject.Rel rel
@@ -112,7 +126,7 @@ public final class LateDependents {
                     && TypeChanges.keepsLabels(old, now));
   }
 
-  private Stream<Entry> stagedEntries() {
+  private static Stream<Entry> entriesIn(List<EntryChange> staged) {
     return staged.stream().flatMap(change -> Stream.ofNullable(Rebase.entryOf(change)));
   }
 
@@ -129,7 +143,7 @@ public final class LateDependents {
     if (changes == null
         || !claimed.stream()
             .filter(item -> item.kind() == Entry.Kind.TYPE)
-            .allMatch(this::hasOnlyGrown)
+            .allMatch(type -> hasOnlyGrown(type, staged, committed))
         || !users.stream().allMatch(user -> user.equals(committed.byId(user.id())))) {
       return false;
     }
@@ -162,7 +176,7 @@ public final class LateDependents {
     // A default has no id, so its own statements may have taken one object for another.
     boolean reused =
         entries.schema(oldName) != null
-            || stagedEntries()
+            || entriesIn(staged)
                 .anyMatch(entry ->
                     entry.id() != schema.id() && entry.name().equals(entries.schemaEntry(oldName)));
     for (Item item : late) {

@@ -133,7 +133,10 @@ final class SchemaCommands {
     }
     if (transaction.changesSchema()) {
       followLateDependents();
-      editAtCommit(editor -> new Enums(editor).releaseNewLabels());
+      editAtCommit(editor -> {
+        transaction.view().soundEntries();
+        new Enums(editor).releaseNewLabels();
+      });
     }
     List<Long> indexed = transaction.staged().newlyIndexed();
     transaction.commit();

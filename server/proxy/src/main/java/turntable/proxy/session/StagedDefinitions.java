@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
+import turntable.proxy.ddl.LateDependents;
 import turntable.proxy.ddl.Rebase;
 import turntable.proxy.ddl.RoleUse;
 import turntable.sql.schema.StoredObject;
@@ -71,7 +72,9 @@ final class StagedDefinitions {
       restage(new Rebase(changes, stagedOn, committed)::of);
       stagedOn = committed;
       overlay = committed.with(changes, overlay);
-      overtaken = changes.stream().anyMatch(change -> Rebase.isHopeless(change, committed));
+      overtaken =
+          changes.stream().anyMatch(change -> Rebase.isHopeless(change, committed))
+              || LateDependents.areStranded(changes, committed, overlay);
     }
     return overlay;
   }

@@ -2,6 +2,7 @@ package turntable.proxy.system;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,8 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
+import turntable.metadata.Entries;
+import turntable.metadata.PartitionTree;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.RetryBudget;
@@ -29,6 +32,8 @@ import turntable.sql.type.Texts;
 record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   private record Routed(RelationInfo table, TableHead head) {}
+
+  private record Estimate(RelationInfo table, long rows) {}
 
   private record Blocked(RelationInfo table, EngineProtocol.LockWait blocked) {}
 
@@ -96,15 +101,46 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   /** Of PostgreSQL's statistics, only the estimate of rows exists here. */
   Contents<?> tableStatistics() {
-    return new Contents<>(
-            Contents.PER_RELATION,
-            seek -> {
-              List<RelationInfo> tables = storedTables(seek);
-              return routed(tables, headsOf(tables, seek));
-            })
-        .named("schemaname", "relname", Routed::table)
+    return new Contents<>(Contents.PER_RELATION, this::estimates)
+        .named("schemaname", "relname", Estimate::table)
         .key("relid", Seek.Key.ID, r -> r.table().id())
-        .with("n_live_tup", r -> r.head().rows());
+        .with("n_live_tup", Estimate::rows);
+  }
+
+  /**
+   * Rows are counted for the whole of a partitioned table, so each partition gets an equal share.
+   */
+  private Stream<Estimate> estimates(Seek seek) {
+    Entries entries = seek.directory().entries();
+    Map<Long, List<RelationInfo>> byStored =
+        seek.relations()
+            .filter(each -> each.item() != null && (each.kind() == 'r' || each.isStoredTable()))
+            .filter(seek.directory()::isDisclosed)
+            .collect(
+                Collectors.groupingBy(
+                    each -> PartitionTree.of(requireNonNull(each.item()), entries).table().id(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    ReadPoint point = headsOf(byStored.keySet().stream(), seek);
+    return byStored.entrySet().stream()
+        .flatMap(stored -> {
+          TableHead head = point.tables().get(stored.getKey());
+          if (head == null) {
+            return Stream.empty();
+          }
+          long leaves =
+              entries
+                  .dependents(head.id())
+                  .filter(each -> each.partition() != null && each.partitioning() == null)
+                  .count();
+          return stored.getValue().stream()
+              .map(each ->
+                  new Estimate(
+                      each,
+                      each.isStoredTable()
+                          ? head.rows()
+                          : Math.ceilDiv(head.rows(), Math.max(1, leaves))));
+        });
   }
 
   /** Lists again for as long as a table has left its name to another since it was listed. */
@@ -112,7 +148,7 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
     try (RetryBudget budget = RetryBudget.resume()) {
       for (Seek seek = first; !budget.deadline().passed(); ) {
         List<RelationInfo> tables = storedTables(seek);
-        ReadPoint point = headsOf(tables, seek);
+        ReadPoint point = headsOf(tables.stream().map(RelationInfo::id), seek);
         List<RelationInfo> gone =
             tables.stream().filter(table -> point.tables().get(table.id()) == null).toList();
         seek = gone.isEmpty() ? seek : seek.at(point);
@@ -132,11 +168,10 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
         .toList();
   }
 
-  private ReadPoint headsOf(List<RelationInfo> tables, Seek seek) {
+  private ReadPoint headsOf(Stream<Long> tableIds, Seek seek) {
+    long[] ids = tableIds.mapToLong(id -> id).toArray();
     return await(deadline ->
-        seek.isNarrow()
-            ? catalog.readPoint(tables.stream().mapToLong(RelationInfo::id).toArray(), deadline)
-            : catalog.allTables(deadline));
+        seek.isNarrow() ? catalog.readPoint(ids, deadline) : catalog.allTables(deadline));
   }
 
   private static Stream<Routed> routed(List<RelationInfo> tables, ReadPoint point) {

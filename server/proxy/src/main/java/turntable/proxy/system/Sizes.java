@@ -28,7 +28,8 @@ record Sizes(Directory directory, Catalog catalog) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid fork name");
     }
     return relation.isStoredTable() && fork.equals("main")
-        ? sum(ClusterViews.await(deadline -> catalog.readPoint(new long[] {oid}, deadline)))
+        ? sum(
+            ClusterViews.await(deadline -> catalog.readPoint(new long[] {relation.id()}, deadline)))
         : 0;
   }
 

@@ -3,12 +3,14 @@ package turntable.proxy.system;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.TypeMentions;
+import turntable.sql.bind.ViewNeeds;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.RelationLiterals;
@@ -64,12 +66,18 @@ record ViewText(Definition.View view, Directory directory) {
       throw MissingRelations.error(name);
     }
     return new Definitions.Source(
-        directory.shortestName(now),
-        now.name(),
-        now.columns(),
-        read.columns().isEmpty()
-            ? now.columns().stream().collect(Collectors.toMap(TableColumn::id, TableColumn::name))
-            : read.columns());
+        directory.shortestName(now), now.name(), now.columns(), writtenNames(read, now));
+  }
+
+  /** By id, the columns that the view's text knows. None are recorded for a system view. */
+  private Map<Integer, String> writtenNames(Dependency read, RelationInfo now) {
+    boolean older = ViewNeeds.areMissing(view.dependencies());
+    return read.columns().isEmpty()
+        ? now.columns().stream()
+            .filter(
+                column -> !(older && ViewNeeds.isNewer(read.schema(), read.name(), column.name())))
+            .collect(Collectors.toMap(TableColumn::id, TableColumn::name))
+        : read.columns();
   }
 
   private String query(String viewName) {
@@ -109,20 +117,18 @@ record ViewText(Definition.View view, Directory directory) {
       return null;
     }
     String alias = table.alias() == null ? " " + Identifiers.quote(read.name()) : "";
+    Map<Integer, String> written = writtenNames(read, now);
     List<TableColumn> known =
-        now.columns().stream().filter(column -> read.columns().containsKey(column.id())).toList();
+        now.columns().stream().filter(column -> written.containsKey(column.id())).toList();
     boolean gained =
-        !read.columns().isEmpty()
-            && known.size() < now.columns().size()
-            && TAKES_ALL_COLUMNS.matcher(view.query()).find();
+        known.size() < now.columns().size() && TAKES_ALL_COLUMNS.matcher(view.query()).find();
     if (gained
-        || known.stream()
-            .anyMatch(column -> !column.name().equals(read.columns().get(column.id())))) {
+        || known.stream().anyMatch(column -> !column.name().equals(written.get(column.id())))) {
       return known.stream()
               .map(column ->
                   Identifiers.quote(column.name())
                       + " AS "
-                      + Identifiers.quote(requireNonNull(read.columns().get(column.id()))))
+                      + Identifiers.quote(requireNonNull(written.get(column.id()))))
               .collect(
                   Collectors.joining(
                       ", ", "(SELECT ", " FROM " + directory.shortestName(now) + ")"))

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.transactions.Client;
@@ -122,7 +121,6 @@ class StoredTextsTest {
   }
 
   @Test
-  @ExpectedToFail("older-star-in-dump")
   void anOlderViewsTextHasItsColumns() {
     client.must("CREATE VIEW again AS " + client.must("SELECT pg_get_viewdef('routed')"));
     assertThat(

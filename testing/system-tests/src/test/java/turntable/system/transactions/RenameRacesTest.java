@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A definition that is made beside a rename never keeps the old name. */
 class RenameRacesTest extends TwoClients {
@@ -104,9 +105,26 @@ class RenameRacesTest extends TwoClients {
         "BEGIN",
         sql("ALTER DOMAIN @.d RENAME TO old; CREATE DOMAIN @.d AS numeric(10, 0)"));
     other.must(sql("CREATE TABLE n (x numeric DEFAULT 1.55::@.d)"));
-    one.must("INSERT INTO n DEFAULT VALUES");
-    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(one.run("INSERT INTO n DEFAULT VALUES")).isEqualTo("error 40001");
+    one.must("COMMIT");
     assertThat(other.must("SELECT count(*) FROM n")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COMMIT",
+        "INSERT INTO n DEFAULT VALUES",
+        "ALTER TYPE @.e ADD VALUE 'c'",
+        "TABLE v"
+      })
+  void aLabelThatIsRenamedAndAddedAgainIsRefusedUntilARetry(String next) {
+    String change = sql("ALTER TYPE @.e RENAME VALUE 'a' TO 'b'; ALTER TYPE @.e ADD VALUE 'a'");
+    one.must(sql("CREATE TYPE @.e AS ENUM ('a')"), "BEGIN", change);
+    other.must(sql("CREATE TABLE n (k @.e DEFAULT 'a'); CREATE VIEW v AS SELECT 'a'::@.e"));
+    assertThat(one.run(sql(next))).isEqualTo("error 40001");
+    one.must("ROLLBACK", "BEGIN", change, sql(next), "COMMIT");
+    assertThat(other.must("INSERT INTO n DEFAULT VALUES RETURNING k")).isEqualTo("b");
   }
 
   @Test
