@@ -11,10 +11,6 @@ A partition's rows are checked as it joins, and no statement waits for the build
 
 **Test.** `cases/partition-indexes.txt`. `RandomSchemasTest` now makes and attaches such indexes.
 
-**Open.** `only-primary-key`: a primary key still holds for all partitions at once, since the table's files are sorted by it.
-
-**The attempt.** The key was kept as a partial unique one until the last partition had joined, and the table rewritten then. The open case passed. But `pg_dump` puts a materialized view that groups by the key
-between the table's key and its partitions', and its restore, which works today, failed with `42803`. It was not kept. The binder would also have to take such a key for primary, as would
-`DROP NOT NULL` and the test for a second one.
+[Primary keys](bug-only-primary-key.md), and [indexes that are not attached](bug-unattached-index.md), came later.
 
 Found by: a developer.

@@ -26,6 +26,10 @@ import turntable.sql.type.SqlType;
  */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class Item {
+  /** Starts a stand-in's name, which is so longer than any that a statement can give. */
+  public static final String STAND_IN =
+      "the index that stands for those which only partitions of the table have, ";
+
   private final Entry entry;
   private final UnaryOperator<List<Definition.TableColumn>> share;
   private final @Nullable StoredObject kept;
@@ -131,6 +135,11 @@ public final class Item {
 
   public Partition.@Nullable Key partitioning() {
     return decoded() instanceof Rel rel ? rel.partitioning() : null;
+  }
+
+  /** Whether it is an index that a table has only to enforce those of its partitions. */
+  public boolean isStandIn() {
+    return kind() == Entry.Kind.INDEX && name().startsWith(STAND_IN);
   }
 
   public boolean isUnlogged() {

@@ -181,6 +181,10 @@ public record PartitionTree(Entries entries, Item table) {
     return entries.dependents(member.id()).filter(item -> item.kind() == Entry.Kind.INDEX).toList();
   }
 
+  public List<Item> statedIndexes(Item member) {
+    return indexes(member).stream().filter(index -> !index.isStandIn()).toList();
+  }
+
   /** The index of a member that this one is attached under, or that is attached under this one. */
   public Optional<Item> twin(Item index, Item member) {
     return lineage(index)
@@ -205,11 +209,15 @@ public record PartitionTree(Entries entries, Item table) {
     Item own = requireNonNull(entries.byId(stored(index).tableId()));
     return own.partition() == null
         ? Optional.empty()
-        : alike(index, parent(own))
+        : ofSameKind(index, parent(own))
             // One that was made later with ONLY has attached nothing by itself.
             .filter(above -> above.id() < index.id() || stored(above).standing() == null)
-            .skip(alike(index, own).filter(each -> each.id() < index.id()).count())
+            .skip(ofSameKind(index, own).filter(each -> each.id() < index.id()).count())
             .findFirst();
+  }
+
+  private Stream<Item> ofSameKind(Item index, Item member) {
+    return alike(index, member).filter(each -> stored(each).kind() == stored(index).kind());
   }
 
   private static StoredObject.Index stored(Item index) {

@@ -114,10 +114,16 @@ final class ConflictBinder {
       Optional<Definition.Key> named =
           target
               .namedKeys()
-              .filter(key -> key.name().equals(name) && key.computed() == null)
+              .filter(
+                  key -> key.name().equals(name) && (key.computed() == null || key.reach() != null))
               .findFirst();
       if (named.isPresent()) {
-        List<Integer> arbiter = new ArrayList<>(named.get().columnIds());
+        List<Integer> columns = named.get().columnIds();
+        List<Integer> arbiter = new ArrayList<>();
+        if (named.get().reach() == null
+            && keys.anyMatch(key -> key.computed() == null && key.columnIds().equals(columns))) {
+          arbiter.addAll(columns);
+        }
         for (int place = 0; place < table.uniqueKeys().size(); place++) {
           Definition.Key key = table.uniqueKeys().get(place);
           Definition.Index own = key.reach() == null ? null : target.indexOf(key);
@@ -125,7 +131,7 @@ final class ConflictBinder {
             arbiter.add(~place);
           }
         }
-        return arbiter;
+        return requireAny(arbiter);
       }
       throw table.checks().stream().anyMatch(check -> check.name().equals(name))
           ? new SqlException(
@@ -157,6 +163,10 @@ final class ConflictBinder {
         .findFirst()
         .ifPresent(key -> arbiter.addAll(key.columnIds()));
     arbiter.addAll(computedArbiters(clause, ids, target));
+    return requireAny(arbiter);
+  }
+
+  private static List<Integer> requireAny(List<Integer> arbiter) {
     if (arbiter.isEmpty()) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,

@@ -150,8 +150,10 @@ final class FromBinder {
                     relation,
                     table.alias(),
                     binding.shownAs(relation, system.columns(), Field.of(columns)).stream()
-                        .filter(
-                            field -> !binding.slots().inOlderView() || !isNewer(relation, field))
+                        .filter(field ->
+                            !binding.slots().inOlderView()
+                                || !ViewNeeds.isNewer(
+                                    relation.schema(), relation.name(), field.name()))
                         .toList())
                 .hiding(new Field("tableoid", new Expr.Reference(withId.getLast().column()))),
             false,
@@ -168,6 +170,7 @@ final class FromBinder {
         if (view.partition() != null) {
           noteKey(
               WriteTarget.definition(WriteTarget.tableOf(relation, binding)),
+              view.keys(),
               plan.output(),
               scope.block());
         }
@@ -197,13 +200,6 @@ final class FromBinder {
             scope);
       }
     };
-  }
-
-  /** The column of a system view that a star in an older view does not stand for. */
-  private static boolean isNewer(Relation system, Field column) {
-    return system.schema().equals("turntable")
-        && system.name().equals("routes")
-        && column.name().equals("merge_increments");
   }
 
   static Plan viewQuery(Relation view, Binding binding) {
@@ -240,7 +236,7 @@ final class FromBinder {
   static Range storedRange(
       Relation relation, FromItem.@Nullable Alias alias, List<Column> columns, Block block) {
     Definition.Table table = WriteTarget.definition(relation);
-    noteKey(table, columns, block);
+    noteKey(table, table.uniqueKeys(), columns, block);
     Expr witness = null;
     for (int i = 0; i < columns.size() && witness == null; i++) {
       if (table.columns().get(i).notNull()) {
@@ -251,11 +247,15 @@ final class FromBinder {
         .with(new Range.WholeRow(witness, false, false, relation));
   }
 
-  private static void noteKey(Definition.Table table, List<Column> columns, Block block) {
-    if (table.primaryKey() != null && Collections.max(Slots.primaryKey(table)) < columns.size()) {
+  /** {@code own} are the keys of the table or partition that is read. */
+  private static void noteKey(
+      Definition.Table table, List<Definition.Key> own, List<Column> columns, Block block) {
+    Definition.Key key =
+        own.stream().filter(Definition.Key::isMarkedPrimary).findFirst().orElse(table.primaryKey());
+    List<Integer> places = Slots.placesOf(key, table);
+    if (key != null && Collections.max(places) < columns.size()) {
       block.keyedTables.add(
-          new Block.KeyedTable(
-              Slots.primaryKey(table).stream().map(columns::get).toList(), columns));
+          new Block.KeyedTable(places.stream().map(columns::get).toList(), columns));
     }
   }
 

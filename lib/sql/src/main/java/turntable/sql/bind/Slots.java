@@ -203,7 +203,7 @@ final class Slots {
   boolean inOlderView() {
     return inView()
         && openViews.getLast().id() >= ObjectIds.FIRST_STORED
-        && (seenByView().isEmpty() || seenByView().stream().anyMatch(read -> read.needs() == null));
+        && ViewNeeds.areMissing(seenByView());
   }
 
   /** The relation that the statement reads, and whose row type this is. */
@@ -303,11 +303,15 @@ final class Slots {
 
   /** The places of the primary key's columns among the table's. */
   static List<Integer> primaryKey(Definition.Table table) {
-    if (table.primaryKey() == null) {
+    return placesOf(table.primaryKey(), table);
+  }
+
+  static List<Integer> placesOf(Definition.@Nullable Key key, Definition.Table table) {
+    if (key == null) {
       return List.of();
     }
     List<Integer> ids = table.columns().stream().map(Definition.TableColumn::id).toList();
-    return table.primaryKey().columnIds().stream().map(ids::indexOf).toList();
+    return key.columnIds().stream().map(ids::indexOf).toList();
   }
 
   /** A scan of a slot's first columns. */

@@ -44,8 +44,8 @@ public sealed interface Definition {
     public Table withoutKeyNames() {
       return new Table(
           columns,
-          primaryKey == null ? null : primaryKey.unnamed(),
-          uniqueKeys.stream().map(Key::unnamed).toList(),
+          primaryKey == null ? null : primaryKey.withName(""),
+          uniqueKeys.stream().map(key -> key.withName("")).toList(),
           checks,
           nextColumnId,
           indexes);
@@ -125,6 +125,10 @@ public sealed interface Definition {
       @Since(4) @Nullable Needs needs) {
     public Dependency with(@Nullable Needs found) {
       return new Dependency(id, schema, name, columns, presentSchema, presentName, found);
+    }
+
+    public Dependency of(long successor) {
+      return new Dependency(successor, schema, name, columns, presentSchema, presentName, needs);
     }
 
     public Dependency movedTo(String newSchema, String newName) {
@@ -304,23 +308,30 @@ public sealed interface Definition {
    *
    * @param columnIds its columns, or if it is {@code computed} all those that it reads
    * @param computed for a unique index that is partial or on an expression
-   * @param reach set while only some partitions have it, which makes it partial
+   * @param reach set while its index is not valid, which makes it partial
+   * @param primary true for a primary key that files are not sorted by: one that is not yet valid,
+   *     or a partition's
    */
   record Key(
       String name,
       List<Integer> columnIds,
       @Since(2) @Nullable Index computed,
-      @Since(6) @Nullable Reach reach) {
+      @Since(6) @Nullable Reach reach,
+      @Since(7) @Nullable Boolean primary) {
     public Key(String name, List<Integer> columnIds, @Nullable Index computed) {
-      this(name, columnIds, computed, null);
+      this(name, columnIds, computed, null, null);
     }
 
     public Key(String name, List<Integer> columnIds) {
       this(name, columnIds, null);
     }
 
-    Key unnamed() {
-      return new Key("", columnIds, computed, reach);
+    public Key withName(String changed) {
+      return new Key(changed, columnIds, computed, reach, primary);
+    }
+
+    public boolean isMarkedPrimary() {
+      return primary != null;
     }
 
     /** What storage keeps for it. Keys that have the same are the same but for their names. */

@@ -243,9 +243,29 @@ public sealed interface StoredObject {
       return kind == IndexKind.PRIMARY_KEY || kind == IndexKind.UNIQUE_CONSTRAINT;
     }
 
-    /** Whether they are the same but for their tables and storage parameters. */
+    /** Whether they are the same but for their tables, storage parameters and constraints. */
     public boolean isLike(Index other) {
-      return kind == other.kind && (text.equals(other.text) || bareText().equals(other.bareText()));
+      return (kind == IndexKind.PLAIN) == (other.kind == IndexKind.PLAIN)
+          && (text.equals(other.text) || bareText().equals(other.bareText()));
+    }
+
+    /** For any key but the one that files are sorted by. */
+    public Definition.Key asKey(
+        String name,
+        List<Integer> ids,
+        Definition.@Nullable Index computed,
+        Definition.@Nullable Reach reach) {
+      return new Definition.Key(
+          name, ids, computed, reach, kind == IndexKind.PRIMARY_KEY ? true : null);
+    }
+
+    /** Whether it can be attached to that one. */
+    public boolean suits(Index parent) {
+      return isLike(parent) && (isConstraint() || !parent.isConstraint());
+    }
+
+    public Index as(IndexKind changed) {
+      return new Index(tableId, changed, columnIds, text, formerLabels, standing);
     }
 
     private String bareText() {
@@ -253,10 +273,11 @@ public sealed interface StoredObject {
     }
 
     /**
-     * What storage keeps for it; null for the primary key, and for a method that does not compare.
+     * What storage keeps for it; null for a primary key without a reach, and for a method that does
+     * not compare.
      */
     public Definition.@Nullable Index kept() {
-      if (kind == IndexKind.PRIMARY_KEY) {
+      if (kind == IndexKind.PRIMARY_KEY && reach() == null) {
         return null;
       }
       IndexShape shape = enforced();
@@ -296,7 +317,7 @@ public sealed interface StoredObject {
    * @param parentId the index that it is attached to, or 0
    * @param valid false from when it is made with ONLY until each partition has attached one
    * @param reach for an index of the table itself, the rows of the partitions that have one like
-   *     it. Null if that is all, or if the index keeps no row out.
+   *     it. Null if the index is valid, or keeps no row out.
    */
   record Standing(long parentId, boolean valid, @Nullable String reach) {}
 

@@ -43,9 +43,9 @@ final class StoredObjectTest {
   @Test
   void aNewerVersionIsRefusedByNumber() {
     CRC32C checksum = new CRC32C();
-    checksum.update(7);
-    byte[] newer = ByteBuffer.allocate(5).put((byte) 7).putInt((int) checksum.getValue()).array();
+    checksum.update(8);
+    byte[] newer = ByteBuffer.allocate(5).put((byte) 8).putInt((int) checksum.getValue()).array();
     assertThatThrownBy(() -> StoredObject.fromBytes(newer))
-        .hasMessageContaining("format version 7");
+        .hasMessageContaining("format version 8");
   }
 }

@@ -261,15 +261,7 @@ final class Alterations {
       case SetEngine _ ->
           apply(PartitionTree.of(partition, editor.entries()).table(), alteration, false);
       case AddConstraint(SchemaChange.KeyConstraint key) ->
-          new PartitionIndexes(editor)
-              .create(
-                  partition,
-                  key.name(),
-                  key.primary()
-                      ? StoredObject.IndexKind.PRIMARY_KEY
-                      : StoredObject.IndexKind.UNIQUE_CONSTRAINT,
-                  key.shape(),
-                  only);
+          new PartitionIndexes(editor).addKey(partition, key, only);
       case DropConstraint drop -> {
         return new PartitionIndexes(editor).dropKey(partition, drop);
       }

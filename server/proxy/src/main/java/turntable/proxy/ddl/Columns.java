@@ -25,6 +25,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.type.NamedType;
@@ -207,8 +208,7 @@ final class Columns {
 
   void setNotNull(SetNotNull set) {
     TableColumn column = set.notNull() ? column(set.column()) : ordinary(set.column());
-    Definition.Key key = table().table().primaryKey();
-    if (!set.notNull() && key != null && key.columnIds().contains(column.id())) {
+    if (!set.notNull() && isInPrimaryKey(column)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
           "column \"" + column.name() + "\" is in a primary key");
@@ -217,6 +217,17 @@ final class Columns {
       constraints.requireNoNulls(table(), column.name());
     }
     save(column.withNotNull(set.notNull()));
+  }
+
+  /** The table's, or that of any partition. */
+  private boolean isInPrimaryKey(TableColumn column) {
+    return new PartitionTree(editor.entries(), table())
+        .members()
+        .flatMap(member -> Indexes.of(member, editor).stream())
+        .map(Indexes::index)
+        .anyMatch(index ->
+            index.kind() == StoredObject.IndexKind.PRIMARY_KEY
+                && index.columnIds().contains(column.id()));
   }
 
   /** The names of the columns that the USING expressions read. */

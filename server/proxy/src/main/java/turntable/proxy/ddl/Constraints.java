@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
@@ -53,6 +54,11 @@ final class Constraints {
   void add(Item table, Constraint constraint, boolean only) {
     switch (constraint) {
       case SchemaChange.ForeignKeyConstraint key -> new ForeignKeys(editor).add(table, key, false);
+      case KeyConstraint key
+          when only
+              && key.primary()
+              && !new PartitionTree(editor.entries(), table).partitions().isEmpty() ->
+          addPrimaryKeyToOnly(table, key);
       case KeyConstraint key ->
           addKey(
               table,
@@ -99,6 +105,19 @@ final class Constraints {
     if (check) {
       requireDistinct(table, key.name(), shape);
     }
+    draft.save();
+  }
+
+  /** It holds for each partition from when that has it, as a unique key does. */
+  private void addPrimaryKeyToOnly(Item table, KeyConstraint written) {
+    TableDraft draft = TableDraft.of(editor, table);
+    Definition.Key key = draft.addKey(written.name(), IndexKind.PRIMARY_KEY, written.shape());
+    if (!key.columnIds().stream().allMatch(id -> table.table().column(id).notNull())) {
+      throw new SqlException(
+              SqlState.INVALID_TABLE_DEFINITION, "constraint must be added to child tables too")
+          .with('H', "Do not specify the ONLY keyword.");
+    }
+    draft.postponePrimaryKey();
     draft.save();
   }
 

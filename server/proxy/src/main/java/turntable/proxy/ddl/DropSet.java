@@ -260,11 +260,22 @@ final class DropSet {
             .foreignKeysTo(index.tableId())
             .filter(key -> whole.item().equals(entries.indexBehind(key.foreignKey().parent()))),
         whole);
-    if (index.kind() == StoredObject.IndexKind.PRIMARY_KEY) {
-      members(editor.get(index.tableId()))
+    if (index.kind() != StoredObject.IndexKind.PLAIN) {
+      members(table)
+          .filter(member -> takesPrimaryKey(whole.item(), member))
           .forEach(member -> visitViews(member, Definition.Needs::primaryKey, whole));
     }
     visitNamers(whole);
+  }
+
+  /** A partition may have a primary key of its own, attached to any unique index or to none. */
+  private boolean takesPrimaryKey(Item index, Item member) {
+    return PartitionTree.of(member, entries)
+            .twin(index, member)
+            .filter(own -> Indexes.index(own).kind() == StoredObject.IndexKind.PRIMARY_KEY)
+            .isPresent()
+        || (Indexes.index(index).kind() == StoredObject.IndexKind.PRIMARY_KEY
+            && Indexes.index(index).isValid());
   }
 
   private void visit(Part.Column part) {

@@ -70,7 +70,7 @@ public final class Indexes {
             .findFirst()
             .orElseThrow();
     StoredObject.Index index = index(item);
-    return new Definition.Key(
+    return index.asKey(
         key.name(),
         key.columnIds(),
         index.enforced().computes() || !index.columnIds().equals(key.columnIds())
@@ -178,7 +178,7 @@ public final class Indexes {
     add(table, stated, shape, unique, true);
   }
 
-  void add(Item table, @Nullable String stated, IndexShape shape, boolean unique, boolean check) {
+  Item add(Item table, @Nullable String stated, IndexShape shape, boolean unique, boolean check) {
     String name =
         stated != null
             ? stated
@@ -212,6 +212,7 @@ public final class Indexes {
     }
     // This also makes a concurrent DROP TABLE that has not seen the index find the table changed.
     saveComputations(table.id());
+    return made;
   }
 
   private static List<Integer> columnIds(IndexShape shape, Item table) {
@@ -316,7 +317,7 @@ public final class Indexes {
     return Parser.parseIndexShape(shape.text(stored, stored, UnaryOperator.identity()));
   }
 
-  private void requireSound(IndexShape shape, Item table) {
+  void requireSound(IndexShape shape, Item table) {
     TableDraft.requireFewKeys(shape);
     for (IndexShape.Key key : shape.keys()) {
       SqlType type = immutable(key.value(), false, table).value().type();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.WholeRows;
@@ -246,6 +247,8 @@ final class NewTables {
   }
 
   private List<Item> copiedIndexes(LikeTable like, Item source) {
-    return like.including().contains("indexes") ? Indexes.of(source, editor) : List.of();
+    return like.including().contains("indexes")
+        ? PartitionTree.of(source, editor.entries()).statedIndexes(source)
+        : List.of();
   }
 }

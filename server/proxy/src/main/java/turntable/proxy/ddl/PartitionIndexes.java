@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -50,16 +51,31 @@ final class PartitionIndexes {
     return editor.get(Indexes.index(index).tableId());
   }
 
-  /** For a statement that names the partition. Only an index that the table has can be enforced. */
+  /** ADD CONSTRAINT on a partition. */
+  void addKey(Item partition, SchemaChange.KeyConstraint key, boolean only) {
+    List<String> columns =
+        key.shape().keys().stream().map(part -> requireNonNull(part.column())).toList();
+    if (Set.copyOf(columns).size() < columns.size()) {
+      throw new SqlException(SqlState.DUPLICATE_COLUMN, "a column appears twice in a key");
+    }
+    new Indexes(editor).requireSound(key.shape(), tree(partition).table());
+    create(
+        partition,
+        key.name(),
+        key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
+        key.shape(),
+        only);
+  }
+
+  /** For a statement that names the partition. */
   void create(
       Item partition, @Nullable String name, IndexKind kind, IndexShape shape, boolean only) {
     Item made = add(partition, name, kind, shape, shape.labels());
     PartitionTree tree = tree(partition);
-    List<Item> wholes = tree.alike(made, tree.table()).toList();
     requireEnforced(made);
     noteChanged(made);
-    if (!wholes.isEmpty()
-        && wholes.stream().allMatch(whole -> Indexes.index(whole).reach() != null)
+    if (StandIns.isNeededFor(made)
+        && tree.alike(made, tree.table()).allMatch(whole -> Indexes.index(whole).reach() != null)
         && !(only && partition.partitioning() != null)) {
       requireKept(made, tree);
     }
@@ -68,12 +84,18 @@ final class PartitionIndexes {
 
   void requireEnforced(Item index) {
     PartitionTree tree = tree(memberOf(index));
+    StoredObject.Index stored = Indexes.index(index);
+    if (stored.kind() == IndexKind.PRIMARY_KEY
+        && !stored.columnIds().stream().allMatch(id -> tree.table().table().column(id).notNull())) {
+      throw SqlException.unsupported(
+          "a primary key on a partition whose table allows nulls in its columns");
+    }
     if (tree.alike(index, tree.table()).findAny().isPresent()) {
       return;
     }
-    if (Indexes.index(index).kind() != IndexKind.PLAIN || Indexes.shape(index).computes()) {
-      throw SqlException.unsupported(
-          "a unique, partial or expression index on a partition that its table lacks");
+    if (StandIns.isNeededFor(index)) {
+      StandIns.requirePossible(index, tree);
+      return;
     }
     editor
         .workspace()
@@ -86,7 +108,8 @@ final class PartitionIndexes {
   /** Before a partition's index comes or goes, which may change the reach of the table's. */
   void noteChanged(Item index) {
     PartitionTree tree = tree(memberOf(index));
-    if (tree.alike(index, tree.table()).anyMatch(whole -> !Indexes.index(whole).isValid())) {
+    if (StandIns.isNeededFor(index)
+        || tree.alike(index, tree.table()).anyMatch(whole -> !Indexes.index(whole).isValid())) {
       // Two changes to one reach could not be merged.
       editor.workspace().lock(tree.table(), LockMode.SHARE_ROW_EXCLUSIVE, false);
       editor.noteRepartitioned(tree.table());
@@ -160,20 +183,25 @@ final class PartitionIndexes {
     boolean valid = true;
     for (Item child :
         member.partitioning() == null ? List.<Item>of() : tree(member).childrenByBound(member)) {
-      valid &= !only && Indexes.index(passTo(child, index)).isValid();
+      valid &= !only && Indexes.index(passTo(child, index, false)).isValid();
     }
     if (!valid) {
       setValid(index, false);
     }
   }
 
-  /** Attaches a partition's like index, which is made if it has none to spare. */
-  Item passTo(Item child, Item index) {
+  /**
+   * Attaches a partition's like index, which is made if it has none to spare. A partition that is
+   * {@code joining} spares none that is invalid.
+   */
+  Item passTo(Item child, Item index, boolean joining) {
     PartitionTree tree = tree(child);
     Item own =
         tree.twin(index, child)
             .or(() ->
                 tree.alike(index, child)
+                    .filter(each -> Indexes.index(each).suits(Indexes.index(index)))
+                    .filter(each -> !joining || Indexes.index(each).isValid())
                     .filter(each -> tree.attachedTo(each).isEmpty())
                     .findFirst())
             .orElse(null);
@@ -215,7 +243,7 @@ final class PartitionIndexes {
           above.isEmpty()
               && tree.children(memberOf(parent)).contains(partition)
               && tree.twin(parent, partition).isEmpty();
-      if (!fits || !Indexes.index(index).isLike(Indexes.index(parent))) {
+      if (!fits || !Indexes.index(index).suits(Indexes.index(parent))) {
         throw new SqlException(
             fits ? SqlState.INVALID_OBJECT_DEFINITION : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "cannot attach index \"%s\" as a partition of index \"%s\""
@@ -241,9 +269,11 @@ final class PartitionIndexes {
   boolean dropKey(Item partition, SchemaChange.DropConstraint drop) {
     for (Item index : Indexes.of(partition, editor)) {
       if (index.name().equals(drop.name()) && Indexes.index(index).isConstraint()) {
-        if (tree(partition).attachedTo(index).isPresent()) {
+        if (tree(partition).attachedTo(index).orElse(null) instanceof Item above) {
           throw new SqlException(
-              SqlState.INVALID_TABLE_DEFINITION,
+              Indexes.index(above).isConstraint()
+                  ? SqlState.INVALID_TABLE_DEFINITION
+                  : SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop inherited constraint \"%s\" of relation \"%s\""
                   .formatted(index.name(), partition.name()));
         }
@@ -260,11 +290,12 @@ final class PartitionIndexes {
       Indexes.of(partition, editor).forEach(index -> follow(index, before, table));
     }
     boolean changed = false;
-    for (Item index : Indexes.of(table, editor)) {
+    for (Item index : tree(table).statedIndexes(table)) {
       if (before.entries().byId(index.id()) == null) {
         passDown(index, only);
       }
     }
+    StandIns.follow(table, editor);
     for (Item index : Indexes.of(table, editor)) {
       StoredObject.Index stored = Indexes.index(index);
       String reach = stored.isValid() ? null : reach(index, table);
@@ -279,22 +310,20 @@ final class PartitionIndexes {
     return changed;
   }
 
-  /** The primary key has none, since the table's files are sorted by it. */
+  /** A key that the table's files are sorted by has none. */
   private @Nullable String reach(Item index, Item table) {
     IndexKind kind = Indexes.index(index).kind();
-    if (kind == IndexKind.PRIMARY_KEY
+    if ((kind == IndexKind.PRIMARY_KEY && table.table().primaryKey() != null)
         || (kind == IndexKind.PLAIN
             && new Indexes(editor).computation(Indexes.shape(index), table) == null)) {
       return null;
     }
     PartitionTree tree = tree(table);
-    List<Item> leaves =
-        tree.partitions().stream().filter(each -> each.partitioning() == null).toList();
-    List<Item> reached =
-        leaves.stream().filter(leaf -> tree.alike(index, leaf).findAny().isPresent()).toList();
-    return reached.size() == leaves.size()
-        ? null
-        : Partition.any(reached.stream().map(tree::condition));
+    return Partition.any(
+        tree.partitions().stream()
+            .filter(each ->
+                each.partitioning() == null && tree.alike(index, each).findAny().isPresent())
+            .map(tree::condition));
   }
 
   /** What ON CONFLICT needs to know of a key that holds for only some partitions. */
@@ -308,7 +337,7 @@ final class PartitionIndexes {
                     tree.alike(index, member).anyMatch(own -> Indexes.index(own).isValid()))
                 .map(Item::id)
                 .toList(),
-            requireNonNull(stored.with(null).kept()));
+            requireNonNull(stored.as(IndexKind.UNIQUE).with(null).kept()));
   }
 
   private void follow(Item index, PartitionTree before, Item table) {
@@ -330,7 +359,8 @@ final class PartitionIndexes {
 
   private void restate(Item index, StoredObject.Index like) {
     StoredObject.Index own = Indexes.index(index);
-    editor.replace(index, like.on(own.tableId(), like.columnIds()).with(own.standing()));
+    editor.replace(
+        index, like.on(own.tableId(), like.columnIds()).as(own.kind()).with(own.standing()));
   }
 
   /** The columns of an index that is the partition's own may have gone or been renamed. */
@@ -342,11 +372,22 @@ final class PartitionIndexes {
           .forEach(each -> names.put(each.name(), column.name()));
     }
     IndexShape shape = Indexes.shape(index);
-    if (new Indexes(editor)
-        .named(index, before.table())
-        .anyMatch(name -> !names.containsKey(name))) {
+    List<Item> wholes = before.alike(index, before.table()).toList();
+    Item whole =
+        wholes.stream()
+            .flatMap(each -> Stream.ofNullable(editor.entries().byId(each.id())))
+            .findFirst()
+            .orElse(null);
+    // An expression may no longer bind, but no statement drops both an index on one and a column.
+    if (shape.computes()
+        ? !wholes.isEmpty()
+            && whole == null
+            && names.size() < before.table().table().columns().size()
+        : new Indexes(editor)
+            .named(index, before.table())
+            .anyMatch(name -> !names.containsKey(name))) {
       editor.drop(index);
-    } else if (!shape.computes() && Indexes.index(index).kind() == IndexKind.PLAIN) {
+    } else if (!StandIns.isNeededFor(index)) {
       UnaryOperator<String> renamed = name -> requireNonNull(names.get(name));
       Function<Sourced<Expression>, String> key =
           part ->
@@ -358,19 +399,13 @@ final class PartitionIndexes {
       if (!text.equals(Indexes.index(index).text())) {
         editor.replace(index, Indexes.index(index).withText(text));
       }
-    } else {
-      StoredObject.Index whole =
-          before
-              .alike(index, before.table())
-              .flatMap(each -> Stream.ofNullable(editor.entries().byId(each.id())))
-              .map(Indexes::index)
-              .findFirst()
-              .orElseThrow(() ->
-                  SqlException.unsupported(
-                      "dropping a table's index while a partition has one like it that is not attached"));
-      if (!whole.isLike(Indexes.index(index))) {
-        restate(index, whole);
+    } else if (whole != null) {
+      if (!Indexes.index(whole).isLike(Indexes.index(index))) {
+        restate(index, Indexes.index(whole));
       }
+    } else if (!wholes.isEmpty() && memberOf(index).partitioning() == null) {
+      // The statement that has dropped the table's may have changed rows too.
+      requireKept(index, tree(table));
     }
   }
 }

@@ -3,10 +3,12 @@ package turntable.proxy.ddl;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
@@ -62,7 +64,7 @@ final class PartitionUpkeep {
     Indexes indexes = new Indexes(editor);
     for (Item index : indexes.using(table, Editor.column(table, column))) {
       StoredObject.Index stored = Indexes.index(index);
-      if (stored.isValid()) {
+      if (stored.isValid() || index.isStandIn()) {
         continue;
       }
       String computed = indexes.computation(Indexes.shape(index), table);
@@ -113,7 +115,11 @@ final class PartitionUpkeep {
     if (reaches) {
       new Indexes(editor).putComputations(draft, editor.get(table.id()));
     }
-    draft.save();
+    Item saved = draft.save();
+    if (draft.takeUpPrimaryKey()) {
+      editor.workspace().lock(saved, LockMode.ACCESS_EXCLUSIVE, false);
+      new Constraints(editor).rewrite(saved, draft, Map.of());
+    }
   }
 
   static void requireInherited(Definition.Check check, Item table) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -92,7 +93,7 @@ final class Partitions {
                     ? null
                     : new PartitionBounds(editor).key(create.partitionBy(), parent)),
         columns,
-        List.of());
+        _ -> {});
   }
 
   private void add(
@@ -101,7 +102,7 @@ final class Partitions {
       Partition bound,
       StoredObject.Rel rel,
       List<Definition.TableColumn> columns,
-      List<Item> indexes) {
+      Consumer<Item> furnish) {
     if (editor.get(name.parent()).name().startsWith(Scope.TEMP_PREFIX)
         != editor.isTemporary(parent)) {
       throw new SqlException(
@@ -112,12 +113,19 @@ final class Partitions {
     Item partition =
         editor.create(name, Entry.Kind.VIEW, rel.with(upkeep.view(parent, bound, columns)));
     PartitionIndexes parts = new PartitionIndexes(editor);
-    indexes.forEach(index -> parts.mirror(index, partition, index.name()));
-    tree(parent).indexes(parent).forEach(index -> parts.passTo(partition, index));
-    for (Item own : Indexes.of(partition, editor)) {
-      parts.requireEnforced(own);
-    }
+    furnish.accept(partition);
+    tree(parent)
+        .statedIndexes(parent)
+        .forEach(index -> parts.passTo(editor.get(partition.id()), index, true));
+    requireEnforced(partition);
     editor.noteRepartitioned(tree(parent).table());
+  }
+
+  private void requireEnforced(Item partition) {
+    Indexes.of(partition, editor).forEach(new PartitionIndexes(editor)::requireEnforced);
+    if (partition.partitioning() != null) {
+      tree(partition).children(partition).forEach(this::requireEnforced);
+    }
   }
 
   void attach(Item parent, SchemaChange.Attach attach) {
@@ -155,8 +163,9 @@ final class Partitions {
             .toList();
     UnaryOperator<Integer> storedId =
         id -> id == 0 ? 0 : Editor.column(tree.table(), table.table().column(id).name()).id();
-    List<Item> indexes = tree.indexes(table);
-    indexes.forEach(editor::drop);
+    Successions successions = new Successions(editor, table);
+    List<Item> indexes = tree.statedIndexes(table);
+    tree.indexes(table).forEach(editor::drop);
     Item rows =
         editor.replace(
             table,
@@ -184,7 +193,11 @@ final class Partitions {
                     ? new Partition.Key(range, ids.stream().map(storedId).toList())
                     : null),
         columns,
-        indexes);
+        partition -> {
+          indexes.forEach(
+              index -> new PartitionIndexes(editor).mirror(index, partition, index.name()));
+          successions.handTo(partition);
+        });
     new PartitionUpkeep(editor).follow(tree.table(), editor.entries(), true);
     editor
         .workspace()
@@ -237,11 +250,13 @@ final class Partitions {
     if (!layout.apply(own).equals(layout.apply(wanted))
         || checks.size() > checks(wanted, tree.table()).size()
         || editor.entries().hasForeignKeys(table.id())
-        || !new Views(editor).readers(table, _ -> true).isEmpty()
-        || !StoredSequences.ownedBy(table, editor).isEmpty()
-        || !tree(table).partitions().isEmpty()) {
+        || !StoredSequences.ownedBy(table, editor).isEmpty()) {
       throw SqlException.unsupported(
-          "attaching a table whose columns are in another order, or that has constraints, sequences, views or partitions of its own,");
+          "attaching a table whose columns are in another order, or that has constraints or sequences of its own,");
+    }
+    if (!new Successions(editor, table).arePossibleUnder(wanted)) {
+      throw SqlException.unsupported(
+          "attaching a table with views or partitions, after columns were dropped or if a view has a column of whole rows,");
     }
   }
 

@@ -313,7 +313,7 @@ final class TableDraft {
       @Nullable String stated, IndexKind kind, IndexShape shape, List<String> formerLabels) {
     editor.rights().require(schema, Access.Privilege.CREATE);
     boolean primary = kind == IndexKind.PRIMARY_KEY;
-    if (primary && primaryKey != null) {
+    if (primary && (primaryKey != null || uniqueKeys.stream().anyMatch(Key::isMarkedPrimary))) {
       throw secondPrimaryKey();
     }
     requireFewKeys(shape);
@@ -344,6 +344,23 @@ final class TableDraft {
       uniqueKeys.add(key);
     }
     return key;
+  }
+
+  /** Keeps the primary key that has just been added among the unique ones, until it is valid. */
+  void postponePrimaryKey() {
+    uniqueKeys.add(requireNonNull(primaryKey));
+    primaryKey = null;
+  }
+
+  /** Says whether a primary key was postponed and is now valid. The files must then be sorted. */
+  boolean takeUpPrimaryKey() {
+    for (Key key : uniqueKeys) {
+      if (key.isMarkedPrimary() && key.reach() == null) {
+        primaryKey = new Key(key.name(), key.columnIds());
+        return uniqueKeys.remove(key);
+      }
+    }
+    return false;
   }
 
   /** Its entry is the caller's to make. */
@@ -389,8 +406,7 @@ final class TableDraft {
     if (primaryKey != null && primaryKey.name().equals(from)) {
       primaryKey = new Key(to, primaryKey.columnIds());
     }
-    uniqueKeys.replaceAll(key ->
-        key.name().equals(from) ? new Key(to, key.columnIds(), key.computed(), key.reach()) : key);
+    uniqueKeys.replaceAll(key -> key.name().equals(from) ? key.withName(to) : key);
     checks.replaceAll(check -> check.name().equals(from) ? check.withName(to) : check);
   }
 

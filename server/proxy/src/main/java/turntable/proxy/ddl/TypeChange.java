@@ -54,7 +54,11 @@ record TypeChange(Map<List<String>, SqlType> before, NamedType.Declared newer) {
                 key.computed() == null
                     ? key
                     : new Definition.Key(
-                        key.name(), key.columnIds(), of(key.computed()), key.reach()))
+                        key.name(),
+                        key.columnIds(),
+                        of(key.computed()),
+                        key.reach(),
+                        key.primary()))
             .toList(),
         table.checks().stream().map(this::of).toList(),
         table.nextColumnId(),

@@ -72,7 +72,7 @@ public final class Names implements Namespace {
     for (Item item : PartitionTree.of(partition, entries).indexes(partition)) {
       if (item.object() instanceof StoredObject.Index index && index.isConstraint()) {
         lookups.add(new Lookup(schema, item.name(), item));
-        keys.add(new Definition.Key(item.name(), index.columnIds()));
+        keys.add(index.asKey(item.name(), index.columnIds(), null, null));
       }
     }
     return requireNonNull(partition.view()).withKeys(keys);

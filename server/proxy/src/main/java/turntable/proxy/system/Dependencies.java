@@ -13,7 +13,6 @@ import turntable.sql.memory.Effort;
 import turntable.sql.parse.RelationLiterals;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
-import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
 
 /**
@@ -84,10 +83,7 @@ final class Dependencies {
 
   private static Stream<Row> onParent(RelationInfo relation, Directory directory) {
     long parent = PartitionCatalogs.parent(relation, directory);
-    boolean constraint =
-        relation.index() instanceof StoredObject.Index index
-            && (index.kind() == StoredObject.IndexKind.PRIMARY_KEY
-                || index.kind() == StoredObject.IndexKind.UNIQUE_CONSTRAINT);
+    boolean constraint = PartitionCatalogs.parentConstraint(relation, directory) != 0;
     return parent == 0
         ? Stream.empty()
         : (constraint

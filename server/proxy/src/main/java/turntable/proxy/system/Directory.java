@@ -165,7 +165,9 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
               case INDEX -> 'i';
               case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT, TYPE, DATABASE -> ' ';
             };
-    return item == null || kind == ' ' || !entries.isHere(item) ? null : describe(item, kind);
+    return item == null || kind == ' ' || item.isStandIn() || !entries.isHere(item)
+        ? null
+        : describe(item, kind);
   }
 
   private RelationInfo describe(Item item, char kind) {

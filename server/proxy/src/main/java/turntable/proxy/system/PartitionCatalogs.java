@@ -14,6 +14,7 @@ import turntable.metadata.PartitionTree;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
@@ -76,6 +77,15 @@ final class PartitionCatalogs {
     return relation.kind() == 'i'
         ? tree.attachedTo(requireNonNull(relation.item())).map(Item::id).orElse(0L)
         : bound.parentId();
+  }
+
+  /** The constraint whose index this one is attached to, or 0. */
+  static long parentConstraint(RelationInfo index, Directory directory) {
+    return directory.entries().byId(parent(index, directory)) instanceof Item above
+            && above.object() instanceof StoredObject.Index stored
+            && stored.isConstraint()
+        ? above.id()
+        : 0;
   }
 
   static boolean hasChildren(RelationInfo relation, Directory directory) {

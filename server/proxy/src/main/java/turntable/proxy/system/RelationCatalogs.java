@@ -265,7 +265,7 @@ final class RelationCatalogs {
     }
     return constraint.kind() != 'c'
             && directory.relation(constraint.id()) instanceof RelationInfo index
-        ? PartitionCatalogs.parent(index, directory)
+        ? PartitionCatalogs.parentConstraint(index, directory)
         : 0;
   }
 

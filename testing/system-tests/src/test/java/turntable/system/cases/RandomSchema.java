@@ -9,16 +9,69 @@ import java.util.function.Supplier;
 final class RandomSchema {
   private final Choices pick;
   private final RandomWrites writes;
+  private final boolean partitionsKeys;
   private int names;
 
-  RandomSchema(Choices pick) {
+  /** With {@code partitionsKeys}, half of the statements are about the indexes of partitions. */
+  RandomSchema(Choices pick, boolean partitionsKeys) {
+    this.partitionsKeys = partitionsKeys;
     this.pick = pick;
     this.writes = new RandomWrites(pick);
   }
 
   /** Until it may {@code destroy}, it only builds. */
   String next(boolean destroy) {
+    if (partitionsKeys && pick.below(2) == 0) {
+      return pick.statement(partitionsKeys());
+    }
     return pick.statement(destroy && pick.below(2) == 0 ? changes() : additions());
+  }
+
+  private List<Supplier<String>> partitionsKeys() {
+    Supplier<String> member =
+        () -> pick.one("", "ONLY ") + pick.relation("rp", "(relispartition OR relkind = 'p')");
+    Supplier<String> key =
+        () ->
+            "ALTER TABLE %s ADD CONSTRAINT i%d %s (id)"
+                .formatted(member.get(), ++names, pick.one("UNIQUE", "PRIMARY KEY", "PRIMARY KEY"));
+    Supplier<String> attach =
+        () ->
+            pick.any(
+                "SELECT 'ALTER INDEX ' || whole.indexrelid::regclass || ' ATTACH PARTITION ' || part.indexrelid::regclass"
+                    + " FROM pg_inherits, pg_index whole, pg_index part WHERE whole.indrelid = inhparent AND part.indrelid = inhrelid"
+                    + " AND NOT whole.indisvalid AND part.indexrelid NOT IN (SELECT inhrelid FROM pg_inherits)");
+    return List.of(
+        () ->
+            pick.below(3) > 0 && names > 3
+                ? partition()
+                : "CREATE TABLE %s (id int NOT NULL, %s) PARTITION BY LIST (id)"
+                    .formatted(fresh("t"), column()),
+        this::partition,
+        key,
+        key,
+        key,
+        attach,
+        attach,
+        () -> "CREATE UNIQUE INDEX i%d ON %s (id)".formatted(++names, member.get()),
+        () -> {
+          String partition = pick.relation("rp", "relispartition");
+          return "CREATE %s INDEX i%d ON %s (id) WHERE %s = '2'"
+              .formatted(
+                  pick.one("", "UNIQUE"),
+                  ++names,
+                  partition,
+                  pick.columnOf(partition, Choices.COMPARABLE));
+        },
+        () ->
+            pick.any(
+                "SELECT 'ALTER TABLE ' || conrelid::regclass || ' DROP CONSTRAINT ' || conname FROM pg_constraint WHERE conname ~ '^i[0-9]'"),
+        () ->
+            "INSERT INTO %s (id) VALUES (%s)%s"
+                .formatted(
+                    pick.relation("rp", "(relispartition OR relkind = 'p')"),
+                    pick.literal(),
+                    pick.one("", " ON CONFLICT (id) DO NOTHING", " ON CONFLICT DO NOTHING")),
+        writes::next);
   }
 
   private List<Supplier<String>> additions() {

@@ -22,8 +22,8 @@ import turntable.system.Server;
 /**
  * Builds a schema at random and changes it, in and out of transactions, while its tables move.
  * After each change, PostgreSQL must have the same objects and rows. At the end so must both
- * engines, their reads by index, and a dump that is restored into it. {@code -Dschemas=N} runs N
- * seeds, from {@code -Dschemas.first}.
+ * engines, their reads by index, and a dump that is restored into it, and its dump or ours that is
+ * restored here. {@code -Dschemas=N} runs N seeds, from {@code -Dschemas.first}.
  */
 class RandomSchemasTest {
   private static final int ADDITIONS = 40;
@@ -55,7 +55,8 @@ class RandomSchemasTest {
   void keepsWhatPostgresKeeps(long seed, @TempDir Path directory) throws SQLException {
     try (Database oracle = new Database(postgres, "random" + seed);
         Database tested = new Database(cluster, "random" + seed);
-        Database restored = new Database(postgres, "restored" + seed)) {
+        Database restored = new Database(postgres, "restored" + seed);
+        Database imported = new Database(cluster, "imported" + seed)) {
       Script script = new Script(seed, tested, oracle);
       script.play();
       String dump = directory.resolve("dump.sql").toString();
@@ -74,10 +75,19 @@ class RandomSchemasTest {
       // A restore fills materialized views anew, so only tables have the same rows.
       script.log.append("\n-- restored");
       script.requireSame(restored, Database::contents, "rp");
+      if (seed % 2 == 0) {
+        postgres.client("pg_dump", "-O", "-f", dump, oracle.name).checked();
+      }
+      script.log.append("\n-- restored here");
+      assertThat(cluster.client("psql", "-Xq", "-o/dev/null", "-f", dump, imported.name).checked())
+          .as(script::toString)
+          .isEmpty();
+      script.requireSame(imported, Database::contents, "rp");
     }
   }
 
   private static final class Script {
+    private final long seed;
     private final Database tested;
     private final Database oracle;
     private final Choices pick;
@@ -85,6 +95,7 @@ class RandomSchemasTest {
     private boolean inTransaction;
 
     Script(long seed, Database tested, Database oracle) {
+      this.seed = seed;
       this.tested = tested;
       this.oracle = oracle;
       pick = new Choices(seed, oracle.client);
@@ -92,7 +103,7 @@ class RandomSchemasTest {
     }
 
     void play() {
-      RandomSchema schema = new RandomSchema(pick);
+      RandomSchema schema = new RandomSchema(pick, seed % 3 == 0);
       run("CREATE SCHEMA s1; CREATE SCHEMA s2");
       for (int step = 1; step <= STEPS; step++) {
         if (pick.below(inTransaction ? 4 : 10) == 0) {
