@@ -7,6 +7,8 @@
 **Fix.** `Successions` gives the table's partitions, their indexes and its views to the new entry. They know columns by id, so it still refuses if dropped columns have left the ids unlike, which no dump does.
 A view with a column of whole rows is refused too, as the row type gets a new id.
 
+`ALTER TABLE ONLY ... FORCE ROW LEVEL SECURITY`, which a dump has for a partitioned table, got `0A000` too, and is now taken.
+
 **Test.** `cases/moved-partitions.txt`. `RandomSchemasTest` now restores a dump into Turntable too.
 
-Found by: a developer, with the random schemas.
+Found by: a developer, with the random schemas, and the tester of the clients.

@@ -265,6 +265,20 @@ final class CompositeBinder {
             : null;
     if (value != null) {
       scope.binding().slots().note(needs -> needs.name(value));
+      if (row != null) {
+        scope
+            .binding()
+            .slots()
+            .noteName(names ->
+                fields(row, scope.binding()).stream()
+                    .skip(
+                        namedFields(row, scope.binding()).stream()
+                            .map(Field::name)
+                            .toList()
+                            .indexOf(access.field()))
+                    .findFirst()
+                    .ifPresent(present -> names.field(access.position(), present.name())));
+      }
       return value;
     }
     Expr call = CallBinder.asField(access.field(), access.row(), scope);

@@ -112,6 +112,7 @@ final class FromBinder {
     Binding binding = scope.binding();
     Relation relation = binding.slots().find(table.name());
     binding.slots().need(relation, Access.Privilege.SELECT);
+    binding.slots().noteName(names -> names.table(table.name().position()));
     return switch (relation.definition()) {
       case Definition.Table stored -> {
         int slot =

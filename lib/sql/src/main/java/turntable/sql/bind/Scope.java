@@ -211,6 +211,8 @@ record Scope(
         }
       }
       if (found != null) {
+        Range range = found;
+        binding.slots().noteName(names -> names.qualifier(qualifier, position, range));
         return found;
       }
     }

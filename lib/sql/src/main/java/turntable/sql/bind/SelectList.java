@@ -97,17 +97,22 @@ final class SelectList {
   static List<Field> expand(Expression expression, Scope scope) {
     if (expression instanceof Star(var qualifier, var position)) {
       if (!qualifier.isEmpty()) {
-        return scope.binding().slots().named(scope.range(qualifier, position).readAll());
+        Range range = scope.range(qualifier, position);
+        return ofStar(expression, range.readAll(), List.of(range), scope);
       }
       if (scope.ranges().isEmpty()) {
         throw new SqlException(
                 SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
             .at(position);
       }
-      return scope.binding().slots().named(JoinBinder.bareFields(scope.ranges()));
+      return ofStar(expression, JoinBinder.bareFields(scope.ranges()), scope.ranges(), scope);
     }
     if (expression instanceof FieldOf access && access.field() == null) {
-      return scope.binding().slots().named(CompositeBinder.fields(access.row(), scope));
+      List<Field> fields = CompositeBinder.fields(access.row(), scope);
+      Range range = scope.wholeRange(access.row());
+      return range == null || range.wholeRow().scalar()
+          ? scope.binding().slots().named(fields)
+          : ofStar(expression, fields, List.of(range), scope);
     }
     Expr value = scope.bind(expression);
     boolean named = expression instanceof Subquery && value instanceof Expr.ScalarSubquery;
@@ -117,6 +122,12 @@ final class SelectList {
                 ? ((Expr.ScalarSubquery) value).query().output().getFirst().name()
                 : label(expression),
             value));
+  }
+
+  private static List<Field> ofStar(
+      Expression star, List<Field> fields, List<Range> ranges, Scope scope) {
+    scope.binding().slots().noteName(names -> names.star(star, fields, ranges));
+    return scope.binding().slots().named(fields);
   }
 
   /** The name that PostgreSQL gives an item without an alias. */

@@ -52,6 +52,7 @@ final class Slots {
   private final Set<Use> uses = new LinkedHashSet<>();
   private final Deque<Relation> openViews = new ArrayDeque<>();
   private @Nullable ViewNeeds needs;
+  private @Nullable ViewNames names;
 
   private boolean inDefault;
 
@@ -224,6 +225,17 @@ final class Slots {
   void note(Consumer<ViewNeeds> fact) {
     if (needs != null && openViews.size() == 1) {
       fact.accept(needs);
+    }
+  }
+
+  void report(ViewNames found) {
+    names = found;
+  }
+
+  /** As {@link #note}, for what the text's names stand for. */
+  void noteName(Consumer<ViewNames> fact) {
+    if (names != null && openViews.size() == 1) {
+      fact.accept(names);
     }
   }
 

@@ -143,7 +143,6 @@ final class Alterations {
     return suitsOnly(alteration)
         ? !(alteration instanceof SetDefault)
         : alteration instanceof SchemaChange.Detach
-            || alteration instanceof SetRowSecurity
             || alteration instanceof ChangeStorage
             || alteration instanceof SchemaChange.SetAllTriggers;
   }
@@ -154,6 +153,7 @@ final class Alterations {
         || alteration instanceof SetDefault
         || alteration instanceof SchemaChange.SetStatistics
         || alteration instanceof SetOwner
+        || alteration instanceof SetRowSecurity
         || alteration instanceof AddConstraint(SchemaChange.KeyConstraint _);
   }
 

@@ -1,10 +1,7 @@
 package turntable.proxy.system;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -14,7 +11,6 @@ import turntable.sql.bind.ViewNeeds;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.RelationLiterals;
-import turntable.sql.parse.TableRenamer;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Dependency;
@@ -22,7 +18,6 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.show.Definitions;
 import turntable.sql.show.Style;
-import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
@@ -34,9 +29,6 @@ import turntable.sql.type.TypeKind;
  */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 record ViewText(Definition.View view, Directory directory) {
-  /** A star of columns, or a join by whatever columns match. */
-  private static final Pattern TAKES_ALL_COLUMNS = Pattern.compile("(?i)(?<!\\()\\*|\\bnatural\\b");
-
   static @Nullable String of(RelationInfo relation, boolean pretty, Directory directory) {
     if (!(relation.view() instanceof Definition.View view)) {
       return null;
@@ -45,7 +37,7 @@ record ViewText(Definition.View view, Directory directory) {
     Style style = directory.definitions(pretty).style();
     return new Definitions(new Style(pretty, style.session(), style.namespace(), text::shownName))
             .view(relation.asView(), text::source)
-            .orElseGet(() -> " " + text.query(relation.name()))
+            .orElseGet(() -> " " + text.query(relation))
         + ";";
   }
 
@@ -70,7 +62,7 @@ record ViewText(Definition.View view, Directory directory) {
   }
 
   /** By id, the columns that the view's text knows. None are recorded for a system view. */
-  private Map<Integer, String> writtenNames(Dependency read, RelationInfo now) {
+  Map<Integer, String> writtenNames(Dependency read, RelationInfo now) {
     boolean older = ViewNeeds.areMissing(view.dependencies());
     return read.columns().isEmpty()
         ? now.columns().stream()
@@ -80,12 +72,11 @@ record ViewText(Definition.View view, Directory directory) {
         : read.columns();
   }
 
-  private String query(String viewName) {
+  private String query(RelationInfo relation) {
     String query =
         RelationLiterals.map(
-            TableRenamer.rename(
-                TypeMentions.closeFor(view.query(), directory.session().namespace()),
-                this::presentForm),
+            TypeMentions.closeFor(
+                new WrittenQuery(relation, this).text(), directory.session().namespace()),
             this::shownName);
     List<String> names = view.columns().stream().map(TableColumn::name).toList();
     return names.equals(ownNames(query))
@@ -93,7 +84,7 @@ record ViewText(Definition.View view, Directory directory) {
         : "SELECT * FROM ("
             + query
             + "\n) "
-            + Identifiers.quote(viewName)
+            + Identifiers.quote(relation.name())
             + names.stream().map(Identifiers::quote).collect(Collectors.joining(", ", " (", ")"));
   }
 
@@ -110,36 +101,7 @@ record ViewText(Definition.View view, Directory directory) {
     }
   }
 
-  private @Nullable String presentForm(FromItem.Named table) {
-    Dependency read = dependency(table.name());
-    RelationInfo now = read == null ? null : directory.relation(read.id());
-    if (read == null || now == null) {
-      return null;
-    }
-    String alias = table.alias() == null ? " " + Identifiers.quote(read.name()) : "";
-    Map<Integer, String> written = writtenNames(read, now);
-    List<TableColumn> known =
-        now.columns().stream().filter(column -> written.containsKey(column.id())).toList();
-    boolean gained =
-        known.size() < now.columns().size() && TAKES_ALL_COLUMNS.matcher(view.query()).find();
-    if (gained
-        || known.stream().anyMatch(column -> !column.name().equals(written.get(column.id())))) {
-      return known.stream()
-              .map(column ->
-                  Identifiers.quote(column.name())
-                      + " AS "
-                      + Identifiers.quote(requireNonNull(written.get(column.id()))))
-              .collect(
-                  Collectors.joining(
-                      ", ", "(SELECT ", " FROM " + directory.shortestName(now) + ")"))
-          + alias;
-    }
-    return now.equals(directory.resolve(table.name().schema(), table.name().name()))
-        ? null
-        : directory.shortestName(now) + (now.name().equals(read.name()) ? "" : alias);
-  }
-
-  private @Nullable Dependency dependency(QualifiedName name) {
+  @Nullable Dependency dependency(QualifiedName name) {
     return (name.schema() != null ? List.of(name.schema()) : view.searchPath())
         .stream()
             .flatMap(schema ->

@@ -1,0 +1,112 @@
+package turntable.sql.parse;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Token.Kind;
+
+/** Replaces names in the text of a query, found by their positions, and keeps the rest. */
+public final class QueryEdits {
+  /** What stands for the tokens from some first one up to {@code last}. */
+  private record Edit(int last, String text) {}
+
+  private final String query;
+  private final List<Token> tokens = new ArrayList<>();
+  private final Map<Integer, Integer> byPosition = new HashMap<>();
+  private final TreeMap<Integer, Edit> edits = new TreeMap<>();
+
+  public QueryEdits(String query) {
+    this.query = query;
+    Tokens in = new Tokens(query);
+    while (!in.at(Kind.END)) {
+      byPosition.put(in.position(), tokens.size());
+      tokens.add(in.next());
+    }
+    tokens.add(in.peek());
+  }
+
+  private int at(int position) {
+    return requireNonNull(byPosition.get(position));
+  }
+
+  private int endOfName(int first) {
+    int last = first;
+    while (tokens.get(last + 1).is(".")) {
+      last += 2;
+    }
+    return last;
+  }
+
+  /** A table of FROM. Unless {@code alias} is null, it takes the place of any that is written. */
+  public void table(int position, String name, @Nullable String alias) {
+    int first = at(position);
+    int last = endOfName(first);
+    if (alias == null) {
+      edits.put(first, new Edit(last, name));
+      return;
+    }
+    // It is ONLY (name), ONLY name, or name *. ONLY is refused wherever it would matter.
+    if (tokens.get(first - 1).is("(") && tokens.get(first - 2).is("only")) {
+      first -= 2;
+      last++;
+    } else if (tokens.get(first - 1).is("only")) {
+      first--;
+    } else if (tokens.get(last + 1).is("*")) {
+      last++;
+    }
+    if (tokens.get(last + 1).is("as") || tokens.get(last + 1).isName()) {
+      last += tokens.get(last + 1).is("as") ? 2 : 1;
+      if (tokens.get(last + 1).is("(")) {
+        while (!tokens.get(last).is(")")) {
+          last++;
+        }
+      }
+    }
+    edits.put(first, new Edit(last, name + " " + alias));
+  }
+
+  /** All of a dotted name but its last part, or the whole of any other. */
+  public void qualifier(int position, String text) {
+    int first = at(position);
+    edits.put(first, new Edit(Math.max(first, endOfName(first) - 2), text));
+  }
+
+  /** {@code *}, {@code name.*} or the word TABLE. */
+  public void star(int position, String columns) {
+    int first = at(position);
+    edits.put(
+        first,
+        new Edit(
+            endOfName(first),
+            tokens.get(first).is("table") ? "SELECT " + columns + " FROM " : " " + columns + " "));
+  }
+
+  /** {@code (name).*}, by the positions of its name and its last dot. */
+  public void starOfRow(int position, int dot, String columns) {
+    int first = at(position);
+    edits.remove(first);
+    edits.put(first - (at(dot) - endOfName(first) - 1), new Edit(at(dot) + 1, " " + columns + " "));
+  }
+
+  /** The name after a dot. */
+  public void field(int dot, String name) {
+    edits.put(at(dot) + 1, new Edit(at(dot) + 1, name));
+  }
+
+  public String text() {
+    StringBuilder edited = new StringBuilder();
+    int copied = 0;
+    for (Map.Entry<Integer, Edit> each : edits.entrySet()) {
+      edited
+          .append(query, copied, tokens.get(each.getKey()).start())
+          .append(each.getValue().text());
+      copied = tokens.get(each.getValue().last()).end();
+    }
+    return edited.append(query, copied, query.length()).toString();
+  }
+}
