@@ -302,11 +302,18 @@ final class CompositeBinder {
   }
 
   /** A range that is taken apart at once shows its columns under their aliases. */
-  static List<Field> fields(Expression row, Scope scope) {
-    Range range = scope.wholeRange(row);
-    return range != null && !range.wholeRow().scalar()
-        ? range.readAll()
-        : namedFields(scope.bind(row), scope.binding());
+  static List<Field> fields(FieldOf star, Scope scope) {
+    Range range = scope.wholeRange(star.row());
+    if (range != null && !range.wholeRow().scalar()) {
+      return SelectList.ofStar(star, range.readAll(), List.of(range), scope);
+    }
+    Binding binding = scope.binding();
+    Expr row = scope.bind(star.row());
+    List<Field> seen = namedFields(row, binding);
+    if (binding.slots().relationOf(row.type()) != null) {
+      binding.slots().noteName(names -> names.star(star.position(), seen, fields(row, binding)));
+    }
+    return binding.slots().named(seen);
   }
 
   static List<Field> namedFields(Expr row, Binding binding) {

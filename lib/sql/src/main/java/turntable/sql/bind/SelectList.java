@@ -108,11 +108,7 @@ final class SelectList {
       return ofStar(expression, JoinBinder.bareFields(scope.ranges()), scope.ranges(), scope);
     }
     if (expression instanceof FieldOf access && access.field() == null) {
-      List<Field> fields = CompositeBinder.fields(access.row(), scope);
-      Range range = scope.wholeRange(access.row());
-      return range == null || range.wholeRow().scalar()
-          ? scope.binding().slots().named(fields)
-          : ofStar(expression, fields, List.of(range), scope);
+      return CompositeBinder.fields(access, scope);
     }
     Expr value = scope.bind(expression);
     boolean named = expression instanceof Subquery && value instanceof Expr.ScalarSubquery;
@@ -124,8 +120,7 @@ final class SelectList {
             value));
   }
 
-  private static List<Field> ofStar(
-      Expression star, List<Field> fields, List<Range> ranges, Scope scope) {
+  static List<Field> ofStar(Expression star, List<Field> fields, List<Range> ranges, Scope scope) {
     scope.binding().slots().noteName(names -> names.star(star, fields, ranges));
     return scope.binding().slots().named(fields);
   }

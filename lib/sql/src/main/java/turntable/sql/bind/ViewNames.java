@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.memory.Effort;
@@ -29,6 +30,8 @@ public final class ViewNames {
   private final Set<String> namedWithSchema = new HashSet<>();
   private final Map<Expression, List<StarColumn>> stars = new HashMap<>();
   private final Map<Integer, String> fields = new HashMap<>();
+
+  private final Map<Integer, List<String>> starsOfValues = new HashMap<>();
 
   private ViewNames() {}
 
@@ -81,6 +84,18 @@ public final class ViewNames {
     stars.put(star, found);
   }
 
+  /** A star over a relation's row, with its fields as the text knows them and as they are now. */
+  void star(int dot, List<Field> seen, List<Field> present) {
+    starsOfValues.put(
+        dot,
+        IntStream.range(0, seen.size())
+            .mapToObj(i ->
+                Identifiers.quote(present.get(i).name())
+                    + " AS "
+                    + Identifiers.quote(seen.get(i).name()))
+            .toList());
+  }
+
   void field(int dot, String presentName) {
     fields.put(dot, presentName);
   }
@@ -102,6 +117,7 @@ public final class ViewNames {
   public void spellOut(QueryEdits edits, BinaryOperator<String> aliases) {
     qualifiers.forEach((position, range) -> edits.qualifier(position, nameOf(range, aliases)));
     fields.forEach((dot, name) -> edits.field(dot, Identifiers.quote(name)));
+    starsOfValues.forEach(edits::starOfValue);
     stars.forEach((star, columns) -> {
       String list =
           columns.stream()

@@ -7,13 +7,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Token.Kind;
 
 /** Replaces names in the text of a query, found by their positions, and keeps the rest. */
 public final class QueryEdits {
   /** What stands for the tokens from some first one up to {@code last}. */
-  private record Edit(int last, String text) {}
+  private record Edit(int last, Supplier<String> text) {
+    Edit(int last, String text) {
+      this(last, () -> text);
+    }
+  }
 
   private final String query;
   private final List<Token> tokens = new ArrayList<>();
@@ -79,18 +85,55 @@ public final class QueryEdits {
   /** {@code *}, {@code name.*} or the word TABLE. */
   public void star(int position, String columns) {
     int first = at(position);
-    edits.put(
-        first,
-        new Edit(
-            endOfName(first),
-            tokens.get(first).is("table") ? "SELECT " + columns + " FROM " : " " + columns + " "));
+    if (tokens.get(first).is("table")) {
+      edits.put(first, new Edit(first, "SELECT " + columns + " FROM "));
+    } else {
+      expand(first, endOfName(first), () -> columns);
+    }
   }
 
   /** {@code (name).*}, by the positions of its name and its last dot. */
   public void starOfRow(int position, int dot, String columns) {
     int first = at(position);
-    edits.remove(first);
-    edits.put(first - (at(dot) - endOfName(first) - 1), new Edit(at(dot) + 1, " " + columns + " "));
+    expand(first - (at(dot) - endOfName(first) - 1), at(dot) + 1, () -> columns);
+  }
+
+  /** Parentheses around a star, and a name for it, mean nothing, but would for a list. */
+  private void expand(int first, int last, Supplier<String> list) {
+    if (tokens.get(first - 1).is("(")
+        && tokens.get(last + 1).is(")")
+        && !tokens.get(first - 2).is("row")) {
+      expand(first - 1, last + 1, list);
+    } else {
+      Token next = tokens.get(last + 1);
+      edits.put(
+          first,
+          new Edit(
+              last + (next.is("as") ? 2 : next.isName() ? 1 : 0), () -> " " + list.get() + " "));
+    }
+  }
+
+  /** {@code (value).*} becomes the value with each of these after its dot. */
+  public void starOfValue(int dot, List<String> fields) {
+    int close = at(dot) - 1;
+    int open = close;
+    for (int depth = 0; (depth += nesting(open)) < 0; ) {
+      open--;
+    }
+    if (open < close) {
+      int first = open;
+      expand(
+          first,
+          close + 2,
+          () ->
+              fields.stream()
+                  .map(field -> "(" + text(first + 1, close) + ")." + field)
+                  .collect(Collectors.joining(", ")));
+    }
+  }
+
+  private int nesting(int token) {
+    return tokens.get(token).is("(") ? 1 : tokens.get(token).is(")") ? -1 : 0;
   }
 
   /** The name after a dot. */
@@ -99,14 +142,21 @@ public final class QueryEdits {
   }
 
   public String text() {
+    return query.substring(0, tokens.getFirst().start()) + text(0, tokens.size() - 1);
+  }
+
+  /** From one token up to the start of another. */
+  private String text(int from, int to) {
     StringBuilder edited = new StringBuilder();
-    int copied = 0;
-    for (Map.Entry<Integer, Edit> each : edits.entrySet()) {
-      edited
-          .append(query, copied, tokens.get(each.getKey()).start())
-          .append(each.getValue().text());
-      copied = tokens.get(each.getValue().last()).end();
+    int copied = tokens.get(from).start();
+    for (Map.Entry<Integer, Edit> each : edits.subMap(from, to).entrySet()) {
+      int start = tokens.get(each.getKey()).start();
+      // Any other lies within the last.
+      if (start >= copied) {
+        edited.append(query, copied, start).append(each.getValue().text().get());
+        copied = tokens.get(each.getValue().last()).end();
+      }
     }
-    return edited.append(query, copied, query.length()).toString();
+    return edited.append(query, copied, tokens.get(to).start()).toString();
   }
 }
