@@ -17,6 +17,10 @@ In a block, `ANALYZE` has to hold them all. It does so as a reader would, so no 
 - It would need five round trips for two, and the table's writer. It could use neither the result cache nor another node when that writer is frozen.
 - It has one snapshot and writes nothing, so it sees what it would have seen just before the locker came. Only the missing wait tells them apart.
 
+It was tried. With the lock that a read in a transaction takes, the read waited as in PostgreSQL, and one client's repeated read by key took 5.8 ms for 0.6, with all nodes on three cores.
+A way that asks no one was considered and not built: a holder of `ACCESS EXCLUSIVE` would commit a mark that read points carry. Each schema change would then commit twice, a mark would outlive a proxy that dies,
+and reads would wait where the released manual says that they do not.
+
 A read that must wait can be put in a transaction block.
 The open case is in `cases/relation-locks.txt`.
 
