@@ -9,7 +9,7 @@
 index and Spark comparison. Moving the origin instead changes each stored value, and what Iceberg readers see. So holding them needs another type of column.
 
 **Fix.** Each way to such a value gives `0A000` and names the limit, as a written one did. `22008` is left for what PostgreSQL calls out of range.
-A series ends where it should. Real Spark reports its own overflow, without the value, so there it is still `22008`.
+A series ends where it should. When real Spark overflows, the client gets the stand-in's error for the same text, so that is `0A000` too.
 
 **Tests.** `RefusedValuesTest`, and "a series may end at the last timestamps" in `cases/edge-values.txt`.
 

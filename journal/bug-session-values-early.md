@@ -8,8 +8,11 @@
 **Fix.** A call that a row may not reach gets a second parameter, for its error, which the engine raises where the value is used. Plain conditions keep their
 bare parameter, and so their indexes. A condition that reads no column and calls `set_config` in a subquery becomes a `LIMIT`, which is computed before its input starts.
 
+**First try.** Real Spark folded the call that raises the error, so a witness check saw it fail where A did not, and reported drift. Spark now leaves such a call alone,
+and no check raises it.
+
 **Not changed.** A statement keeps the zone that it started in, and a cursor may keep a setting's value. SQL fixes neither.
 
-**Test.** `cases/session-values.txt`.
+**Test.** `cases/session-values.txt`, and `SparkEngineTest.aMissingSettingFailsOnlyARowThatNeedsIt`.
 
 Found by: the tester of the clients.

@@ -147,6 +147,8 @@ public enum SqlState {
               OUT_OF_MEMORY,
               PROGRAM_LIMIT_EXCEEDED,
               FEATURE_NOT_SUPPORTED,
+              UNDEFINED_OBJECT,
+              OBJECT_NOT_IN_PREREQUISITE_STATE,
               CHECK_VIOLATION,
               NOT_NULL_VIOLATION ->
               true;

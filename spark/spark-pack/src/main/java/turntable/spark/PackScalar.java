@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.IndexedSeq;
 import scala.collection.immutable.Seq;
 import turntable.sql.bind.DomainCast;
+import turntable.sql.function.PutOffError;
 import turntable.sql.plan.Expr;
 
 /** A scalar call of the pack. Unlike a UDF it can be folded, so LIMIT and VALUES accept it. */
@@ -56,7 +57,16 @@ public final class PackScalar extends Expression implements CodegenFallback, Ser
     // As in PostgreSQL, a constant that breaks its domain fails only if a row needs it.
     return routine.deterministic()
         && !routine.description().contains(DomainCast.NAME + "(")
-        && children.forall(Expression::foldable);
+        && children.forall(Expression::foldable)
+        && !holdsPutOffError();
+  }
+
+  private boolean holdsPutOffError() {
+    if (!routine.description().contains(PutOffError.FUNCTION + "(")) {
+      return false;
+    }
+    Object text = children.last().eval(null);
+    return text != null && PutOffError.parse(text.toString()) != null;
   }
 
   @Override

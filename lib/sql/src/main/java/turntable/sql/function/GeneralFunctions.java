@@ -30,14 +30,7 @@ final class GeneralFunctions {
                   "could not determine which collation to use for string comparison")
               .with('H', "Use the COLLATE clause to set the collation explicitly.");
         });
-    r.nullAware(
-        "pg_unless_failed(anyelement, text): anyelement",
-        a -> {
-          if (!a.isNull(1)) {
-            PutOffError.raise((String) a.get(1));
-          }
-          return a.isNull(0) ? null : a.get(0);
-        });
+    PutOffError.register(r);
     r.nullAware("greatest(anycompatible...): anycompatible", a -> extreme(a, 1));
     r.nullAware("least(anycompatible...): anycompatible", a -> extreme(a, -1));
     r.nullAware(

@@ -7,6 +7,9 @@ import turntable.sql.SqlState;
 
 /** That a setting or a sequence has no value yet, as a text that an engine can raise later. */
 public final class PutOffError {
+  /** Gives its first argument, unless the second is such a text. */
+  public static final String FUNCTION = "pg_unless_failed";
+
   private static final List<SqlState> STATES =
       List.of(SqlState.UNDEFINED_OBJECT, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
 
@@ -17,12 +20,25 @@ public final class PutOffError {
     return STATES.contains(error.state()) ? error.state() + error.getMessage() : null;
   }
 
-  /** Passes over any other text, such as those that a drift check makes up. */
-  static void raise(String text) {
-    for (SqlState state : STATES) {
-      if (text.startsWith(state.name())) {
-        throw new SqlException(state, text.substring(state.name().length()));
-      }
-    }
+  /** Null for any other text. */
+  public static @Nullable SqlException parse(String text) {
+    return STATES.stream()
+        .filter(state -> text.startsWith(state.name()))
+        .map(state -> new SqlException(state, text.substring(state.name().length())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  static void register(Registry r) {
+    r.nullAware(
+        FUNCTION + "(anyelement, text): anyelement",
+        a -> {
+          SqlException error = a.isNull(1) ? null : parse((String) a.get(1));
+          // A drift check compares the statement, not the state of one session.
+          if (error != null && a.environment().fixedDraw() == null) {
+            throw error;
+          }
+          return a.isNull(0) ? null : a.get(0);
+        });
   }
 }

@@ -34,7 +34,10 @@ final class GuardedCalls {
   }
 
   private void visit(Plan node) {
-    if (node instanceof Plan.Filter || node instanceof Plan.Join || hasRowsForSure(node)) {
+    if (node instanceof Plan.Filter
+        || node instanceof Plan.Join
+        || node instanceof Plan.Limit
+        || hasRowsForSure(node)) {
       Plans.expressions(node).forEach(this::visit);
     }
     Plans.children(node).forEach(this::visit);

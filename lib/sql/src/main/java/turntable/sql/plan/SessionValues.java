@@ -86,7 +86,7 @@ public record SessionValues(BoundStatement statement, List<Expr> calls, List<Exp
     Expr value = new Expr.Parameter(first + guarded.size() + calls.indexOf(call), call.type());
     return guarded.contains(call)
         ? new Expr.Call(
-            Functions.scalar("pg_unless_failed", List.of(call.type(), SqlType.TEXT)),
+            Functions.scalar(PutOffError.FUNCTION, List.of(call.type(), SqlType.TEXT)),
             List.of(value, new Expr.Parameter(first + guarded.indexOf(call), SqlType.TEXT)))
         : value;
   }

@@ -38,6 +38,7 @@ import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.spark.SparkValues;
 import turntable.sql.SqlException;
+import turntable.sql.function.PutOffError;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
@@ -146,7 +147,8 @@ final class SparkQuery implements PlannedQuery {
       if (own != null) {
         throw own;
       }
-      if (failure instanceof SqlException error && SparkErrors.isDataError(error.state().code())) {
+      if (failure instanceof SqlException error
+          && (SparkErrors.isDataError(error.state().code()) || PutOffError.textOf(error) != null)) {
         throw errors.verdict(error, run::rowsIn, parameters, environment, run.drawn());
       }
       throw failure;

@@ -126,6 +126,12 @@ class SparkEngineTest {
   }
 
   @Test
+  void aMissingSettingFailsOnlyARowThatNeedsIt() {
+    assertThat(one.run("SELECT current_setting('app.none') FROM t WHERE id < 0")).isEmpty();
+    assertThat(one.run("SELECT current_setting('app.none') FROM t")).isEqualTo("error 42704");
+  }
+
+  @Test
   void aLongQueryCanBeCancelled() {
     String endless = "SELECT sum(a.v + b.v + c.v) FROM t a, t b, t c";
     one.must(
