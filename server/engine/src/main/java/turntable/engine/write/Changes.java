@@ -1,5 +1,6 @@
 package turntable.engine.write;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -247,6 +248,7 @@ public final class Changes {
           switch (value) {
             case String text -> text.length();
             case byte[] binary -> binary.length;
+            case BigDecimal number -> Math.max(Long.BYTES, number.precision() / 2);
             case List<?> elements -> sizeOf(elements.toArray());
             case null, default -> Long.BYTES;
           };

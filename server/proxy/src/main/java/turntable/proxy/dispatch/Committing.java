@@ -61,6 +61,7 @@ final class Committing {
     }
     while (true) {
       int unsealed = owner.step();
+      boolean someAhead = tables.stream().anyMatch(StagedTable::isSealedAhead);
       List<Reply.Sealed> seals = new Sealer(links, owner, work, budget).seal(tables);
       long position = links.positions().fresh();
       if (seals != null) {
@@ -78,8 +79,11 @@ final class Committing {
         }
         requireWorthRetrying((Outcome.Rejected) outcome);
       }
-      if (!work.incremented().isEmpty()) {
-        // The next attempt must lock the rows in order again.
+      // A large commit keeps its tables, or a stream of short ones could overtake it for ever.
+      boolean keeps =
+          !someAhead && seals != null && seals.stream().anyMatch(s -> s.part().keys() == null);
+      if ((tables.size() > 1 && !keeps) || !work.incremented().isEmpty()) {
+        // The next attempt must take the tables and rows in order again.
         owner.releaseAfter(unsealed);
       }
       budget.backOff("the transaction could not be committed in time");

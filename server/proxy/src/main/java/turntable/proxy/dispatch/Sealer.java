@@ -13,6 +13,9 @@ import turntable.engineapi.Request;
 
 /** Has writers make the parts of one commit. */
 record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget) {
+  /** More, one after the other, would keep the first for longer than others wait for it. */
+  private static final int MOST_IN_TURN = 8;
+
   /** Null if some writer could not be had. */
   @Nullable List<Reply.Sealed> seal(List<StagedTable> tables) {
     // A seal that was made while staging has the definition of that time.
@@ -20,24 +23,23 @@ record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
         work.changes().stream().allMatch(EntryChange.RequireUnchanged.class::isInstance);
     List<Reply.Sealed> seals = new ArrayList<>(tables.size());
     Map<StagedTable, @Nullable Exchange> asked = new LinkedHashMap<>(0);
-    List<StagedTable> incremented = new ArrayList<>(0);
+    List<StagedTable> inTurn = new ArrayList<>(0);
     for (StagedTable table : tables) {
       Reply.Sealed ahead = takeAhead ? table.takeSeal() : null;
       if (ahead != null) {
         seals.add(ahead);
-      } else if (table.hasIncrements()) {
-        incremented.add(table);
+      } else if (table.hasIncrements() || tables.size() <= MOST_IN_TURN) {
+        inTurn.add(table);
       } else {
         asked.put(table, ask(table));
       }
     }
     asked.forEach((table, exchange) -> take(table, exchange, seals));
-    // These lock their rows until the commit is over. So they come last, and always in one order.
-    incremented.sort(Comparator.comparingLong(StagedTable::id));
-    for (int i = 0;
-        i < incremented.size() && seals.size() == tables.size() - incremented.size() + i;
-        i++) {
-      take(incremented.get(i), ask(incremented.get(i)), seals);
+    // A seal keeps large commits, and an increment's row, waiting until this commit is over. Two
+    // commits that took their tables in different orders would wait for each other.
+    inTurn.sort(Comparator.comparingLong(StagedTable::id));
+    for (int i = 0; i < inTurn.size() && seals.size() == tables.size() - inTurn.size() + i; i++) {
+      take(inTurn.get(i), ask(inTurn.get(i)), seals);
     }
     return seals.size() == tables.size() ? seals : null;
   }

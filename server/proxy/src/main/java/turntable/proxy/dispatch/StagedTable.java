@@ -162,6 +162,10 @@ final class StagedTable {
     sealed = all;
   }
 
+  boolean isSealedAhead() {
+    return sealed != null;
+  }
+
   /** A seal of all its parts under the present route, if it has one. It is given out only once. */
   Reply.@Nullable Sealed takeSeal() {
     Reply.Sealed taken = sealed;
