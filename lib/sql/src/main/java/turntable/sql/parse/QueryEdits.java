@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Token.Kind;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Spelling;
 
 /** Replaces names in the text of a query, found by their positions, and keeps the rest. */
 public final class QueryEdits {
@@ -24,6 +28,7 @@ public final class QueryEdits {
   private final String query;
   private final List<Token> tokens = new ArrayList<>();
   private final Map<Integer, Integer> byPosition = new HashMap<>();
+  private final Set<Integer> items = new HashSet<>();
   private final TreeMap<Integer, Edit> edits = new TreeMap<>();
 
   public QueryEdits(String query) {
@@ -34,6 +39,11 @@ public final class QueryEdits {
       tokens.add(in.next());
     }
     tokens.add(in.peek());
+    for (Object part : Spelling.parts(Parser.parseStatement(query))) {
+      if (part instanceof Query.Item item) {
+        items.add(item.value().position());
+      }
+    }
   }
 
   private int at(int position) {
@@ -88,22 +98,20 @@ public final class QueryEdits {
     if (tokens.get(first).is("table")) {
       edits.put(first, new Edit(first, "SELECT " + columns + " FROM "));
     } else {
-      expand(first, endOfName(first), () -> columns);
+      expand(position, first, endOfName(first), () -> columns);
     }
   }
 
   /** {@code (name).*}, by the positions of its name and its last dot. */
   public void starOfRow(int position, int dot, String columns) {
     int first = at(position);
-    expand(first - (at(dot) - endOfName(first) - 1), at(dot) + 1, () -> columns);
+    expand(dot, first - (at(dot) - endOfName(first) - 1), at(dot) + 1, () -> columns);
   }
 
-  /** Parentheses around a star, and a name for it, mean nothing, but would for a list. */
-  private void expand(int first, int last, Supplier<String> list) {
-    if (tokens.get(first - 1).is("(")
-        && tokens.get(last + 1).is(")")
-        && !tokens.get(first - 2).is("row")) {
-      expand(first - 1, last + 1, list);
+  /** In a select list, parentheses around a star and a name for it mean nothing, and must go. */
+  private void expand(int star, int first, int last, Supplier<String> list) {
+    if (items.contains(star) && tokens.get(first - 1).is("(") && tokens.get(last + 1).is(")")) {
+      expand(star, first - 1, last + 1, list);
     } else {
       Token next = tokens.get(last + 1);
       edits.put(
@@ -123,6 +131,7 @@ public final class QueryEdits {
     if (open < close) {
       int first = open;
       expand(
+          dot,
           first,
           close + 2,
           () ->
