@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
 import turntable.net.Address;
 import turntable.net.Codec;
@@ -69,6 +70,11 @@ public final class EngineProtocol {
       Method.of("engine.lockWaits", Nothing.class, LockWaits.class);
   public static final Method<Nothing, long[]> LOCKED_TABLES =
       Method.of("engine.lockedTables", Nothing.class, long[].class);
+
+  /** Answers with the ids of those tables whose locks the node still holds for the transaction. */
+  public static final Method<Renewal, long[]> RENEW =
+      Method.of("engine.renew", Renewal.class, long[].class);
+
   public static final Method<HistoryOf, History> HISTORY =
       Method.of("engine.history", HistoryOf.class, History.class);
 
@@ -83,6 +89,11 @@ public final class EngineProtocol {
 
   /** {@code stalled} are those of the open owners that a fault or a moving queue is holding up. */
   public record StillOpen(long[] open, long[] stalled) {}
+
+  public record Renewal(long transaction, List<Tenure> tables) {}
+
+  /** A table as a read point shows it, and the tenure under which its locks were granted. */
+  public record Tenure(TableHead table, long id) {}
 
   /**
    * Asks how a request is getting on.

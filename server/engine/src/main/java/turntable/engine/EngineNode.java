@@ -113,6 +113,7 @@ public final class EngineNode implements AutoCloseable {
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
     Transactions transactions = writer.transactions();
     transport.serveBlocking(EngineProtocol.LOCKED_TABLES, _ -> transactions.lockedTables());
+    transport.serveBlocking(EngineProtocol.RENEW, transactions::renew);
     transport.serveBriefly(EngineProtocol.HAND_OVER, transactions::handOver);
     transport.serveBlocking(EngineProtocol.FORWARD, silently(transactions::forwarded));
     transport.serveBriefly(EngineProtocol.RELEASE, silently(transactions::release));

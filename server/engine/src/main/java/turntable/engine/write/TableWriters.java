@@ -103,13 +103,19 @@ final class TableWriters {
 
   /** For a request whose target may be old. A writer that started from that would miss commits. */
   TableWriter ifOpen(Request.Target target) {
-    TableWriter writer = current.get(target.head().id());
-    if (writer == null || !writer.serves(target.head()) || !writer.ready().isDone()) {
+    TableWriter writer = serving(target.head());
+    if (writer == null) {
       throw AgainException.overtaken();
     }
     writer.touch();
     writer.head().catchUp(Version.of(target));
     return writer;
+  }
+
+  /** Null unless the table's writer is open and ready. */
+  @Nullable TableWriter serving(TableHead table) {
+    TableWriter writer = current.get(table.id());
+    return writer != null && writer.serves(table) && writer.ready().isDone() ? writer : null;
   }
 
   private TableWriter open(Request.Target target, Definition.Table definition) {

@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Holder;
@@ -117,6 +118,31 @@ public final class Transactions {
         holder.revive();
         holder.setStalled(stalled);
       }
+    }
+  }
+
+  /** Confirms only locks that have been here all along. Any others must be reclaimed. */
+  public long[] renew(EngineProtocol.Renewal renewal) {
+    OpenTransaction transaction = open.get(renewal.transaction());
+    if (transaction == null) {
+      return new long[0];
+    }
+    Map<TableWriter, Holder> holders = transaction.holders();
+    return renewal.tables().stream()
+        .filter(tenure -> {
+          TableWriter writer = writers.serving(tenure.table());
+          Holder holder = writer == null ? null : holders.get(writer);
+          return writer != null && holder != null && stillHolds(holder, writer, tenure.id());
+        })
+        .mapToLong(tenure -> tenure.table().id())
+        .toArray();
+  }
+
+  private static boolean stillHolds(Holder holder, TableWriter writer, long tenure) {
+    try {
+      return holder.revive() && writer.locks().tenureOf(holder) == tenure;
+    } catch (AgainException _) {
+      return false;
     }
   }
 

@@ -67,9 +67,13 @@ final class HeldLocks {
     return writer != null && writer.equals(present);
   }
 
-  /** Whether the writer may have freed them since, as this proxy did not answer it. */
-  boolean mayHaveLapsed(LockOwner owner) {
-    return (lease != null ? lease : owner.firstLease()).passed();
+  /** Whether the writer may have freed them by that time, as this proxy did not answer it. */
+  boolean mayHaveLapsed(LockOwner owner, long nanoTime) {
+    return (lease != null ? lease : owner.firstLease()).nanoTime() - nanoTime <= 0;
+  }
+
+  void renewUntil(Deadline renewed) {
+    lease = renewed;
   }
 
   /** Whether no rival can have committed before the read point. If so, that is remembered. */

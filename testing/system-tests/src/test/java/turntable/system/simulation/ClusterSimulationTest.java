@@ -164,7 +164,10 @@ class ClusterSimulationTest {
             "another advisory lock: got t at once, the holder commits",
             "its advisory lock: got t at once, the holder 40001",
             "many holders, short write: 100 at once",
-            "many holders, large write: 5000 at once");
+            "many holders, large write: 5000 at once",
+            "many tables: 10 at once",
+            "many tables, another row: 1",
+            "many tables, its row: 40001");
   }
 
   private List<String> simulate(Class<?> main, long first, long count)

@@ -1,11 +1,15 @@
 package turntable.system.simulation;
 
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import turntable.catalog.api.Member.Role;
 
 /** A proxy stands still while its client has locks. They are played as {@link Scenarios} are. */
 public final class Silences {
   private static final String LOCK = "SELECT n FROM t WHERE k = $1 FOR UPDATE";
   private static final int SILENT_MILLIS = 2_000;
+
+  private static final int TABLES = 40;
 
   private Silences() {}
 
@@ -25,6 +29,39 @@ public final class Silences {
     play(arguments, "its advisory lock", false, other -> tryLock(other, 1));
     Scenarios.play(arguments, "many holders, short write", bed -> passMany(bed, 100));
     Scenarios.play(arguments, "many holders, large write", bed -> passMany(bed, 5_000));
+    Scenarios.play(arguments, "many tables", Silences::renewMany);
+    Scenarios.play(arguments, "many tables, another row", bed -> loseOneOfMany(bed, "2"));
+    Scenarios.play(arguments, "many tables, its row", bed -> loseOneOfMany(bed, "1"));
+  }
+
+  private static Client lockManyTables(Testbed bed) {
+    Client holder = bed.client(1);
+    IntStream.range(0, TABLES).forEach(i -> Scenarios.createCounter(holder, "t" + i));
+    holder.run("BEGIN");
+    IntStream.range(0, TABLES).forEach(i -> holder.run("SELECT n FROM t" + i + " FOR UPDATE"));
+    return holder;
+  }
+
+  /** Asking about the tables one by one would take longer than an answer holds. */
+  private static String renewMany(Testbed bed) {
+    Client holder = lockManyTables(bed);
+    bed.delayToAll(bed.proxy(1), Role.ENGINE_A, 20);
+    bed.pause(1_000);
+    long start = bed.world().now();
+    IntStream.range(0, 10).forEach(_ -> holder.run("UPDATE t0 SET n = n + 1"));
+    boolean prompt = bed.world().now() - start < 1_000_000_000;
+    holder.run("COMMIT");
+    return holder.run("SELECT n FROM t0").number() + (prompt ? " at once" : " late");
+  }
+
+  /** The rival commits nothing, so only the writer can tell the holder. */
+  private static String loseOneOfMany(Testbed bed, String wanted) {
+    Client holder = lockManyTables(bed);
+    holder.proxy.process.freeze();
+    bed.pause(SILENT_MILLIS);
+    bed.client(2).run("BEGIN; SELECT n FROM t7 WHERE k = " + wanted + " FOR UPDATE");
+    holder.proxy.process.thaw();
+    return bed.meanwhile(() -> holder.run("SELECT 1").number()).join();
   }
 
   private static String passMany(Testbed bed, int rows) {
