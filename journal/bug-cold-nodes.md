@@ -34,4 +34,17 @@ answer at all. `JoiningTest` has both.
 At 1,000 statements a second the generator waited 10.7 s in the warm-up, and at most 1.7 s from the kill on. Nodes that have not compiled their code carry a fraction of their rate, and when all are cold no peer can take their work.
 Single statements ended within 9.7 s; the rest was the generator's own queue. `ColdStartTest` shows it.
 
+Statements that are sent together cannot both finish and be answered in ten seconds while nodes are that slow, so they get `40001` with no fault. What [put their deadline off](bug-cold-time-passes-for-work.md) is mostly mended.
+A starved node still takes up to 1.2 s from the deadline to its refusal.
+
+**An attempt that failed** had nodes run `WarmUp` before they serve. Sixty clients then each sent 100 updates in one string to a new cluster on one core, again and again. Each row is one run on a shared machine.
+
+| Warm-up before serving | `up` took | Updates run by the deadline, of 6,000, in the first three rounds |
+| --- | --- | --- |
+| None | 18 s | 740, 1,692, 3,591 |
+| 20 rounds, in proxies | 27 s | 235, 595, 2,057 |
+| 1,000 rounds, in proxies and engine nodes | 59 s | 518, 4,116, 5,120 |
+
+Every string of the first round was refused each time, and a restart would keep clients out three times as long. `WarmUp` does not reach sessions, sockets, the catalog's log or blob nodes. With no warm-up, all 60 strings finished in the fifth round.
+
 Found by: a developer, on many machines.
