@@ -23,6 +23,7 @@ import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.sql.SqlException;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
 
 /** A transaction's parts for one table, and its locks there. */
 final class StagedTable {
@@ -31,6 +32,9 @@ final class StagedTable {
 
   private static final int MAX_ROWS_IN_LOG = 1_000;
 
+  /** About how much larger a definition is as objects than as bytes. */
+  private static final int DECODED_GROWTH = 4;
+
   private static final Set<StagedPart.Kind> MAY_FOLLOW_INCREMENTS =
       Set.of(StagedPart.Kind.INCREMENT, StagedPart.Kind.SETTLED, StagedPart.Kind.LOCKS);
 
@@ -38,10 +42,12 @@ final class StagedTable {
    * What goes with a part.
    *
    * @param writtenAs the table's definition, with the transaction's changes up to then
+   * @param definitionBytes what keeping that costs, unless the part before has it too
    * @param weight what folding the parts up to it would gain, in bytes
    * @param runStart the index of the first part that it could be folded with
    */
-  private record Note(int step, Definition.Table writtenAs, long weight, int runStart) {}
+  private record Note(
+      int step, Definition.Table writtenAs, long definitionBytes, long weight, int runStart) {}
 
   /** As committed, whatever the transaction has staged. */
   private Definition.Table definition;
@@ -263,10 +269,14 @@ final class StagedTable {
         folded
             ? BYTES_PER_RUN / 4 - (part.bytes() - part.change().length)
             : part.bytes() + (inFiles ? BYTES_PER_RUN : 0);
+    // The plan's own may be a copy, and the first is the table's.
+    Definition.Table before = last == null ? definition : last.writtenAs();
+    boolean same = writtenAs.equals(before);
     notes.add(
         new Note(
             step,
-            writtenAs,
+            same ? before : writtenAs,
+            same ? 0 : (long) DECODED_GROWTH * StoredObject.tableBytes(writtenAs).length,
             weight + (last == null ? 0 : last.weight()),
             joins ? requireNonNull(last).runStart() : parts.size()));
     add(part);
@@ -305,13 +315,20 @@ final class StagedTable {
   private int countThrough(int step) {
     int index =
         Collections.binarySearch(
-            notes, new Note(step, definition, 0, 0), Comparator.comparingInt(Note::step));
+            notes, new Note(step, definition, 0, 0, 0), Comparator.comparingInt(Note::step));
     return index < 0 ? -index - 1 : index + 1;
   }
 
   void neverFoldPresentParts() {
     Note last = notes.removeLast();
-    notes.add(new Note(last.step(), last.writtenAs(), last.weight(), parts.size()));
+    notes.add(
+        new Note(
+            last.step(), last.writtenAs(), last.definitionBytes(), last.weight(), parts.size()));
+  }
+
+  /** What the last part takes in memory, with the definition that only it brought. */
+  long lastBytes() {
+    return parts.getLast().bytes() + notes.getLast().definitionBytes();
   }
 
   int lastStep() {
@@ -336,7 +353,9 @@ final class StagedTable {
     parts.add(part);
   }
 
-  StagedPart removeLast() {
+  /** Returns what {@link #lastBytes} gave for it. */
+  long removeLast() {
+    long bytes = lastBytes();
     sealed = null;
     notes.removeLast();
     StagedPart part = parts.removeLast();
@@ -349,7 +368,7 @@ final class StagedTable {
       lock = null;
       kept.forEach(this::add);
     }
-    return part;
+    return bytes;
   }
 
   /**

@@ -261,14 +261,14 @@ final class StagedWork {
     }
     table.update(target.head(), target.position());
     table.add(step, definition, part, false);
-    bytes += part.bytes();
+    bytes += table.lastBytes();
     grown.add(id);
     undo.add(new Undo(step, id, () -> removeLastPartOf(id)));
   }
 
   private void removeLastPartOf(long id) {
     StagedTable table = requireNonNull(tables.get(id));
-    bytes -= table.removeLast().bytes();
+    bytes -= table.removeLast();
     if (table.parts().isEmpty()) {
       tables.remove(id);
     }
@@ -280,7 +280,7 @@ final class StagedWork {
     Definition.Table definition = table.lastDefinition();
     int from = undo.size();
     for (int left = count; left > 0; left--) {
-      bytes -= table.removeLast().bytes();
+      bytes -= table.removeLast();
       do {
         from--;
       } while (undo.get(from).partOf() != table.id());
@@ -288,7 +288,7 @@ final class StagedWork {
     undo.subList(from, undo.size())
         .removeIf(each -> each.partOf() == table.id() && each.step() != step);
     table.add(step, definition, folded, true);
-    bytes += folded.bytes();
+    bytes += table.lastBytes();
   }
 
   List<StagedTable> takeGrown() {

@@ -36,7 +36,6 @@ class GreedySessionsTest {
   }
 
   private void assertHeldUntilRollback(long bytes) {
-
     long held = account.used();
     client.must("ROLLBACK");
     assertThat(held - account.used()).isGreaterThan(bytes);
@@ -70,6 +69,15 @@ class GreedySessionsTest {
       }
     }
     assertHeldUntilRollback(9 * MB);
+  }
+
+  @Test
+  void definitionsThatRowsWereWrittenUnder() {
+    client.must("CREATE TABLE t (id int, note text DEFAULT '" + "x".repeat(50_000) + "')");
+    for (int i = 0; i < 200; i++) {
+      client.must("ALTER TABLE t ADD c" + i + " int", "INSERT INTO t (id, note) VALUES (1, '')");
+    }
+    assertHeldUntilRollback(8 * MB);
   }
 
   /** A version is kept only while a savepoint may go back to it. */
