@@ -2,22 +2,20 @@ package turntable.engine.write.bulk;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.Constraints;
 import turntable.engine.write.Layout;
-import turntable.engine.write.Proposal;
+import turntable.engine.write.RowMemory;
 import turntable.engine.write.WriteRun;
 import turntable.engine.write.chain.Head;
 import turntable.engine.write.chain.Version;
@@ -32,6 +30,7 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.StagedPart;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Program;
 import turntable.table.Change;
 import turntable.table.Row;
@@ -51,26 +50,32 @@ public final class CatchUp implements WrittenRegion {
   /** Rounds that stop shrinking end here. */
   private static final int MAX_ROUNDS = 12;
 
+  /** A moved row has two keys, and a place in several maps. */
+  private static final int BYTES_PER_MOVE = 600;
+
   private final WriteRun run;
   private final Locking locking;
   private final Layout layout;
   private final Change draft;
   private final Snapshot before;
   private final Snapshot after;
-  private final List<Change> patched = new ArrayList<>();
+  private final Patches patches;
 
-  /** For each row that was revisited, the key that it was last seen at. */
-  private final Map<Long, RowKey> revisited = new HashMap<>();
+  /** For what is kept of each row that has moved. */
+  private final RowMemory memory = new RowMemory();
 
-  /** Those rows as they were read, if the write joins or the table is partitioned. */
-  private final Map<Long, Row> originals = new HashMap<>();
+  /** By id, the draft's rows that another has given a new key. */
+  private final Map<Long, Moved> moved = new HashMap<>();
 
-  private final Set<Long> droppedOut = new HashSet<>();
+  /** A row's key in the draft, and where it was last seen. */
+  private record Moved(RowKey from, RowKey at) {}
 
-  /** Keys outside the draft that one of its rows has moved to. Other threads test them. */
+  /** Keys that one of its rows has moved to. Other threads test them. */
   private final Set<RowKey> movedTo = ConcurrentHashMap.newKeySet();
 
-  private final Set<RowKey> vacant = new HashSet<>();
+  /** The table at the end of the present round, once that needs it. */
+  private @Nullable Snapshot newest;
+
   private long caughtUpTo;
 
   public CatchUp(WriteRun run, Locking locking, Change draft) {
@@ -82,10 +87,21 @@ public final class CatchUp implements WrittenRegion {
     this.before = inserts() ? run.changes().only(List.of()) : run.view().own();
     this.after = before.with(draft);
     this.caughtUpTo = run.view().committed().version();
-    patched.add(draft);
+    this.patches = new Patches(run, draft);
   }
 
   public Reply.Written finish(long draftRows) {
+    try (memory) {
+      return stage(catchUp(), draftRows);
+    } finally {
+      moved.clear();
+      newest = null;
+      patches.release();
+    }
+  }
+
+  /** Returns the version from which on it has its rows locked. */
+  private Version catchUp() {
     Head head = locking.writer().head();
     Version base = head.version();
     if (!inserts() || layout.hasPrimaryKey() || layout.constraints() > 1) {
@@ -106,11 +122,16 @@ public final class CatchUp implements WrittenRegion {
         round(base, false);
       } while (movedTo.size() > claimedMoves);
     }
+    return base;
+  }
+
+  private Reply.Written stage(Version base, long draftRows) {
+    Set<RowKey> vacant = patches.vacantKeys();
     // A patch that deletes where the base has no row would otherwise look like no write at all.
     Expectations expectations = new Expectations();
     vacant.forEach(key -> expectations.expect(key, 0));
-    long count = draftRows - droppedOut.size();
-    Change change = patched.size() == 1 ? draft : new Change.Several(List.copyOf(patched));
+    long count = draftRows - patches.droppedRows();
+    Change change = patches.result(() -> run.changes().at(base));
     return new Reply.Written(
         count,
         Reply.Rows.NONE,
@@ -163,30 +184,7 @@ public final class CatchUp implements WrittenRegion {
     if (through.number() <= caughtUpTo) {
       return;
     }
-
-    Set<RowKey> keys = new HashSet<>();
-    Predicate<Row> note =
-        row -> {
-          run.job().checkCancelled();
-          layout.keys(row).stream().filter(key -> covers(key) && !isOwn(key)).forEach(keys::add);
-          return false;
-        };
-    boolean emptied =
-        movedTo.isEmpty()
-            ? run.changes().anyMeeting(draft, caughtUpTo, through, note)
-            : run.changes().anyBetween(caughtUpTo, through, note);
-    if (inserts()) {
-      NewestRows rows = new NewestRows(run, locking);
-      keys.stream()
-          .filter(key -> rows.isTaken(key, patient))
-          .findFirst()
-          .ifPresent(key -> {
-            throw Constraints.duplicate(run, key);
-          });
-    } else if (!keys.isEmpty()) {
-      run.noteConcurrentChange();
-      patch(keys, run.changes().at(through), through);
-    }
+    boolean emptied = inserts() ? requireVacant(through, patient) : patch(through);
     if (emptied) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
@@ -203,106 +201,130 @@ public final class CatchUp implements WrittenRegion {
     return key.primary() && run.hasWritten(key);
   }
 
-  private void patch(Set<RowKey> keys, Snapshot newest, Version through) {
-    Set<Long> ids = locate(keys, through);
-    Map<RowKey, Row> patch = new HashMap<>();
-    List<Row> candidates = new ArrayList<>();
-    for (RowKey key : keys) {
-      // Undo the draft at this key, by writing what is there now.
-      Row row = key.findIn(newest);
-      if (row == null) {
-        vacant.add(key);
-        patch.put(key, deletionAt(key));
-      } else {
-        vacant.remove(key);
-        patch.put(key, new Row(row.id(), run.stamp(), false, row.values()));
-        if (ids.contains(row.id())) {
-          candidates.add(row);
-        }
-      }
-    }
-    droppedOut.addAll(ids);
-    List<Proposal> proposals =
-        recheck(candidates).filter(proposal -> droppedOut.remove(proposal.id())).toList();
-    Constraints.check(run, proposals);
-    for (Proposal proposal : proposals) {
-      Row row = proposal.toRow(proposal.id(), run.stamp(), layout);
-      if (!layout
-          .keys(row)
-          .equals(layout.keys(requireNonNull(patch.put(proposal.oldKey(), row))))) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access due to concurrent update of a key");
-      }
-    }
-    patched.add(run.changes().of(List.copyOf(patch.values()), run.position()));
+  /**
+   * Visits its keys that others have written since the last round. True if one emptied the table.
+   */
+  private boolean forEachWritten(Version through, Consumer<RowKey> visitor) {
+    Predicate<Row> visit =
+        row -> {
+          run.job().checkCancelled();
+          layout.keys(row).stream().filter(key -> covers(key) && !isOwn(key)).forEach(visitor);
+          return false;
+        };
+    return movedTo.isEmpty()
+        ? run.changes().anyMeeting(draft, caughtUpTo, through, visit)
+        : run.changes().anyBetween(caughtUpTo, through, visit);
+  }
+
+  private boolean requireVacant(Version through, boolean patient) {
+    NewestRows rows = new NewestRows(run, locking);
+    return forEachWritten(
+        through,
+        key -> {
+          if (rows.isTaken(key, patient)) {
+            throw Constraints.duplicate(run, key);
+          }
+        });
   }
 
   /**
-   * The draft has not kept what its rows were joined to, so their first states are joined again.
+   * History has files in key order, so the rows are patched as they come. One that is still at its
+   * key, or is gone, takes a bit of memory at most. Only those that have moved are kept.
    */
-  private Stream<Proposal> recheck(List<Row> newest) {
-    if (newest.isEmpty()) {
-      return Stream.empty();
-    }
-    if (run.request().partitions() != null) {
-      newest.forEach(row -> run.requireSamePartition(requireNonNull(originals.get(row.id())), row));
-    }
-    if (run.program().recheck() == null) {
-      return run.changesOver(run.changes().only(newest)).stream();
-    }
-    List<Row> first = newest.stream().map(row -> requireNonNull(originals.get(row.id()))).toList();
-    return run.recheck(run.changesOver(run.changes().only(first)), newest).stream()
-        .filter(Objects::nonNull);
-  }
-
-  /**
-   * Finds the draft's rows that were at these keys, and adds to {@code keys} the ones that they
-   * have moved to.
-   */
-  private Set<Long> locate(Set<RowKey> keys, Version through) {
-    Set<Long> ids = new HashSet<>();
-    for (RowKey key : keys) {
-      Row original = key.findIn(before);
-      if (original != null && key.differs(before, after)) {
-        revisited.putIfAbsent(original.id(), key);
-        if (run.program().recheck() != null || run.request().partitions() != null) {
-          originals.put(original.id(), original);
-        }
-      }
-    }
-    revisited.forEach((id, key) -> {
-      if (keys.contains(key)) {
-        ids.add(id);
-      }
-    });
-    if (layout.hasPrimaryKey()) {
-      run.changes()
-          .visitBetween(
-              caughtUpTo,
+  private boolean patch(Version through) {
+    newest = null;
+    Set<RowKey> ofMoves = new LinkedHashSet<>();
+    MetRows met = new MetRows(run.job().memory());
+    MetRows missing = new MetRows(run.job().memory());
+    try {
+      boolean emptied =
+          forEachWritten(
               through,
-              row -> {
-                if (!row.deleted() && ids.contains(row.id())) {
-                  revisited.put(row.id(), layout.primaryKey(row));
+              key -> {
+                run.noteConcurrentChange();
+                Row original = movedTo.contains(key) ? null : key.findIn(before);
+                if (original == null || moved.containsKey(original.id())) {
+                  keep(ofMoves, key);
+                } else if (met.add(original.id())) {
+                  patches.drop(original.id());
+                  Row now = newestAt(key, through);
+                  if (now != null && now.id() == original.id()) {
+                    patches.redo(key, now, original);
+                  } else {
+                    missing.add(original.id());
+                    patches.redo(key, now, null);
+                  }
                 }
               });
-    }
-    for (Long id : ids) {
-      RowKey key = requireNonNull(revisited.get(id));
-      if (keys.add(key)) {
-        movedTo.add(key);
+      patches.flush();
+      if (!emptied && layout.hasPrimaryKey() && (missing.size() > 0 || !ofMoves.isEmpty())) {
+        followMoves(ofMoves, missing, through);
       }
+      return emptied;
+    } finally {
+      met.release();
+      missing.release();
     }
-    return ids;
   }
 
-  private Row deletionAt(RowKey key) {
-    @Nullable Object[] values = new Object[layout.columns()];
-    int[] columns = layout.keyColumns(RowKey.PRIMARY);
-    for (int i = 0; i < columns.length; i++) {
-      values[columns[i]] = key.values().get(i);
+  private void keep(Set<RowKey> keys, RowKey key) {
+    if (keys.add(key)) {
+      memory.require(0, BYTES_PER_MOVE + ValueSizes.of(key.values()));
     }
-    return new Row(
-        layout.hasPrimaryKey() ? 0 : (Long) key.values().getFirst(), run.stamp(), true, values);
+  }
+
+  /**
+   * Patches {@code keys}, which moves have reached before, and those that rows are now at which had
+   * moved before or are {@code missing} at their own.
+   */
+  private void followMoves(Set<RowKey> keys, MetRows missing, Version through) {
+    Map<Long, RowKey> arrived = new HashMap<>();
+    run.changes()
+        .visitBetween(
+            caughtUpTo,
+            through,
+            row -> {
+              run.job().checkCancelled();
+              if (!row.deleted() && (missing.contains(row.id()) || moved.containsKey(row.id()))) {
+                RowKey key = layout.primaryKey(row);
+                Row now = newestAt(key, through);
+                if (now != null && now.id() == row.id()) {
+                  keep(keys, key);
+                  arrived.put(row.id(), key);
+                }
+              }
+            });
+    moved.forEach((id, row) -> {
+      if (keys.contains(row.at())) {
+        patches.drop(id);
+      }
+    });
+    if (!moved.keySet().containsAll(arrived.keySet())) {
+      forEachWritten(
+          through,
+          key -> {
+            Row original = key.findIn(before);
+            if (original != null && arrived.containsKey(original.id())) {
+              moved.putIfAbsent(original.id(), new Moved(key, key));
+            }
+          });
+    }
+    arrived.forEach((id, key) -> {
+      moved.put(id, new Moved(requireNonNull(moved.get(id)).from(), key));
+      movedTo.add(key);
+    });
+    for (RowKey key : keys) {
+      Row now = newestAt(key, through);
+      Moved row = now == null ? null : moved.get(now.id());
+      patches.redo(key, now, row == null ? null : row.from().findIn(before));
+    }
+    patches.flush();
+  }
+
+  private @Nullable Row newestAt(RowKey key, Version through) {
+    if (newest == null) {
+      newest = run.changes().at(through);
+    }
+    return key.findIn(newest);
   }
 }

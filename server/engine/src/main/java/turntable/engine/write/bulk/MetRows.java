@@ -7,7 +7,7 @@ import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Program;
 
 /**
- * The ids of the rows that a join has met. Ids are given out in runs, so each mostly takes a bit.
+ * The ids of some rows that a write has met. Ids are given out in runs, so each mostly takes a bit.
  */
 final class MetRows {
   /** While the map grows it has both its old arrays and ones twice as long. */
@@ -15,11 +15,15 @@ final class MetRows {
 
   private static final int WORDS_PER_CHARGE = 1_024;
 
+  /** These are not counted, so that a few rows never wait for memory. */
+  private static final int FREE_WORDS = 1_024;
+
   private final Long2LongOpenHashMap words = new Long2LongOpenHashMap();
   private final WorkMemory memory;
   private long held;
+  private long size;
 
-  private MetRows(WorkMemory memory) {
+  MetRows(WorkMemory memory) {
     this.memory = memory;
   }
 
@@ -40,15 +44,32 @@ final class MetRows {
     long word = words.get(index);
     long bit = 1L << (id % Long.SIZE);
     words.put(index, word | bit);
-    if ((long) BYTES_PER_WORD * words.size() > held) {
+    if ((long) BYTES_PER_WORD * (words.size() - FREE_WORDS) > held) {
       memory.hold(BYTES_PER_WORD * WORDS_PER_CHARGE);
       held += BYTES_PER_WORD * WORDS_PER_CHARGE;
     }
+    size += Long.bitCount(bit & ~word);
     return (word & bit) == 0;
+  }
+
+  boolean remove(long id) {
+    if (!contains(id)) {
+      return false;
+    }
+    words.addTo(id / Long.SIZE, -(1L << (id % Long.SIZE)));
+    size--;
+    return true;
+  }
+
+  long size() {
+    return size;
   }
 
   void release() {
     memory.release(held);
     held = 0;
+    size = 0;
+    words.clear();
+    words.trim();
   }
 }
