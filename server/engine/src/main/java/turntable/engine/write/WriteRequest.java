@@ -138,17 +138,26 @@ final class WriteRequest {
           yield now(inChunks(List.of(), rows));
         }
       }
-      case Draft.Bulk bulk ->
-          now(
-              new CatchUp(run, requireNonNull(locking), run.changes().decode(bulk.change()))
-                  .finish(bulk.rows()));
+      case Draft.Bulk bulk -> catchUp(bulk);
     };
+  }
+
+  private CompletableFuture<Reply> catchUp(Draft.Bulk draft) {
+    try {
+      return now(
+          new CatchUp(run, requireNonNull(locking), run.changes().decode(draft.change()))
+              .finish(draft.rows()));
+    } catch (BulkDraft.KeysChange _) {
+      return compute(false);
+    }
   }
 
   private CompletableFuture<Reply> compute(boolean mayStream) {
     long busyBefore = run.job().busyNanos();
     boolean mayChunk = ChunkedWrite.suits(run.program());
     int maxHeld = maxHeldRows();
+    EngineProtocol.Supply supply = run.request().supply();
+    boolean suppliedOnce = supply != null && supply.more();
     List<Batch> batches = new ArrayList<>();
     try (BatchStream stream = run.open()) {
       long rows = 0;
@@ -164,7 +173,8 @@ final class WriteRequest {
         }
         if (mayChunk && (!fits || rows > maxHeld)) {
           boolean worthSaving =
-              locking != null && (rows > maxHeld || wasOvertaken() || isSlowSince(busyBefore));
+              locking != null
+                  && (rows > maxHeld || suppliedOnce || wasOvertaken() || isSlowSince(busyBefore));
           return now(worthSaving ? spool(batches, stream) : inChunks(batches, stream));
         }
 
@@ -177,17 +187,19 @@ final class WriteRequest {
       return compute(false);
     }
     List<@Nullable Object[]> rows = Batches.rows(Batches.stream(batches));
-    EngineProtocol.Supply supply = run.request().supply();
     if (locking != null
         && !rows.isEmpty()
         && run.request().early() == null
-        && (isSlowSince(busyBefore) || (supply != null && supply.more()))) {
+        && (isSlowSince(busyBefore) || suppliedOnce)) {
       Iterator<@Nullable Object[]> each = rows.iterator();
       byte[] encoded = Values.encodeRows(each, MAX_DRAFT_BYTES);
       if (!each.hasNext()) {
         return now(
             new Reply.Drafted(
                 new Draft.Proposals(run.epoch(), run.execution().exportSaved(), encoded)));
+      }
+      if (suppliedOnce && mayChunk) {
+        return now(spool(batches, () -> null));
       }
     }
     return apply(rows);

@@ -19,8 +19,6 @@ import turntable.engine.write.Proposal;
 import turntable.engine.write.RowMemory;
 import turntable.engine.write.WriteRun;
 import turntable.engine.write.lock.RowKey;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 import turntable.table.Change;
@@ -101,9 +99,7 @@ final class Patches {
       if (!layout
           .keys(row)
           .equals(layout.keys(requireNonNull(chunk.put(proposal.oldKey(), row))))) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access due to concurrent update of a key");
+        throw new BulkDraft.KeysChange();
       }
     }
     candidates.clear();
