@@ -25,6 +25,8 @@ import turntable.control.ControllerNode;
 import turntable.net.Deadline;
 import turntable.table.TableFiles;
 import turntable.table.upkeep.BackupHold;
+import turntable.table.upkeep.TailFlusher;
+import turntable.table.upkeep.Upkeep;
 
 /** Copies a running cluster to a directory. */
 public final class BackupWriter {
@@ -57,20 +59,31 @@ public final class BackupWriter {
       Files.setPosixFilePermissions(
           Files.createDirectories(files.root()), PosixFilePermissions.fromString("rwx------"));
       for (int attempt = 1; ; attempt++) {
+        Instant takenAt = Instant.now();
+        CatalogImage image = catalog.export(Deadline.after(MAX_CATALOG_WAIT));
         try {
-          return attempt(cluster);
+          return attempt(cluster, image, takenAt);
         } catch (BlobException e) {
           if (attempt == MAX_ATTEMPTS) {
             throw e;
+          }
+          if (e.reason() == BlobException.Reason.MISSING) {
+            flushUntidy(image.tables());
           }
         }
       }
     }
   }
 
-  private BackupInfo attempt(ClusterDescription cluster) throws IOException {
-    Instant takenAt = Instant.now();
-    CatalogImage image = catalog.export(Deadline.after(MAX_CATALOG_WAIT));
+  /** A table that was emptied names its old files until it is flushed, lost ones too. */
+  private void flushUntidy(List<TableLog> tables) {
+    try (TailFlusher flusher = new TailFlusher(catalog, store, TailFlusher.DEFAULT_TOTAL_BYTES)) {
+      flusher.flush(tables.stream().filter(Upkeep::isUntidy).map(log -> log.head().id()).toList());
+    }
+  }
+
+  private BackupInfo attempt(ClusterDescription cluster, CatalogImage image, Instant takenAt)
+      throws IOException {
     List<TableLog> tables = image.tables();
     Map<String, String> checksums = new ConcurrentSkipListMap<>();
     BackupFiles.Task<String> copy = name -> checksums.put(BackupFiles.OBJECTS + name, copy(name));

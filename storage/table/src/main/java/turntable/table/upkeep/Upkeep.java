@@ -140,7 +140,7 @@ public record Upkeep(TableHistory history, FileStore store) {
   }
 
   /** Whether a tail, however short, has emptied the table or left runs that should be merged. */
-  static boolean isUntidy(TableLog log) {
+  public static boolean isUntidy(TableLog log) {
     List<Run> runs = new ArrayList<>(Checkpoint.of(log).runs());
     for (TableLog.Version commit : log.tail()) {
       for (Edit step : Edits.fromBytes(commit.change()).steps()) {
