@@ -7,11 +7,14 @@
 **Fix.** Those who wait for one claim, or with a claim for one row, stand in a line (`Lines`). Each goes on once the one before it has its lock, is in the key's queue or waits again. Their places pass on at a flip.
 An alteration of a sequence first queues for a lock of its own, unless its transaction has used the sequence and so goes ahead.
 
+**A bug in the fix,** which the tester of the fixes found. That lock at first had PostgreSQL's mode, but is held before the sequence's users have gone. One of those who then dropped or renamed the sequence got `40P01`.
+Its mode now conflicts only with itself.
+
 **Another bug, found in reading that code.** Each flip gave a kept place a new second. If its session never came back, the row stayed blocked for as long as flips came faster than that. A place now carries the time that it has left.
 
 **Cost.** The first in a line takes a read point, to learn of a flip. `ALTER SEQUENCE` takes two more round trips.
 
-**Test.** `QueueOrderTest`.
+**Test.** `QueueOrderTest`, and the last case of `cases/lock-modes.txt`.
 
 **Open.** A long write that waits for one row stands in no queue, so a later write of that row passes it. A `nextval` and an alteration that wait for one sequence poll, and go on in either order.
 

@@ -94,7 +94,8 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
 
   /**
    * Those who wait for a sequence poll, so alterations queue for a lock first. One who has used it
-   * goes ahead, as the others wait for it.
+   * goes ahead, as the others wait for it. The mode is a row's, so that the lock is in the way of
+   * no drop or rename that such a user may come to.
    */
   private void awaitTurn(SequenceRef sequence) {
     TransactionState transaction = session.transaction();
@@ -104,7 +105,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
         && RelationLocks.isLasting(item, entries)
         && !transaction.sequences().hasUsed(item.id())) {
       new RelationLocks(session.services(), transaction)
-          .takeLoosely(item, entries, LockMode.SHARE_ROW_EXCLUSIVE, false, session.cancellation());
+          .takeLoosely(item, entries, LockMode.FOR_UPDATE, false, session.cancellation());
     }
   }
 

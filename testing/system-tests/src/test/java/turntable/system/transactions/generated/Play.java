@@ -367,6 +367,10 @@ final class Play {
     Map<Session, Set<Session>> holders = new HashMap<>();
     cycle.forEach(session -> holders.put(session, blockersOf(session, HOLDS_IT)));
     boolean reorders = cycle.stream().noneMatch(session -> waitsForItself(session, holders));
+    if (reorders && cycle.stream().anyMatch(gate::holds)) {
+      // The one that is let past would stand at the gate, and so give no answer.
+      openGate();
+    }
     if (!ends(any(cycle, Session::actual), NEVER)) {
       throw referee.wrong(cycle.getFirst(), "error " + Answer.DEADLOCK);
     }
