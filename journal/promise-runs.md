@@ -235,3 +235,33 @@ cold lock holder was probably excused as a wait for a client. That is inferred f
 
 The other two were on cold clusters too, on a shared machine and beside a migration. In 1503 the reads began 8 s after all nodes had come back; what put their deadline off was not found.
 In 1502 four strings of 100 statements got `40001` at 9 s, all in the first 22 s. No run lost a write or gave a wrong answer.
+
+## Runs on 4fbdc0ca
+
+Three testers who had not written the code, on a machine with a load average of 39 to 90. No run lost an acknowledged write or gave a stale, mixed or wrong read.
+
+| Seed | Options | Operations | Faults | Longest wait, not large | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1601 | 300 s, all faults | 137,873 | 20 | 9.3 s | 59 held, 2 not exercised |
+| 1602 | 120 s, `--faults none` | 58,123 | 0 | 9.2 s | **P51 broken** twice, in the first 17 s (`cold-cluster`). 57 held, 3 not exercised |
+| 1603 | 300 s, `--catalogs 5 --relays 2` | 151,543 | 19 | 9.4 s | 59 held, 2 not exercised |
+| 1604 | `turntable faults --alter` | 28,564 | 6 | | All 13 checks held. Its table shows a stall of 10.01 s, which may span statements; not traced |
+| 1605 to 1608 | The third recorder beside the independent check: power cuts, damaged disks, a killed S3 server, a replaced blob node | 101,391 | | | **P52 broken** by lone reads (`weaker-locks`). All else held |
+| 1609, 1610 | `turntable faults`: a failed sync, a full disk | 16,683 | 2 | 7.9 s | All 13 held |
+
+Single experiments broke more. Each has its own file here.
+
+| Promises | By |
+| --- | --- |
+| P61, P67, P71 | Two overlapping large updates, and a transaction over 1,500 tables |
+| P57 | Work that had only read the table |
+| P17, P51, P65 | Parallel loaders, a wide `COPY` across a flip, and a large update whose re-check changed a key |
+| P53 | Waiters behind a large write, and for a sequence |
+| P63 | Long numerics |
+| P75, P93 | The runbook's order for a dead member, and its restore into S3 |
+| P96 | A newer backup was not refused by name |
+| P98 | Dumps of views over partitions, of changed tables and of collations |
+
+P34, P76 and P88 were not tried on this commit, and all the other promises held as far as they were touched.
+
+A developer also ran seed 3001 (200 s, `--faults kill-all --pace 0.5`) with all 13 nodes on three cores. It broke P69 on 4fbdc0ca. On 43d4a83c it kept P69, and broke P58, P59 and P60 with waits of up to 15.4 s (`cold-cluster`).

@@ -340,6 +340,14 @@ public final class BlobRepair {
   public void add(Member member) {
     PlacementEntry.Found found = entry.require();
     Placement.Node node = Placement.Node.of(member);
+    // A command does not see the fleet, and would count the one disk under both names.
+    for (Placement.Node other : found.placement().nodes()) {
+      if (other.address().equals(node.address()) && !other.name().equals(node.name())) {
+        throw new IllegalArgumentException(
+            "%s has the address of %s; give it that name, or another port"
+                .formatted(node.name(), other.name()));
+      }
+    }
     if (nodes
         .ask(
             found.placement().with(node),

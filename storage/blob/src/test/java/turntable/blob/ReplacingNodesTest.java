@@ -88,6 +88,18 @@ final class ReplacingNodesTest {
   }
 
   @Test
+  void aNodeAtADeadOnesAddressIsNotAdded() {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      Address freed = cluster.placement().node("b2").orElseThrow().address();
+      cluster.stop("b2");
+      cluster.start("b3", 0, freed);
+      assertThatThrownBy(() -> cluster.repair.add(cluster.catalog.fleet().members().getLast()))
+          .hasMessageContaining("b3 has the address of b2");
+      assertThat(cluster.placement().names()).doesNotContain("b3");
+    }
+  }
+
+  @Test
   void aNewDiskWaitsForTheNodeThatSharedItsPuts() throws IOException {
     try (BlobCluster cluster = new BlobCluster(root, 3)) {
       cluster.stop("b2");

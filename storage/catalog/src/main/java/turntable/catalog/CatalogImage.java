@@ -78,15 +78,27 @@ public final class CatalogImage {
     if (old == null) {
       return;
     }
+    change(
+        name,
+        new EntryChange.Replace(
+            new Entry(name, old.id(), old.kind(), 0, definition), old.definedAt()));
+  }
+
+  public void dropRecords(String prefix) {
+    for (Entry entry : state.entriesSince(0).put()) {
+      if (entry.kind() == Entry.Kind.RECORD && entry.name().name().startsWith(prefix)) {
+        change(entry.name(), new EntryChange.Drop(entry.id(), entry.definedAt()));
+      }
+    }
+  }
+
+  private void change(Entry.Name name, EntryChange change) {
     // Ids from IdSource are positive, so this one has not been used at this position or any other.
     CommitId id = new CommitId(state.position(), -state.position());
-    EntryChange change =
-        new EntryChange.Replace(
-            new Entry(name, old.id(), old.kind(), 0, definition), old.definedAt());
     Command.Result result =
         state.apply(new Command.Write(new Commit(id, List.of(), List.of(change))), 0);
     if (!(result instanceof Command.Result.Ended(Outcome.Committed _))) {
-      throw new IllegalStateException("could not redefine " + name.name() + ": " + result);
+      throw new IllegalStateException("could not change " + name.name() + ": " + result);
     }
   }
 

@@ -21,6 +21,7 @@ import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.S3Access;
+import turntable.proxy.session.DatabaseUsers;
 
 /** A finished backup, every byte of which has been checked. */
 public final class Backup {
@@ -134,6 +135,8 @@ public final class Backup {
       catalog = CatalogImage.read(in);
     }
     catalog.forgetPast();
+    // The new cluster may have no proxies of those names to say that the sessions have ended.
+    catalog.dropRecords(DatabaseUsers.PREFIX);
     if (cluster.s3() == null) {
       Seeding blobs =
           new Seeding(

@@ -36,8 +36,10 @@ import turntable.sql.memory.Overdue;
  * so that login and the drop cannot both succeed. Safe for several threads.
  */
 public final class DatabaseUsers {
+  /** Of the records' names. */
+  public static final String PREFIX = "sessions/";
+
   private static final Logger LOG = LoggerFactory.getLogger(DatabaseUsers.class);
-  private static final String PREFIX = "sessions/";
   private static final int MAX_ATTEMPTS = 20;
 
   /** Clients that connect for each request then cost few commits. */

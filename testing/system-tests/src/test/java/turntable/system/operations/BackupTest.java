@@ -65,8 +65,15 @@ class BackupTest {
               "-c",
               "INSERT INTO accounts SELECT g, 0 FROM generate_series(1, " + ACCOUNTS + ") g",
               "-c",
-              "ALTER TABLE transfers SET ENGINE b")
+              "ALTER TABLE transfers SET ENGINE b",
+              "-c",
+              "CREATE DATABASE reports")
           .checked();
+      Connection onSecondProxy =
+          cluster
+              .endpoint()
+              .at(List.of("127.0.0.1:" + cluster.description().node("proxy-2").sqlPort()))
+              .connect(Map.of("PGDBNAME", "reports"));
       AtomicBoolean running = new AtomicBoolean(true);
       CountDownLatch warm = new CountDownLatch(100);
       List<Future<?>> work = new ArrayList<>();
@@ -75,7 +82,7 @@ class BackupTest {
         work.add(clients.submit(() -> transferWhile(running, cluster, random, warm)));
       }
       work.add(clients.submit(() -> churnWhile(running, cluster)));
-      try {
+      try (onSecondProxy) {
         assertThat(warm.await(1, TimeUnit.MINUTES)).isTrue();
         beforeBackup = Set.copyOf(acknowledged);
         assertThat(
@@ -190,6 +197,9 @@ class BackupTest {
               Long.valueOf(
                   value(connection, "INSERT INTO transfers (amount) VALUES (0) RETURNING id")))
           .isGreaterThan(Collections.max(ids));
+      statement.execute("ALTER DATABASE reports RENAME TO old_reports");
+      assertThat(value(connection, "SELECT datname FROM pg_database WHERE datname ~ 'reports'"))
+          .isEqualTo("old_reports");
       statement.execute("CREATE TABLE later AS SELECT g FROM generate_series(1, 1000) g");
       assertThat(value(connection, "SELECT 'later'::regclass::oid > 'transfers'::regclass::oid"))
           .isEqualTo("t");
@@ -212,6 +222,12 @@ class BackupTest {
     }
   }
 
+  /** The releases that wrote format 1 cannot read today's catalog, and go by this number. */
+  @Test
+  void aBackupStatesItsFormat() throws Exception {
+    assertThat(new Backup(backup()).info().format()).isEqualTo(2);
+  }
+
   @Test
   void aDamagedUnfinishedOrNewerBackupIsRefused() throws Exception {
     List<String> sums = Files.readAllLines(backup().resolve("SHA256SUMS"));
@@ -225,7 +241,7 @@ class BackupTest {
     assertRefused(
         "backup.json", file -> Files.writeString(file, "{"), "backup.json fails its checksum");
     assertRefused(
-        "backup.json", file -> Files.writeString(file, "{\"format\": 2}"), "has format 2");
+        "backup.json", file -> Files.writeString(file, "{\"format\": 3}"), "has format 3");
     assertRefused("SHA256SUMS", Files::delete, "unfinished");
     assertRefused(
         "SHA256SUMS", file -> Files.write(file, sums.subList(0, sums.size() - 1)), "is incomplete");
