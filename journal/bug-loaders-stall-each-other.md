@@ -9,7 +9,9 @@ On three cores, 16 loaders of two tables then made 172 and 218 loads in 10 s wit
 
 **Failed tries.** Ordering only the large tables changed nothing: short commits that waited at one table kept the next from becoming quiet. Letting all tables go after each rejection let short commits overtake a load again and again. With the order but no queue, 16 loaders still stalled in most runs.
 
-**Cost.** A round trip for each such table; short transactions have none. A commit of over eight tables still asks all at once, since it would otherwise hold the first for longer than its other writers wait.
+**Cost.** A round trip for each such table; short transactions have none. A first limit of eight tables made things worse for one loader of nine, as another tester showed.
+
+**Open,** as `wide-loads`. A commit of over 128 tables that others may write still asks all at once. In turn, it would hold the first for longer than its other writers wait, and they would overtake it for ever.
 
 **Test.** `LargeCommitsTest.itHoldsUpItsTablesInOneOrder` and `GateTest`.
 

@@ -18,6 +18,9 @@ that is not written again, so it never said so, and was waited for at each flip.
 With 20 seeds the late stall is now at most 35 ms with a stuttering node of A, and 38 ms with lossy links to B. `ClusterSimulationTest.writesLeaveAnEngineNodeThatStutters` failed before, and passes its 60 seeds.
 This part has had no independent try. A limping node with over 256 such tables is still asked about all.
 
+After other changes, seed 54 of that test stalled for 218 ms. The node had taken a table over in the moment that it was found to limp. Its peer noted that for good, and asked it at every later flip.
+The note now goes with the first question.
+
 **An independent try** with 20 seeds found late stalls of 250 to 860 ms in three drills. An engine node that is cut off from the followers finds that out only with a read point, which it seldom needs, so a statement
 could pay for it long after. It now takes one each second. That drill's late stall fell from 806 to 43 ms on the same seeds, and was at most 31 ms on 40 seeds of later code.
 

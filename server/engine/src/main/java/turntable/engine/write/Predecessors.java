@@ -188,6 +188,11 @@ final class Predecessors {
 
   private Supplier<EngineProtocol.@Nullable HandOver> ask(
       Member node, EngineProtocol.Successor successor) {
+    Set<Long> taken = takenBack.get(node.address());
+    if (taken != null) {
+      // It now gives the table up, and need not be waited for at each later flip.
+      taken.remove(successor.tableId());
+    }
     boolean wasSettled = settled.passed();
     long fleetVersion = services.catalog().fleet().version();
     Deadline giveUp =

@@ -14,7 +14,7 @@ import turntable.engineapi.Request;
 /** Has writers make the parts of one commit. */
 record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget) {
   /** More, one after the other, would keep the first for longer than others wait for it. */
-  private static final int MOST_IN_TURN = 8;
+  private static final int MOST_IN_TURN = 128;
 
   /** Null if some writer could not be had. */
   @Nullable List<Reply.Sealed> seal(List<StagedTable> tables) {
@@ -24,11 +24,14 @@ record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
     List<Reply.Sealed> seals = new ArrayList<>(tables.size());
     Map<StagedTable, @Nullable Exchange> asked = new LinkedHashMap<>(0);
     List<StagedTable> inTurn = new ArrayList<>(0);
+    boolean ordered =
+        tables.size() <= MOST_IN_TURN
+            || tables.stream().filter(table -> !work.hasAlone(table.id())).count() <= MOST_IN_TURN;
     for (StagedTable table : tables) {
       Reply.Sealed ahead = takeAhead ? table.takeSeal() : null;
       if (ahead != null) {
         seals.add(ahead);
-      } else if (table.hasIncrements() || tables.size() <= MOST_IN_TURN) {
+      } else if (table.hasIncrements() || (ordered && !work.hasAlone(table.id()))) {
         inTurn.add(table);
       } else {
         asked.put(table, ask(table));

@@ -7,18 +7,34 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 
 /** What a large transaction may do to the others as it commits. */
 class LargeCommitsTest extends TappedCluster {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 9})
+  void itHoldsUpItsTablesInOneOrder(int tables) {
+    assertSealedInTurn(tables);
+  }
+
   @Test
-  void itHoldsUpItsTablesInOneOrder() {
-    one.must(
-        "CREATE TABLE u (LIKE t INCLUDING ALL)",
-        "BEGIN",
-        "INSERT INTO u SELECT g, 0 FROM generate_series(11, 1510) g",
-        "INSERT INTO t SELECT g, 0 FROM generate_series(11, 1510) g");
+  @ExpectedToFail("wide-loads")
+  void soDoesOneOfVeryManyTables() {
+    assertSealedInTurn(129);
+  }
+
+  private void assertSealedInTurn(int tables) {
+    for (int i = 0; i < tables; i++) {
+      one.must("CREATE TABLE u" + i + " (LIKE t INCLUDING ALL)");
+    }
+    one.must("BEGIN");
+    for (int i = tables - 1; i >= 0; i--) {
+      one.must("INSERT INTO u" + i + " SELECT g, 0 FROM generate_series(11, 1510) g");
+    }
     Set<Long> sealed = ConcurrentHashMap.newKeySet();
     Tap.Trap first =
         tap("proxy-1")
@@ -28,12 +44,13 @@ class LargeCommitsTest extends TappedCluster {
                     && sealed.add(seal.target().head().id()));
     CompletableFuture<String> commit = one.start("COMMIT");
     first.awaitSprung();
-    two.must("INSERT INTO u VALUES (1, 0)");
+    two.must("INSERT INTO u1 VALUES (1, 0)");
     int asked = sealed.size();
     first.open();
     commit.join();
     assertThat(asked).isEqualTo(1);
-    assertThat(two.must("SELECT (SELECT count(*) FROM t), count(*) FROM u")).isEqualTo("1502|1501");
+    assertThat(two.must("SELECT (SELECT count(*) FROM u0), count(*) FROM u1"))
+        .isEqualTo("1500|1501");
   }
 
   @Test
