@@ -156,7 +156,7 @@ final class SchemaParser {
 
   private static CreateSchema schema(Tokens in) {
     boolean ifNotExists = ifNotExists(in);
-    String name = in.at("authorization") ? in.peek(1).text() : in.name();
+    String name = in.at("authorization") ? null : in.name();
     String owner = in.accept("authorization") ? in.role() : null;
     in.refuse("CREATE SCHEMA with elements", "create", "grant");
     return new CreateSchema(name, ifNotExists, owner);

@@ -112,7 +112,8 @@ public sealed interface SchemaChange extends Statement {
   /** A rename, or a change of owner. */
   record AlterDatabase(String name, Alteration alteration) implements SchemaChange {}
 
-  record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)
+  /** Without a name, it takes its owner's. */
+  record CreateSchema(@Nullable String name, boolean ifNotExists, @Nullable String owner)
       implements SchemaChange {}
 
   /** {@code constraints} holds every constraint in written order, those of the columns included. */

@@ -176,9 +176,10 @@ public final class SchemaChanges {
     Grants.requireCreateOnDatabase(editor);
     Item owner = editor.role(Objects.requireNonNullElse(create.owner(), "current_user"));
     Roles.requireMember(owner, editor);
-    if (claimSchema(create.name(), create.ifNotExists(), editor)) {
+    String name = Objects.requireNonNullElse(create.name(), owner.name());
+    if (claimSchema(name, create.ifNotExists(), editor)) {
       editor.create(
-          editor.entries().schemaEntry(create.name()),
+          editor.entries().schemaEntry(name),
           Entry.Kind.SCHEMA,
           new StoredObject.Schema(Access.ownedBy(owner.id()), null));
     }

@@ -54,6 +54,7 @@ final class SchemaCommands {
   }
 
   Answer change(AccessChange change, Call call) {
+    transaction.modes().requireWritable("a change of roles or rights");
     return stage(List.of(), call, editor -> AccessChanges.apply(change, editor));
   }
 
