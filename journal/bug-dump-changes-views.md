@@ -10,6 +10,6 @@ qualifier stands for (`ViewNames`), and those are written out. Only a table that
 
 **Cost.** Such a view is bound once more when it is shown.
 
-**Test.** `DumpedViewsTest` restores 25 views after three kinds of change, into PostgreSQL and into Turntable.
+**Test.** `DumpedViewsTest` restores 26 views after three kinds of change, into PostgreSQL and into Turntable.
 
 Found by: the tester of the clients.

@@ -5,7 +5,6 @@
 **Cause.** `pg_dump` makes all tables and views first, and attaches in order of name. An attached table gets a new entry, so one that anything rested on was refused. Dumps had been restored only into PostgreSQL.
 
 **Fix.** `Successions` gives the table's partitions, their indexes and its views to the new entry. They know columns by id, so it still refuses if dropped columns have left the ids unlike, which no dump does.
-A view with a column of whole rows is refused too, as the row type gets a new id.
 
 `ALTER TABLE ONLY ... FORCE ROW LEVEL SECURITY`, which a dump has for a partitioned table, got `0A000` too, and is now taken.
 

@@ -14,6 +14,7 @@ public final class ColumnRenamer {
   public static String rename(
       String expression, String from, String to, Predicate<String> isColumn) {
     StringBuilder renamed = new StringBuilder();
+    String quoted = Identifiers.quote(to);
     int copied = 0;
     Lexer lexer = new Lexer(expression);
     for (Token token = lexer.next(); token.kind() != Kind.END; token = lexer.next()) {
@@ -21,12 +22,15 @@ public final class ColumnRenamer {
           && token.text().equals(from)
           && isColumn.test(
               expression.substring(0, token.start())
-                  + Identifiers.quote(to)
+                  + " "
+                  + quoted
+                  + " "
                   + expression.substring(token.end()))) {
-        renamed.append(expression, copied, token.start()).append(Identifiers.quote(to));
+        TokenEdits.join(
+            TokenEdits.join(renamed, expression.substring(copied, token.start())), quoted);
         copied = token.end();
       }
     }
-    return renamed.append(expression, copied, expression.length()).toString();
+    return TokenEdits.join(renamed, expression.substring(copied)).toString();
   }
 }

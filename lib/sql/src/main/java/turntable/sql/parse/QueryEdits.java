@@ -162,10 +162,11 @@ public final class QueryEdits {
       int start = tokens.get(each.getKey()).start();
       // Any other lies within the last.
       if (start >= copied) {
-        edited.append(query, copied, start).append(each.getValue().text().get());
+        TokenEdits.join(
+            TokenEdits.join(edited, query.substring(copied, start)), each.getValue().text().get());
         copied = tokens.get(each.getValue().last()).end();
       }
     }
-    return edited.append(query, copied, tokens.get(to).start()).toString();
+    return TokenEdits.join(edited, query.substring(copied, tokens.get(to).start())).toString();
   }
 }

@@ -20,14 +20,29 @@ public final class TokenEdits {
       Token token = in.next();
       String replacement = byPosition.get(token.position());
       if (replacement != null) {
-        edited.append(text, copied, token.start()).append(replacement);
+        join(join(edited, text.substring(copied, token.start())), replacement);
         copied = (replacement.isEmpty() ? in.next() : token).end();
         while (!replacement.isEmpty() && in.accept(".")) {
           copied = in.next().end();
         }
       }
     }
-    return edited.append(text, copied, text.length()).toString();
+    return join(edited, text.substring(copied)).toString();
+  }
+
+  /** Appends, with a space where two tokens would run together: a quoted name needs none. */
+  static StringBuilder join(StringBuilder text, String more) {
+    if (!text.isEmpty()
+        && !more.isEmpty()
+        && sticks(text.charAt(text.length() - 1))
+        && sticks(more.charAt(0))) {
+      text.append(' ');
+    }
+    return text.append(more);
+  }
+
+  private static boolean sticks(char c) {
+    return c > 127 || Character.isLetterOrDigit(c) || "_$\"'".indexOf(c) >= 0;
   }
 
   /** Writes after each literal what {@code suffix} gives for its position, which is its sign's. */

@@ -144,9 +144,9 @@ final class Columns {
         });
   }
 
-  /** Changes the columns of a table, or of one partition. */
+  /** Changes the columns of a table, a view or one partition. */
   static void change(Item relation, UnaryOperator<TableColumn> change, Editor editor) {
-    if (relation.partition() == null) {
+    if (relation.kind() == Entry.Kind.TABLE) {
       TableDraft draft = TableDraft.of(editor, relation);
       relation.table().columns().stream().map(change).forEach(draft::put);
       draft.save();

@@ -256,7 +256,7 @@ final class Partitions {
     }
     if (!new Successions(editor, table).arePossibleUnder(wanted)) {
       throw SqlException.unsupported(
-          "attaching a table with views or partitions, after columns were dropped or if a view has a column of whole rows,");
+          "attaching a table with views or partitions, after columns were dropped,");
     }
   }
 

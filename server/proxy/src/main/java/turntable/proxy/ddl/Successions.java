@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
@@ -11,12 +12,12 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.StoredObject.Standing;
 import turntable.sql.type.NamedType;
-import turntable.sql.type.SqlType;
 
 /**
  * Hands a table's partitions and views to the partition that an ATTACH puts in its place. A dump
  * makes both before it attaches the table.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class Successions {
   private final Editor editor;
   private final Entries before;
@@ -29,23 +30,15 @@ final class Successions {
     this.table = table;
   }
 
-  /** They know the table's columns and its row type by id. */
+  /** They know the table's columns by id. */
   boolean arePossibleUnder(Definition.Table stored) {
-    List<Item> heirs = before.dependents(table.id()).filter(each -> each.view() != null).toList();
-    return heirs.isEmpty()
+    return before.dependents(table.id()).allMatch(each -> each.view() == null)
         || (ids(table.table()).equals(ids(stored))
-            && table.table().nextColumnId() <= stored.nextColumnId()
-            && heirs.stream()
-                .flatMap(heir -> Editor.columns(heir).stream())
-                .noneMatch(column -> holdsRows(column.type())));
+            && table.table().nextColumnId() <= stored.nextColumnId());
   }
 
   private static List<Integer> ids(Definition.Table table) {
     return table.columns().stream().map(Definition.TableColumn::id).toList();
-  }
-
-  private static boolean holdsRows(SqlType type) {
-    return (type.array() ? type.element() : type).named() instanceof NamedType.Row;
   }
 
   /** The successor has the table's indexes by now, under the same names. */
@@ -85,5 +78,26 @@ final class Successions {
         .dependents(table.id())
         .filter(each -> each.view() != null && each.partition() == null)
         .forEach(view -> editor.replace(view, reads.applyTo(view.rel())));
+    passRowType(table, successor);
+  }
+
+  /** To the columns of whole rows, in the views that read a relation and those that read them. */
+  private void passRowType(Item relation, Item successor) {
+    for (Item reader : before.dependents(relation.id()).toList()) {
+      if (editor.entries().byId(reader.id()) instanceof Item now
+          && now.kind() == Entry.Kind.VIEW
+          && Editor.columns(now).stream().anyMatch(this::holdsRows)) {
+        NamedType rows = new NamedType.Row(successor.id(), successor.name());
+        Columns.change(
+            now,
+            column -> holdsRows(column) ? column.withType(column.type().as(rows), null) : column,
+            editor);
+        passRowType(reader, successor);
+      }
+    }
+  }
+
+  private boolean holdsRows(Definition.TableColumn column) {
+    return column.type().named() instanceof NamedType.Row row && row.entryId() == table.id();
   }
 }

@@ -50,6 +50,7 @@ class DumpedViewsTest {
           "SELECT (d.p).* FROM (SELECT p FROM pay p) d WHERE $ -- a comment",
           "SELECT amt, name FROM (SELECT (p.*), a.* AS unused FROM pay p, acc a) d WHERE $",
           "SELECT v.* FROM pay p, LATERAL (VALUES (p.*), ((p).*), (1, 2, 3)) v WHERE $",
+          "SELECT\"pay\".amt FROM\"pay\"WHERE $",
           "SELECT (d.p).amt FROM (SELECT p FROM pay p) d WHERE $",
           "SELECT count(*) FROM (SELECT * FROM (SELECT * FROM pay, acc) d, generate_series(1, 2) g) e WHERE $",
           "SELECT DISTINCT * FROM pay WHERE $ AND EXISTS (SELECT * FROM acc WHERE id = acc) ORDER BY amt LIMIT 1",
