@@ -15,12 +15,17 @@ A window over input that draws row by row gives each row once the rows so far se
 
 **Failed try.** Marking the calls in the plan before it reached the planner did nothing, as the planner drops calls that only pass a value on. The planner is now told how its query is read.
 
+**Independent try.** The first form of `SharedDraws` had two faults. With its draws moved, the `INSERT` no longer counted as drawing, so `RETURNING currval('s')` gave wrong values in place of `0A000`.
+And a `RETURNING` value that the `INSERT` did not read was not computed, so its error was lost. Draws are now moved only if the statement has no `currval` or `lastval`, and that `RETURNING` cannot fail.
+The refusal had also missed joins, and now follows the rows through joins, later writes and `RETURNING` (`RowsInStep`).
+
 **Open.** In other forms, the writes of one statement draw the same values as in PostgreSQL, each once, but in another order. Moving the draws into a `RETURNING` does not reach them:
 
 | Form | Why not |
 | --- | --- |
 | Three writes in a row | The third's draws move into the second's `RETURNING`, which runs when the first has ended: 5, 6 where PostgreSQL has 3, 6 |
 | A write that is read by a subquery, or beside another | PostgreSQL starts it when its first row is asked for, in the middle of the reader's row. The two are separate requests here, perhaps to different nodes. |
+| A `RETURNING` that can fail | Its error would be lost |
 | A write that is joined, or read twice | The reader needs more than the row at hand |
 
 PostgreSQL's manual calls the order of such writes unpredictable, and it does follow the plan. `WITH w AS (INSERT ... nextval('s') ... RETURNING *) INSERT ... SELECT nextval('s') FROM w JOIN k USING (i)`

@@ -85,6 +85,15 @@ final class SharedDraws {
     return new Plan.Project(input, all);
   }
 
+  /** Under the INSERT's query, a RETURNING is computed only as far as that reads it. */
+  static boolean cannotFail(Plan returning) {
+    return !Plans.anyExpression(
+        returning,
+        expr ->
+            Exprs.subquery(expr) != null
+                || (expr instanceof Expr.Call call && !call.function().isTotal()));
+  }
+
   private static boolean looksElsewhere(Expr expr) {
     return Exprs.subquery(expr) != null
         || (expr instanceof Expr.Call call

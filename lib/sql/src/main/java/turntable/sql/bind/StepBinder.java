@@ -15,6 +15,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Query;
@@ -106,7 +107,9 @@ final class StepBinder {
     if (input == null
         || !(input.program() instanceof Program.Write<Plan> write)
         || !SharedDraws.between(write, new Program.Read<>(insert.changes()))
-        || timesRead(input) > 1) {
+        || timesRead(input) > 1
+        || !SharedDraws.cannotFail(requireNonNull(write.returning()))
+        || queries().anyMatch(query -> Plans.anyExpression(query, RowsInStep::isLastValue))) {
       return source;
     }
     Plan returning = requireNonNull(write.returning());
@@ -123,10 +126,12 @@ final class StepBinder {
   }
 
   private int timesRead(Source source) {
+    return queries().mapToInt(query -> CommonTables.uses(query, source.id())).sum();
+  }
+
+  private Stream<Plan> queries() {
     return Stream.concat(common.stream(), Stream.of(main))
-        .flatMap(reader -> reader.program().queries().stream())
-        .mapToInt(query -> CommonTables.uses(query, source.id()))
-        .sum();
+        .flatMap(part -> part.program().queries().stream());
   }
 
   private void addAfterInputs(Source source) {

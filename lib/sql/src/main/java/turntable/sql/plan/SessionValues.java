@@ -121,32 +121,6 @@ public record SessionValues(BoundStatement statement, List<Expr> calls, List<Exp
         .toList();
   }
 
-  /** Whether it asks for a last drawn value beside each row that this parameter holds. */
-  public boolean asksForEachRowOf(int parameter) {
-    return statement.program().queries().stream()
-        .anyMatch(query -> asksForEachRowOf(parameter, query, false));
-  }
-
-  private static boolean asksForEachRowOf(int parameter, Plan node, boolean above) {
-    if (node instanceof Plan.FunctionScan scan) {
-      return above
-          && scan.arguments().stream()
-              .anyMatch(rows -> rows instanceof Expr.Parameter given && given.index() == parameter);
-    }
-    boolean asks =
-        (node instanceof Plan.Project || node instanceof Plan.Filter || node instanceof Plan.Limit)
-            && (above
-                || Plans.expressions(node).stream()
-                    .anyMatch(expr -> Exprs.any(expr, SessionValues::isLastDrawn)));
-    return Plans.children(node).stream()
-        .anyMatch(child -> asksForEachRowOf(parameter, child, asks));
-  }
-
-  private static boolean isLastDrawn(Expr expr) {
-    return expr instanceof Expr.Call call
-        && Set.of("currval", "lastval").contains(call.function().name());
-  }
-
   private static boolean draws(Expr node, Relation sequence) {
     return node instanceof Expr.Call(var function, var arguments)
         && function.equals(Functions.nextValue())

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.HeldResult;
@@ -18,6 +20,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowValue;
@@ -94,14 +97,19 @@ final class StepRunner {
 
   /** A step has ended before the next begins, so the value that it drew for each row is gone. */
   private List<Relation> drawnBetweenRowsOf(CachedPlan reader) {
-    return confirmed.plan().steps().stream()
-        .filter(step ->
-            step.step().feeds() >= 0
-                && parameters.get(step.step().feeds()) instanceof List<?> rows
-                && rows.size() > 1
-                && reader.sessionValues().asksForEachRowOf(step.step().feeds()))
-        .flatMap(step -> step.plan().sessionValues().drawnFrom().stream())
-        .toList();
+    Set<Integer> inStep =
+        new HashSet<>(RowsInStep.withLastValues(reader.sessionValues().statement().program()));
+    List<Relation> drawn = new ArrayList<>();
+    for (CachedPlan.Step step : confirmed.plan().steps().reversed()) {
+      int feeds = step.step().feeds();
+      if (inStep.contains(feeds)) {
+        inStep.addAll(RowsInStep.withRowsOf(step.step().statement().program()));
+        if (parameters.get(feeds) instanceof List<?> rows && rows.size() > 1) {
+          drawn.addAll(step.plan().sessionValues().drawnFrom());
+        }
+      }
+    }
+    return drawn;
   }
 
   private void charge(Result.Chunk chunk) {
