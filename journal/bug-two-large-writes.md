@@ -1,0 +1,15 @@
+# Two overlapping large writes killed an engine node
+
+**Showed.** An `UPDATE` of 1,500,000 rows that waited for another ended its node with `OutOfMemoryError`. With fewer or wider rows it had not finished after 50 s.
+
+**Cause.** A round of [catching up](long-writes.md) held every row that others had changed, uncharged, and looked the keys up in hash order, so each look-up decoded a page.
+
+**Fix.** Rows are patched as the history gives them, a chunk at a time, and full chunks go to files (`Patches`). A row that stays at its key or is gone takes a bit. Past 10,000 keys without a row,
+the change is written again without them, in place of a listed lock for each. Only rows that were given another key are kept, and they are charged.
+
+**Cost.** The second write still looks each row up four times while it holds its claim: 61 s for 1,500,000 rows, on three cores of a loaded machine, against about a second with no overlap.
+Rows that moved take about 600 bytes each, so some hundred thousand of them can get `53200` on a small heap.
+
+**Test.** `OverlappingWritesTest` and `cases/two-large-writes.txt`. Both are far below the size that filled the heap.
+
+Found by: the tester of the core.
