@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongBinaryOperator;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.aggregate.Aggregation;
@@ -121,23 +120,8 @@ final class GroupPlanner {
     others.andNot(keys);
     Map<Integer, Expr> values = Terms.definitions(exact);
     return Exprs.map(
-        takeMovable(
-            terms, aggregate.calls().isEmpty(), term -> Terms.readsOnly(term, keys, others)),
+        Terms.take(terms, term -> !Terms.mayFail(term) && Terms.readsOnly(term, keys, others)),
         term -> Exprs.substitute(term, values));
-  }
-
-  /**
-   * Takes the terms that can be tested before duplicates are dropped. One that may fail goes only
-   * if {@code allValuesStay} and no term that could be its guard is left behind.
-   */
-  private static List<Expr> takeMovable(
-      List<Expr> terms, boolean allValuesStay, Predicate<Expr> fits) {
-    boolean all =
-        allValuesStay
-            && terms.stream()
-                .allMatch(
-                    term -> fits.test(term) && !Terms.isVolatile(term) && !Terms.hasSubquery(term));
-    return Terms.take(terms, term -> all || (!Terms.mayFail(term) && fits.test(term)));
   }
 
   private Traits traits(Plan.Aggregate aggregate, Traits input) {
@@ -168,12 +152,13 @@ final class GroupPlanner {
     boolean appends = set.kind() == Plan.SetKind.UNION && set.all();
     List<Expr> here = new ArrayList<>(demand.filters());
     List<Expr> pushed =
-        takeMovable(
+        Terms.take(
             here,
-            set.kind() == Plan.SetKind.UNION,
             term ->
-                appends
-                    || Exprs.freeColumns(term).stream().allMatch(column -> isExact(column.type())));
+                !Terms.mayFail(term)
+                    && (appends
+                        || Exprs.freeColumns(term).stream()
+                            .allMatch(column -> isExact(column.type()))));
     BitSet needed = Terms.with(demand.columns(), here);
     // Grouped by nothing, no rows would still make a group. So rows of no columns get a constant.
     List<Column> columns =

@@ -23,11 +23,22 @@ final class SourceConditions {
   /** A node of the write, without rows that the write rules out. */
   Plan filtered(Plan node) {
     List<Expr> terms = new ArrayList<>(byNode.getOrDefault(node, List.of()));
-    // A term that stays behind may be the guard of one that can fail.
-    if (terms.removeIf(term -> !isWithin(term, node) || !isRepeatable(term))) {
+    // A term that stays behind may be the guard of one that can fail, and so may a join.
+    if (terms.removeIf(term -> !isWithin(term, node) || !isRepeatable(term)) || reachesJoin(node)) {
       terms.removeIf(SourceConditions::mayFail);
     }
     return terms.isEmpty() ? node : new Plan.Filter(node, Exprs.and(terms));
+  }
+
+  /** Whether the planner might move a term that can fail down to a join, and so before it. */
+  private static boolean reachesJoin(Plan node) {
+    return switch (node) {
+      case Plan.Join _ -> true;
+      case Plan.Aggregate _, Plan.SetOperation _, Plan.Limit _ -> false;
+      default ->
+          (node instanceof Plan.Filter filter && !isRepeatable(filter.condition()))
+              || Plans.children(node).stream().anyMatch(SourceConditions::reachesJoin);
+    };
   }
 
   private void walk(Plan node, List<Expr> terms) {
