@@ -25,8 +25,8 @@
 foreign key and could refuse a new view. Names of keys now make no new schema version. The other three wait in PostgreSQL, and not here, for a change that rewrites the table.
 
 **Also fixed.** `ALTER CONSTRAINT` kept the parent's writers off, to make their plans stale. No plan has a key's timing in it, so it now leaves the parent alone.
-A new name for a schema, a type or a sequence kept writers off each table whose defaults or columns mention it. A writer goes by neither, so that commit now says `SameRows`
-(`cases/renames-beside-writers.txt`). It still waits for other changes to those tables, and for their writers if an index's text changes.
+A new name for a schema or a sequence kept writers off each table whose defaults mention it. A writer does not go by those, so that commit now says `SameRows`
+(`cases/renames-beside-writers.txt`). It still waits for other changes to those tables, and for their writers if a column's type, a check or an index has the name.
 
 **Open.** These still lock more than PostgreSQL does. No answer is wrong.
 
@@ -34,7 +34,7 @@ A new name for a schema, a type or a sequence kept writers off each table whose 
 | --- | --- |
 | A partition is locked with its table | See below |
 | A new name for a unique index, a schema or a type waits for other changes to the tables that mention it | The name is in the table's entry |
-| A change to an enum's labels or a domain's rules keeps writers off the tables that use it | A table's definition has its types in full, and its writer checks rows by that |
+| A change to a type, or to its schema's name, keeps writers off the tables that use it | A table's definition has its types in full, and its writer checks rows by that |
 | A write after the transaction's own `CREATE UNIQUE INDEX` waits for all row locks | The writer knows only committed keys, so the transaction must have the table alone |
 | A long write locks a row that has replaced one of its own | Its files already cover that key. Only writing the new row again on top undoes that, and a written row must be locked. |
 
@@ -43,7 +43,8 @@ A new name for a schema, a type or a sequence kept writers off each table whose 
 | Try | What happened |
 | --- | --- |
 | A partition gets a lock of its own, as a view has, and `TRUNCATE` takes that and only `EXCLUSIVE` on the table | A reader of another partition was passed, as it should be, but under `REPEATABLE READ` it then got `40001`. A reader of the parent was passed too, and saw rows vanish. Writers of other partitions still waited. |
-| A new label commits with `SameRows`, as a new name does | An update that was waiting for a row met the label in it, which its plan lacked, and got `22P03`. So did a later write in place of its `23502`, from the writer's old definition. |
+| A new label commits with `SameRows`, as a new default does | An update that was waiting for a row met the label in it, which its plan lacked, and got `22P03`. So did a later write in place of its `23502`, from the writer's old definition. |
+| A type's new name commits with `SameRows` | The tester of the fixes found that an open writer under `REPEATABLE READ` then got `40001`, as its snapshot compares types by name too. It was undone, and `SnapshotsTest` has the case. |
 | A write after the transaction's own unique index takes only its usual locks | It stored a duplicate, since the writer checks only committed keys. |
 | A unique index is renamed with no lock on its table | An open `ADD COLUMN` got `40001` at its commit, as the two definitions could not be merged. |
 

@@ -361,12 +361,12 @@ public final class Editor {
     return replaceUnlocked(item, name, object);
   }
 
-  /** A table's writer knows its types by the names that they had, and its indexes by their text. */
+  /** Neither a table's writer nor an older snapshot goes by its defaults. */
   private boolean leavesWriters(Item item, StoredObject object) {
     return onlyRenames
         && item.kind() == Entry.Kind.TABLE
         && object instanceof StoredObject.Rel rel
-        && TableChanges.haveSameIndexes(item.table(), (Definition.Table) rel.definition());
+        && TableChanges.differOnlyInDefaults(item.table(), (Definition.Table) rel.definition());
   }
 
   /**

@@ -57,9 +57,21 @@ final class TableChanges {
         changed.with(unindexed((Table) changed.definition())));
   }
 
-  static boolean haveSameIndexes(Table old, Table changed) {
-    return old.indexes().equals(changed.indexes())
-        && old.withoutKeyNames().uniqueKeys().equals(changed.withoutKeyNames().uniqueKeys());
+  static boolean differOnlyInDefaults(Table old, Table changed) {
+    return withoutDefaults(old).equals(withoutDefaults(changed));
+  }
+
+  private static Table withoutDefaults(Table table) {
+    return new Table(
+            table.columns().stream()
+                .map(column -> column.withDefault(null, column.identity()))
+                .toList(),
+            table.primaryKey(),
+            table.uniqueKeys(),
+            table.checks(),
+            table.nextColumnId(),
+            table.indexes())
+        .withoutKeyNames();
   }
 
   static boolean keepsUniqueKeys(Table old, Table changed) {

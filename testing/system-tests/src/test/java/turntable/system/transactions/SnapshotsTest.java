@@ -2,6 +2,7 @@ package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,5 +194,17 @@ class SnapshotsTest extends TwoClients {
     assertThat(one.run("INSERT INTO u VALUES (1, 0)")).isEqualTo("error 23505");
     one.must("ROLLBACK TO s");
     assertThat(one.must("COMMIT", "SELECT sum(id) FROM u")).isEqualTo("6");
+  }
+
+  @Test
+  void aWriterGoesOnWhileItsTypeIsRenamed() {
+    other.must("CREATE TYPE mood AS ENUM ('calm')", "CREATE TABLE moods (m mood)");
+    one.must(
+        "ROLLBACK", "BEGIN ISOLATION LEVEL REPEATABLE READ", "INSERT INTO moods VALUES ('calm')");
+    CompletableFuture<String> renamed = other.start("ALTER TYPE mood RENAME TO temper");
+    one.awaitLockWaitOf(renamed);
+    assertThat(one.run("TABLE moods")).isEqualTo("calm");
+    one.must("COMMIT");
+    assertThat(renamed.join()).isEqualTo("0 rows");
   }
 }
