@@ -27,7 +27,9 @@ public final class Parallel<S> {
   private final NavigableMap<Integer, Throwable> failures = new TreeMap<>();
   private int claimed;
   private int reading;
-  private volatile boolean failed;
+
+  /** The streams before it are read on, since one of them may have an earlier error. */
+  private volatile int firstFailed = Integer.MAX_VALUE;
 
   private Parallel(
       Run run, List<RowStream> streams, Supplier<S> newPartial, BiConsumer<S, Rows> add) {
@@ -85,7 +87,7 @@ public final class Parallel<S> {
         if (partial == null || index != previous + 1) {
           partial = start(index);
         }
-        read(streams.get(index), partial);
+        read(index, partial);
       } catch (RuntimeException | Error e) {
         fail(index, e);
       } finally {
@@ -94,8 +96,9 @@ public final class Parallel<S> {
     }
   }
 
-  private void read(RowStream stream, S partial) {
-    for (Rows rows = stream.next(); rows != null && !failed; rows = stream.next()) {
+  private void read(int index, S partial) {
+    RowStream stream = streams.get(index);
+    for (Rows rows = stream.next(); rows != null && index < firstFailed; rows = stream.next()) {
       add.accept(partial, rows);
       callHelpersIfLong();
     }
@@ -115,7 +118,7 @@ public final class Parallel<S> {
   }
 
   private synchronized int claim() {
-    if (failed || unclaimed() == 0) {
+    if (!failures.isEmpty() || unclaimed() == 0) {
       return -1;
     }
     reading++;
@@ -130,7 +133,7 @@ public final class Parallel<S> {
 
   private synchronized void fail(int index, Throwable failure) {
     failures.put(index, failure);
-    failed = true;
+    firstFailed = failures.firstKey();
   }
 
   private synchronized void finish() {
