@@ -11,7 +11,8 @@ other values than PostgreSQL's: `1011 2.5` and `bc today` as timestamps, and the
 last. Numbers are read as far as they are digits, and wrap where PostgreSQL's do. The limits on fields and characters are PostgreSQL's. An address may lack the octets
 that its mask leaves out. A malformed `timetz` gets its own SQLSTATE, not `0A000`.
 
-**Left.** A text with a number of ten digits or more and a second mistake may get the SQLSTATE of either.
+**Left.** A text with a number of ten digits or more and a second mistake may get the SQLSTATE of either. In 3.3 million readings of another seed, six more differed: each a year of
+nine or ten digits with a day of the year, which overflows in PostgreSQL. Five were errors here. One, before Christ, wraps to a date a day apart, where it was an error before this fix.
 
 **Tests.** `MalformedTextsTest`, and "a malformed time or address" in `cases/edge-values.txt`.
 
