@@ -16,7 +16,7 @@ public final class RowMemory implements AutoCloseable {
   private long used;
 
   /** Adds rows that could go to files instead. On false, they should. */
-  boolean addOrSpill(long rows, long bytes) {
+  public boolean addOrSpill(long rows, long bytes) {
     long more = grow(rows, bytes);
     return more <= 0 || charge.addOrSpill(more);
   }

@@ -145,8 +145,9 @@ final class WriteRequest {
   private CompletableFuture<Reply> catchUp(Draft.Bulk draft) {
     try {
       return now(
-          new CatchUp(run, requireNonNull(locking), run.changes().decode(draft.change()))
-              .finish(draft.rows()));
+          new CatchUp(
+                  run, requireNonNull(locking), run.changes().decode(draft.change()), draft.rows())
+              .finish());
     } catch (BulkDraft.KeysChange _) {
       return compute(false);
     }

@@ -8,12 +8,30 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import turntable.engineapi.Reply;
 
-/** A large write keeps nothing for each row that another has taken from under it. */
+/** A large write meets the deletion of over 10,000 of its rows. */
 class OverlappingWritesTest extends TappedCluster {
   @Test
   void rowsThatAreGoneAreNeitherListedNorWritten() {
-    one.must("INSERT INTO t SELECT g, 0 FROM generate_series(3, 30000) g");
-    one.must("BEGIN", "DELETE FROM t WHERE id > 100");
+    assertThat(partBytes(30_000, 100)).isBetween(1L, 30_000L);
+    one.must("INSERT INTO t VALUES (200, 7)");
+    two.must("COMMIT");
+    assertThat(one.must("SELECT count(*), sum(v) FROM t")).isEqualTo("101|107");
+  }
+
+  /** Writing all the other rows again would hold the table's writers back for long. */
+  @Test
+  void aSmallShareOfRowsThatAreGoneIsListed() {
+    assertThat(partBytes(50_000, 39_000)).isGreaterThan(300_000L);
+    CompletableFuture<String> insert = one.start("INSERT INTO t VALUES (50000, 7)");
+    two.awaitLockWaitOf(insert);
+    two.must("COMMIT");
+    assertThat(insert.join()).isEqualTo("1 rows");
+    assertThat(one.must("SELECT count(*), sum(v) FROM t")).isEqualTo("39001|39007");
+  }
+
+  private long partBytes(int rows, int kept) {
+    one.must("INSERT INTO t SELECT g, 0 FROM generate_series(3, " + rows + ") g");
+    one.must("BEGIN", "DELETE FROM t WHERE id > " + kept);
     AtomicLong largestPart = new AtomicLong();
     for (String node : List.of("engine-a-1", "engine-a-2")) {
       tap(node)
@@ -28,12 +46,11 @@ class OverlappingWritesTest extends TappedCluster {
     CompletableFuture<String> update = two.start("UPDATE t SET v = v + 1");
     one.awaitLockWaitOf(update);
     one.must("COMMIT");
-    assertThat(update.join()).isEqualTo("100 rows");
-    assertThat(largestPart.get()).isBetween(1L, 30_000L);
+    assertThat(update.join()).isEqualTo(kept + " rows");
+    long bytes = largestPart.get();
 
     // After a flip only the part holds its locks.
-    one.must("ALTER TABLE t SET ENGINE b", "INSERT INTO t VALUES (200, 7)");
-    two.must("COMMIT");
-    assertThat(one.must("SELECT count(*), sum(v) FROM t")).isEqualTo("101|107");
+    one.must("ALTER TABLE t SET ENGINE b");
+    return bytes;
   }
 }

@@ -78,7 +78,7 @@ public final class CatchUp implements WrittenRegion {
 
   private long caughtUpTo;
 
-  public CatchUp(WriteRun run, Locking locking, Change draft) {
+  public CatchUp(WriteRun run, Locking locking, Change draft, long draftRows) {
     this.run = run;
     this.locking = locking;
     this.layout = run.layout();
@@ -87,12 +87,12 @@ public final class CatchUp implements WrittenRegion {
     this.before = inserts() ? run.changes().only(List.of()) : run.view().own();
     this.after = before.with(draft);
     this.caughtUpTo = run.view().committed().version();
-    this.patches = new Patches(run, draft);
+    this.patches = new Patches(run, draft, draftRows);
   }
 
-  public Reply.Written finish(long draftRows) {
+  public Reply.Written finish() {
     try (memory) {
-      return stage(catchUp(), draftRows);
+      return stage(catchUp());
     } finally {
       moved.clear();
       newest = null;
@@ -125,12 +125,12 @@ public final class CatchUp implements WrittenRegion {
     return base;
   }
 
-  private Reply.Written stage(Version base, long draftRows) {
+  private Reply.Written stage(Version base) {
     Set<RowKey> vacant = patches.vacantKeys();
     // A patch that deletes where the base has no row would otherwise look like no write at all.
     Expectations expectations = new Expectations();
     vacant.forEach(key -> expectations.expect(key, 0));
-    long count = draftRows - patches.droppedRows();
+    long count = patches.rows();
     Change change = patches.result(() -> run.changes().at(base));
     return new Reply.Written(
         count,

@@ -30,12 +30,20 @@ import turntable.table.Snapshot;
  * files, so another large write may have changed them all.
  */
 final class Patches {
-  /** Each takes memory and a listed lock. With more, they are taken out of the change instead. */
-  private static final int MAX_VACANT_KEYS = 10_000;
+  /** Each takes memory and a listed lock. So many always may. */
+  private static final int FEW_VACANT_KEYS = 10_000;
+
+  /** The part that lists them must fit in a message. */
+  private static final int MAX_VACANT_KEYS = 250_000;
+
+  /** Taking them out of the change rewrites all of it, which pays only if they are this share. */
+  private static final int ROWS_PER_VACANT_KEY = 4;
 
   private final WriteRun run;
   private final Layout layout;
   private final Change draft;
+  private final long draftRows;
+  private final RowMemory vacantMemory = new RowMemory();
   private final MetRows droppedOut;
   private final List<Change> patches = new ArrayList<>();
 
@@ -48,10 +56,11 @@ final class Patches {
   private final List<Row> originals = new ArrayList<>();
   private long bytes;
 
-  Patches(WriteRun run, Change draft) {
+  Patches(WriteRun run, Change draft, long draftRows) {
     this.run = run;
     this.layout = run.layout();
     this.draft = draft;
+    this.draftRows = draftRows;
     this.droppedOut = new MetRows(run.job().memory());
   }
 
@@ -78,9 +87,17 @@ final class Patches {
     }
     if (vacant != null && now != null) {
       vacant.remove(key);
-    } else if (vacant != null && vacant.add(key) && vacant.size() > MAX_VACANT_KEYS) {
+    } else if (vacant != null && vacant.add(key) && !mayList(key, vacant.size())) {
       vacant = null;
+      vacantMemory.close();
     }
+  }
+
+  private boolean mayList(RowKey key, int count) {
+    return count <= FEW_VACANT_KEYS
+        || (count <= Math.min(MAX_VACANT_KEYS, draftRows / ROWS_PER_VACANT_KEY)
+            && vacantMemory.addOrSpill(
+                0, RowMemory.ROW_OVERHEAD_BYTES / 2 + ValueSizes.of(key.values())));
   }
 
   /** Call it before a key is patched again. */
@@ -150,8 +167,8 @@ final class Patches {
         layout.hasPrimaryKey() ? 0 : (Long) key.values().getFirst(), run.stamp(), true, values);
   }
 
-  long droppedRows() {
-    return droppedOut.size();
+  long rows() {
+    return draftRows - droppedOut.size();
   }
 
   /**
@@ -194,6 +211,7 @@ final class Patches {
   /** The write's claim may outlive it by far, and keeps this. */
   void release() {
     droppedOut.release();
+    vacantMemory.close();
     patches.clear();
     vacant = null;
   }
