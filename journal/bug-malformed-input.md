@@ -12,7 +12,7 @@ last. Numbers are read as far as they are digits, and wrap where PostgreSQL's do
 that its mask leaves out. A malformed `timetz` gets its own SQLSTATE, not `0A000`.
 
 **Left.** A text with a number of ten digits or more and a second mistake may get the SQLSTATE of either. In 3.3 million readings of another seed, six more differed: each a year of
-nine or ten digits with a day of the year, which overflows in PostgreSQL. Five were errors here. One, before Christ, wraps to a date a day apart, where it was an error before this fix.
+nine or ten digits with a day of the year, which overflows in PostgreSQL. Five were errors here. One, before Christ, wrapped to a date a day apart. It is an error again, as `RefusedValuesTest` shows.
 
 **Tests.** `MalformedTextsTest`, and "a malformed time or address" in `cases/edge-values.txt`.
 

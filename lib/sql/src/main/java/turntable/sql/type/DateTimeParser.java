@@ -459,7 +459,8 @@ final class DateTimeParser {
 
   /** PostgreSQL finds a day of a year by its Julian number, in 32 bits. */
   private static long wrapped(long epochDay) {
-    return (int) (epochDay + DateTimes.JULIAN_EPOCH) - DateTimes.JULIAN_EPOCH;
+    long number = epochDay + DateTimes.JULIAN_EPOCH;
+    return number < 0 ? epochDay : (int) number - DateTimes.JULIAN_EPOCH;
   }
 
   private boolean hasDate() {

@@ -3,6 +3,7 @@ package turntable.system.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
@@ -46,6 +47,14 @@ class RefusedValuesTest {
         assertThat(client.start(statement).join()).contains("0A000");
         client.must("ROLLBACK");
       }
+    }
+  }
+
+  /** PostgreSQL overflows, and answers with some other date. */
+  @Test
+  void aDayOfAYearBeforeTheFirstDateIsRefused() throws SQLException {
+    try (Client client = new Client(EmbeddedCluster.shared().connect(), "refused_values")) {
+      assertThat(client.start("SELECT '124600200.215 bc'::date").join()).contains("22008");
     }
   }
 }
