@@ -111,8 +111,10 @@ final class Claims {
       Holder holder, Region region, int step, boolean patient, Waiting waiting, Lines.Visit visit) {
     for (Duration patience = FIRST_CLAIM_PATIENCE; ; patience = patience.multipliedBy(2)) {
       Claim claim = new Claim(holder, step, region);
-      Claim rival = rivalOrAnnounce(claim);
-      for (; rival != null && patient; rival = rivalOrAnnounce(claim)) {
+      Claim rival = rivalOrAnnounce(claim, patient ? visit : null, waiting);
+      for (;
+          rival != null && patient;
+          rival = rivalOrAnnounce(claim, patient ? visit : null, waiting)) {
         visit.await(rival.gone, rival.holder, waiting);
       }
       if (rival != null) {
@@ -143,17 +145,20 @@ final class Claims {
     return Futures.awaitFor(obstacle.gone(), giveUp.remainingNanos());
   }
 
-  private @Nullable Claim rivalOrAnnounce(Claim claim) {
+  private @Nullable Claim rivalOrAnnounce(
+      Claim claim, Lines.@Nullable Visit visit, Waiting waiting) {
     Set<Claim> apart = new HashSet<>();
     while (true) {
       List<Claim> unknown;
+      CompletableFuture<Void> earlier;
       synchronized (locks) {
         locks.requireOpen(claim.holder);
+        earlier = visit == null ? null : visit.earlierTurns();
         unknown =
             claims.stream()
                 .filter(other -> other.holder != claim.holder && !apart.contains(other))
                 .toList();
-        if (unknown.isEmpty()) {
+        if (unknown.isEmpty() && earlier == null) {
           keys.forEach((key, lock) -> {
             if (lock.obstacleToClaim(claim.holder, LockMode.CHANGE_KEY) != null) {
               claim.suspects.add(key);
@@ -162,6 +167,10 @@ final class Claims {
           list(claim);
           return null;
         }
+      }
+      if (visit != null && earlier != null) {
+        visit.standBack(earlier, waiting);
+        continue;
       }
       for (Claim other : unknown) {
         if (claim.region.overlaps(other.region)) {

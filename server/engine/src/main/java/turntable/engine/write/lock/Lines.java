@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -50,21 +51,32 @@ final class Lines {
   final class Visit implements AutoCloseable {
     private final Places.Place place;
     private @Nullable CompletableFuture<Void> movedOn;
+    private @Nullable CompletableFuture<Void> obstacle;
 
     private Visit(Places.Place place) {
       this.place = place;
     }
 
+    /** It may return early, so the caller looks for its obstacle again. */
     @SuppressWarnings("ReferenceEquality")
     void await(CompletableFuture<Void> gone, Holder blocker, Waiting waiting) {
       CompletableFuture<Void> left = movedOn;
-      CompletableFuture<Void> turn;
-      movedOn = new CompletableFuture<>();
+      CompletableFuture<Void> earlier;
+      CompletableFuture<Void> turn = gone;
       synchronized (locks) {
-        visits.add(this);
-        byObstacle.keySet().removeIf(CompletableFuture::isDone);
-        turn = byObstacle.computeIfAbsent(gone, Line::new).join(place.key(), movedOn);
-        locks.places().take(place.session(), place.key(), place.mode());
+        earlier = earlierTurns();
+        if (earlier == null) {
+          movedOn = new CompletableFuture<>();
+          obstacle = gone;
+          visits.add(this);
+          byObstacle.keySet().removeIf(each -> each != gone && each.isDone());
+          turn = byObstacle.computeIfAbsent(gone, Line::new).join(place.key(), movedOn);
+          locks.places().take(place.session(), place.key(), place.mode());
+        }
+      }
+      if (earlier != null) {
+        standBack(earlier, waiting);
+        return;
       }
       if (left != null) {
         left.complete(null);
@@ -79,6 +91,31 @@ final class Lines {
       if (turn == gone && longWait.passed() && hasOthers()) {
         locks.requireCurrent();
       }
+    }
+
+    /**
+     * For a newcomer, which has the monitor. Completes once those whose wait for its key, or for a
+     * claim, has just ended have gone on. Null if there are none.
+     */
+    @Nullable CompletableFuture<Void> earlierTurns() {
+      if (movedOn != null || visits.isEmpty()) {
+        return null;
+      }
+      CompletableFuture<Void> last = null;
+      for (Visit other : visits) {
+        if (Objects.equals(place.key(), other.place.key())
+            && other.obstacle != null
+            && other.obstacle.isDone()) {
+          last = other.movedOn;
+        }
+      }
+      return last;
+    }
+
+    /** The wait is short, as nothing is in the way of those others. */
+    void standBack(CompletableFuture<Void> earlierTurns, Waiting waiting) {
+      locks.await(
+          place.holder(), earlierTurns, () -> new Waiting.Blockers(List.of(), List.of()), waiting);
     }
 
     @Override

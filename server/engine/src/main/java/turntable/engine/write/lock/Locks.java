@@ -195,7 +195,11 @@ public final class Locks {
     Lock lock;
     Lock.Waiter waiter;
     try (Lines.Visit visit = lines.visit(new Places.Place(waiting.session(), holder, key, mode))) {
-      while (true) {
+      for (CompletableFuture<Void> earlier = null; ; ) {
+        if (earlier != null) {
+          visit.standBack(earlier, waiting);
+          earlier = null;
+        }
         long version = claims.version();
         Claims.Claim claim = key == null ? null : claims.over(key, mode, holder, apartThrough);
         if (claim == null) {
@@ -214,6 +218,10 @@ public final class Locks {
             continue;
           }
           requireOpen(holder);
+          earlier = patient && key != null ? visit.earlierTurns() : null;
+          if (earlier != null) {
+            continue;
+          }
           if (claim != null) {
             claim.suspects.add(requireNonNull(key));
           }

@@ -1,0 +1,13 @@
+# A newcomer passed a waiter that had just been woken
+
+**Showed.** `QueueOrderTest` failed in CI: after a flip, six waiters behind a large write were served as 2, 3, 4, 5, 6, 1. Repeated, that happened in 19 runs of 180.
+
+**Cause.** Between the end of a large write's claim and the moment that a woken waiter stands in its row's queue, nothing showed that it was there.
+
+**Fix.** A request that has not waited yet first lets those go on whose wait for the same key, or for a claim, has ended. It then held in 180 runs of 180.
+
+**A failed try** did so only before taking a row, and not before a claim or another wait. 8 runs of 180 still failed.
+
+**Test.** `QueueOrderTest.soDoThoseWhoWaitForALargeWriteOrWithOne`.
+
+Found by: a developer, from a failed CI run.
