@@ -8,6 +8,9 @@
 
 **A failed try** did so only before taking a row, and not before a claim or another wait. 8 runs of 180 still failed.
 
+**An independent reading** found that a claim which had withdrawn counted as a newcomer again. Two large writes behind one held row could then make way for each other, and never wait for its holder, which would hide a deadlock.
+A claim that has had its turn now stands back for no one. `twoLargeWritesBehindOneRowBothWaitForItsHolder` covers that, but also passed in its one run without the change.
+
 **Test.** `QueueOrderTest.soDoThoseWhoWaitForALargeWriteOrWithOne`.
 
 Found by: a developer, from a failed CI run.

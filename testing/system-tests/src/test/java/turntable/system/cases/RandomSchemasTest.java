@@ -47,7 +47,7 @@ class RandomSchemasTest {
 
   static LongStream seeds() {
     long first = Long.getLong("schemas.first", 1);
-    return LongStream.range(first, first + Long.getLong("schemas", 12));
+    return LongStream.range(first, first + Long.getLong("schemas", 16));
   }
 
   @ParameterizedTest
@@ -103,7 +103,7 @@ class RandomSchemasTest {
     }
 
     void play() {
-      RandomSchema schema = new RandomSchema(pick, seed % 3 == 0);
+      RandomSchema schema = new RandomSchema(pick, (seed - 1) % 16 >= 12);
       run("CREATE SCHEMA s1; CREATE SCHEMA s2");
       for (int step = 1; step <= STEPS; step++) {
         if (pick.below(inTransaction ? 4 : 10) == 0) {

@@ -3,6 +3,7 @@ package turntable.system.transactions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import turntable.engineapi.Request;
+import turntable.net.Deadline;
 
 /** Waiters get a lock in the order that they came, also if its table gets another writer. */
 class QueueOrderTest extends TappedCluster {
@@ -157,6 +159,25 @@ class QueueOrderTest extends TappedCluster {
     }
     two.must("COMMIT");
     assertThat(valueAtTheEnd()).isEqualTo("123456");
+  }
+
+  @Test
+  void twoLargeWritesBehindOneRowBothWaitForItsHolder() throws SQLException {
+    one.must("INSERT INTO t SELECT generate_series(3, 1500), 0");
+    two.must("BEGIN", "UPDATE t SET v = 7 WHERE id = 1");
+    CompletableFuture<String> first = start("proxy-1", "UPDATE t SET v = v + 1");
+    var _ = start("proxy-2", "UPDATE t SET v = v + 1");
+    String waits =
+        "SELECT count(*), count(DISTINCT blocked_by) FROM turntable.lock_waits"
+            + " WHERE table_schema = current_schema";
+    Deadline giveUp = Deadline.after(Duration.ofSeconds(30));
+    String seen = one.must(waits);
+    while (!seen.equals("2|1") && !first.isDone() && !giveUp.passed()) {
+      seen = one.must(waits);
+    }
+    two.must("COMMIT");
+    assertThat(valueAtTheEnd()).isEqualTo("9");
+    assertThat(seen).isEqualTo("2|1");
   }
 
   @Test

@@ -53,6 +53,9 @@ final class Lines {
     private @Nullable CompletableFuture<Void> movedOn;
     private @Nullable CompletableFuture<Void> obstacle;
 
+    /** A claim that has been announced must not stand back for those that its withdrawal wakes. */
+    private boolean hadTurn;
+
     private Visit(Places.Place place) {
       this.place = place;
     }
@@ -98,7 +101,7 @@ final class Lines {
      * claim, has just ended have gone on. Null if there are none.
      */
     @Nullable CompletableFuture<Void> earlierTurns() {
-      if (movedOn != null || visits.isEmpty()) {
+      if (hadTurn || movedOn != null || visits.isEmpty()) {
         return null;
       }
       CompletableFuture<Void> last = null;
@@ -125,6 +128,7 @@ final class Lines {
 
     /** Lets the next go. It may yet wait again. */
     void moveOn() {
+      hadTurn = true;
       if (movedOn != null) {
         synchronized (locks) {
           visits.remove(this);
