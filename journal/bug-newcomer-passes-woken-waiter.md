@@ -8,7 +8,7 @@
 
 **A failed try** did so only before taking a row, and not before a claim or another wait. 8 runs of 180 still failed.
 
-**An independent reading** found that a claim which had withdrawn counted as a newcomer again. Two large writes behind one held row could then make way for each other, and never wait for its holder, which would hide a deadlock.
+**An independent reading** found that a claim which had withdrawn counted as a newcomer again. Two large writes behind one held row could then make way for each other, and never wait for its holder. On separate processes that showed in 3 rounds of 4: short writes waited up to 6.6 s, and a deadlock ended in `40001` for both. With the change it showed in none of 4.
 A claim that has had its turn now stands back for no one. `twoLargeWritesBehindOneRowBothWaitForItsHolder` covers that, but also passed in its one run without the change.
 
 **Test.** `QueueOrderTest.soDoThoseWhoWaitForALargeWriteOrWithOne`.

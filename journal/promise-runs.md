@@ -265,3 +265,15 @@ Single experiments broke more. Each has its own file here.
 P34, P76 and P88 were not tried on this commit, and all the other promises held as far as they were touched.
 
 A developer also ran seed 3001 (200 s, `--faults kill-all --pace 0.5`) with all 13 nodes on three cores. It broke P69 on 4fbdc0ca. On 43d4a83c it kept P69, and broke P58, P59 and P60 with waits of up to 15.4 s (`cold-cluster`).
+
+## Runs after the last fix
+
+On 009ad111, by a tester who had not written the code. The three ran at once, beside a CI run, at a load average of up to 112. None lost an acknowledged write or gave a stale, mixed or wrong read.
+
+| Seed | Options | Operations | Faults | Longest wait, not large | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1701 | 300 s, all faults | 133,688 | 37 | 9.2 s | 59 held, 2 not exercised |
+| 1702 | 120 s, `--faults none` | 39,405 | 0 | 9.1 s | **P51 broken** 3 times, by batches sent in the first 14 s (`cold-cluster`). 57 held, 3 not exercised |
+| 1703 | 300 s, `--catalogs 5 --relays 2` | 96,923 | 7 | 9.9 s | 58 held, 3 not exercised |
+
+The 37 promises that this check does not judge were not tried again on this commit. By the README's known issues, P17, P52, P53, P65 and P98 are still broken in smaller forms.
