@@ -8,6 +8,6 @@
 
 **Cost.** With no controller at all, such a statement is refused after six seconds, and no longer at once.
 
-**Test.** `EngineAOffTest.aQuestionWaitsForAControllerThatIsStarting`. Its neighbour `theTableOfLocksIsNotListedAndNoTableHidesBesideIt` asks only once again.
+**Test.** `EngineAOffTest.aQuestionWaitsForAControllerThatIsStarting`.
 
 Found by: a developer, from a failed CI run.
