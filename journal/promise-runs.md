@@ -275,6 +275,6 @@ On 009ad111, by a tester who had not written the code. The three ran at once, be
 | 1701 | 300 s, all faults | 133,688 | 37 | 9.2 s | 59 held, 2 not exercised |
 | 1702 | 120 s, `--faults none` | 39,405 | 0 | 9.1 s | **P51 broken** 3 times, by batches sent in the first 14 s (`cold-cluster`). 57 held, 3 not exercised |
 | 1703 | 300 s, `--catalogs 5 --relays 2` | 96,923 | 7 | 9.9 s | 58 held, 3 not exercised |
-| 1704 | `turntable faults --alter`, afterwards | 22,189 | 5 | 9.3 s | All 13 of its checks held |
+| 1704 | `turntable faults --alter`, afterwards | 22,189 | 5 | 9.3 s | All 13 of its checks held. Counted across retries, a client stalled for 14.4 s outside any fault; not traced |
 
 The 37 promises that this check does not judge were not tried again on this commit. By the README's known issues, P17, P52, P53, P65 and P98 are still broken in smaller forms.
