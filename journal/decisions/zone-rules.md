@@ -33,4 +33,4 @@ since new rules can give two rows one key.
 | `Math.pow(10, n)`, in `to_char` and `date_part` | The processor's version and the portable one differ for 64 of 617 exponents | The exact power is rounded. |
 | `Math.log10`, in the scale of a `numeric` result | It may differ in the last bit | `StrictMath` |
 | The default locale | Formatted numbers can have other digits, in B's text too | The command sets the root locale. |
-| The C maths library, for 19 functions of floats | Two libraries can differ in the last digit | **Unchanged.** The JDK's portable functions disagree with PostgreSQL's, and code cannot be stored as data. It needs a port of one library's functions. |
+| The C maths library, for 19 functions of floats | Two libraries can differ in the last digit | Each node still answers as PostgreSQL would on its host: the JDK's portable functions disagree with PostgreSQL's. What would be wrong is a search in an index that another library computed, so an index's hash now has a checksum of those functions' results. Refusing such a node, or those functions on it, would have ended rolling upgrades of the system for a last digit. No second library was tried. |

@@ -442,7 +442,7 @@ public final class TableIndex {
   }
 
   /** An immutable function reads none of this. */
-  private record Immutable(ZoneId timeZone, long transactionTime, long statementTime)
+  record Immutable(ZoneId timeZone, long transactionTime, long statementTime)
       implements Environment {
     static final Environment ENVIRONMENT = new Immutable(ZoneOffset.UTC, 0, 0);
   }

@@ -211,7 +211,7 @@ public final class TableIndexes {
 
   /**
    * An earlier release stored text, which so goes with the ids of its columns and the ranks of its
-   * enum values. Any expression goes with the rules of its time zones.
+   * enum values. Any expression goes with the rules of its time zones and the host's maths.
    */
   private String describe(@Nullable StoredTree tree, Expr value) {
     String text = tree == null ? null : tree.toString();
@@ -219,6 +219,7 @@ public final class TableIndexes {
         + describe(Exprs.freeColumns(value))
         + ranksIn(value)
         + Zones.fingerprint(NamedZones.in(value))
+        + HostMaths.fingerprint(value)
         + (Exprs.freeColumns(value).stream().allMatch(this::hasStoredType)
                 && !Exprs.any(value, Expr.Call.class::isInstance)
             ? ""
