@@ -13,6 +13,8 @@
 - Saving the whole registry at each new need would compress up to two million uses while a proxy waits. Archives that lie side by side were already merged, so the needs get a small one.
 - Counting every request on A would count drift samples, and the list would flicker. Counting only old ones would miss a job that began just before the flip. So A notes its requests, and counts those still there half a second later.
 
-**Left.** A proxy that dies within a quarter of a second of a statement's only run never reports it.
+**A proxy that died before its next report** lost a statement's only run. Now a run that needs A is committed to the catalog first, as a `need/` record which the controller collects.
+A new shape is rewritten before its first run, so that the need is known by then. Only the first of a steady stream from one caller pays for that commit.
+Reporting to the controller before the answer would have stopped such statements while no controller runs. A record for each proxy's lifetime would have left a row to dismiss after every crash.
 
 **Test.** `NeedsTest`, whose three tests failed before the fix, and `ShapeArchiveTest`.

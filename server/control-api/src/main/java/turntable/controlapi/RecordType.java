@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.catalog.api.Engine;
@@ -24,9 +25,12 @@ public final class RecordType<T> {
   private final List<Codec<T>> codecs;
 
   RecordType(String prefix, Class<T> type) {
+    this(prefix, format -> Codec.of(type, format));
+  }
+
+  RecordType(String prefix, IntFunction<Codec<T>> codecOfFormat) {
     this.prefix = prefix + "/";
-    this.codecs =
-        IntStream.rangeClosed(1, FORMAT).mapToObj(format -> Codec.of(type, format)).toList();
+    this.codecs = IntStream.rangeClosed(1, FORMAT).mapToObj(codecOfFormat).toList();
   }
 
   public Entry.Name name(String key) {

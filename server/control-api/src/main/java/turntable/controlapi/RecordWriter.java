@@ -46,6 +46,17 @@ public final class RecordWriter {
             catalog.commit(new Commit(commitId(deadline), List.of(), List.of(changes)), deadline)));
   }
 
+  /** False if the key is taken. For records that do no harm if their statement then fails. */
+  public <T> boolean createUnlessThere(RecordType<T> type, long key, T value, Deadline deadline) {
+    EntryChange record = type.create(String.valueOf(key), newId(), value);
+    Commit commit = new Commit(commitId(deadline), List.of(), List.of(record));
+    Outcome outcome = Overdue.await(catalog.commit(commit, deadline));
+    if (outcome instanceof Outcome.Unknown) {
+      throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the catalog did not answer in time");
+    }
+    return outcome instanceof Outcome.Committed;
+  }
+
   /** Call it before the flip, so that no table moves without a record. */
   public void note(
       Engine to, long[] tableIds, TableNames names, String by, String reason, Deadline deadline) {

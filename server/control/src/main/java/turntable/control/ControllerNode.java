@@ -64,7 +64,8 @@ public final class ControllerNode implements AutoCloseable {
     rollCall = new RollCall(transport, catalog);
     ShapeChecks checks = new ShapeChecks(transport, catalog);
     transport.serveBlocking(ControlProtocol.CHECKING, _ -> checks.progress());
-    shapes = new ShapeBook(store, entries, checks);
+    RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));
+    shapes = new ShapeBook(store, entries, checks, records);
     TrafficWindow traffic = new TrafficWindow();
     WarmUpPhase stage = new WarmUpPhase(traffic);
     transport.serveBlocking(
@@ -89,7 +90,6 @@ public final class ControllerNode implements AutoCloseable {
     transport.serveBlocking(ControlProtocol.HISTORY, _ -> history.all());
     every(TrafficHistory.STEP, "traffic history", () -> history.add(traffic.recent()));
     catalog.join(self, () -> Long.MAX_VALUE);
-    RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));
     Migrator migrator =
         new Migrator(
             catalog,
@@ -109,6 +109,7 @@ public final class ControllerNode implements AutoCloseable {
         });
     every(Duration.ofMinutes(10), "pruning records", () -> prune(records));
     every(IndexChore.PAUSE, "building indexes", new IndexChore(transport, catalog, entries)::run);
+    every(Duration.ofSeconds(1), "collecting needs", shapes::collectNotes);
     every(Duration.ofSeconds(30), "saving shapes", shapes::save);
     storage = new StorageChores(transport, catalog, store);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);

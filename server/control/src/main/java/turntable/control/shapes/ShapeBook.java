@@ -7,10 +7,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import turntable.blob.BlobStore;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
 import turntable.control.entries.EntryCache;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
+import turntable.controlapi.NeedNote;
 import turntable.controlapi.Quarantine;
+import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Runs;
 import turntable.net.Method;
 
@@ -32,8 +36,10 @@ public final class ShapeBook {
   private final EntryCache entries;
   private final ShapeChecks checks;
   private final ShapeArchive archive;
+  private final RecordWriter records;
 
-  public ShapeBook(BlobStore store, EntryCache entries, ShapeChecks checks) {
+  public ShapeBook(BlobStore store, EntryCache entries, ShapeChecks checks, RecordWriter records) {
+    this.records = records;
     this.entries = entries;
     this.checks = checks;
     archive = new ShapeArchive(store, registry, usage, entries::refresh);
@@ -48,12 +54,31 @@ public final class ShapeBook {
   }
 
   public Method.Nothing remember(ControlProtocol.Logged logged) {
-    registry.put(logged.shape());
-    registry.addUse(logged.shape().key(), logged.tableIds());
-    note(
-        List.of(new ControlProtocol.Use(logged.shape().key(), logged.tableIds())),
-        List.of(logged.runs()));
+    remember(logged.shape(), logged.tableIds(), List.of(logged.runs()));
     return Method.NOTHING;
+  }
+
+  private void remember(KnownShape shape, long[] tableIds, List<Runs> runs) {
+    registry.put(shape);
+    registry.addUse(shape.key(), tableIds);
+    note(List.of(new ControlProtocol.Use(shape.key(), tableIds)), runs);
+  }
+
+  /** Takes in the notes that proxies have left in the catalog. */
+  public synchronized void collectNotes() {
+    entries.refresh();
+    List<Entry> left = entries.records().filter(NeedNote.TYPE::holds).toList();
+    for (Entry entry : left) {
+      NeedNote need = NeedNote.TYPE.read(entry);
+      boolean fresh = counted.asMap().putIfAbsent(entry.id(), true) == null;
+      remember(need.shape(), need.tableIds(), fresh ? List.of(need.runs()) : List.of());
+    }
+    if (!left.isEmpty()) {
+      records.commit(
+          left.stream()
+              .map(entry -> new EntryChange.Drop(entry.id(), EntryChange.Drop.IF_PRESENT))
+              .toArray(EntryChange[]::new));
+    }
   }
 
   private void note(List<ControlProtocol.Use> uses, List<Runs> runs) {
@@ -63,6 +88,7 @@ public final class ShapeBook {
 
   public Survey survey(Set<Long> tables, Duration forSingles) {
     archive.restore();
+    collectNotes();
     boolean anyQuarantine =
         Quarantine.TYPE.readAll(entries.records()).stream()
             .anyMatch(quarantine -> !quarantine.bans().isEmpty());
@@ -74,6 +100,7 @@ public final class ShapeBook {
   /** False if no row has this id. */
   public boolean dismiss(long id) {
     archive.restore();
+    collectNotes();
     if (!usage.hasRow(id) && !registry.knows(id)) {
       return false;
     }

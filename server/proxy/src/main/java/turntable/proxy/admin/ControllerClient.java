@@ -21,7 +21,10 @@ public record ControllerClient(Transport transport, Catalog catalog) {
             () -> catalog.fleet().withRole(Member.Role.CONTROLLER).stream().findFirst(),
             "no controller is running");
     return new Errand(
-            () -> catalog.fleet().members().contains(controller),
+            // The request may have reached a restarted controller before its news reached us.
+            () ->
+                catalog.fleet().members().stream()
+                    .anyMatch(node -> node.address().equals(controller.address())),
             () ->
                 transport.call(
                     controller.address(),

@@ -61,6 +61,7 @@ public final class DriftGuard implements AutoCloseable {
   private final RecordWriter records;
   private final Shapes shapes = new Shapes(Runtime.getRuntime().maxMemory() / 16);
   private final RunCounts counts;
+  private final NeedNotes needs;
   private final Meter meter = new Meter();
   private final WitnessCheck witnesses;
   private final Shadow shadow;
@@ -91,6 +92,7 @@ public final class DriftGuard implements AutoCloseable {
     sampler = new Sampler(dispatcher, shadow, meter);
     rehearsal = new Rehearsal(dispatcher, meter);
     counts = new RunCounts(quarantines::entries);
+    needs = new NeedNotes(records, counts);
     ControllerLink link = new ControllerLink(transport, catalog, shapes, counts, meter, rehearsal);
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
     transport.serveBlocking(ControlProtocol.REPORT, _ -> report(link));
@@ -159,6 +161,7 @@ public final class DriftGuard implements AutoCloseable {
   }
 
   private Method.Nothing report(ControllerLink link) {
+    needs.startAfresh();
     rewriteFresh(REWRITES_BEFORE_REPORT);
     link.awaitController();
     link.exchange(witnesses.builds());
@@ -222,17 +225,27 @@ public final class DriftGuard implements AutoCloseable {
       boolean committedSchema,
       Supplier<Caller> caller) {
     Watch watch = shapes.seen(statement, invocation.parameters(), invocation.zone(), caller);
-    if (invocation.forced() == Engine.A && statement.target() == null) {
+    if (invocation.forced() == Engine.A
+        && statement.target() == null
+        && !needs.note(Shapes.FORCED_TO_A, caller.get(), null)) {
       counts.add(Shapes.FORCED_TO_A, caller.get(), null);
     }
-    boolean hadPassed = watch.known.verdict() == Verdict.PASSED;
+    boolean uncounted =
+        watch.known.verdict() != Verdict.PASSED && !notesNeed(watch, statement, caller);
     try {
       return run(new Passage(runner, watch, statement, invocation), point, committedSchema);
     } finally {
-      if (!hadPassed) {
+      if (uncounted) {
         shapes.called(watch, statement, caller.get(), counts);
       }
     }
+  }
+
+  private boolean notesNeed(Watch watch, Statement statement, Supplier<Caller> caller) {
+    if (!watch.known.repeated() && watch.rules.isEmpty() && !Shapes.isLong(statement)) {
+      witnesses.rewrite(watch);
+    }
+    return watch.known.needsEngineA() && needs.note(watch.known, caller.get(), statement);
   }
 
   private Result run(Passage passage, ReadPoint point, boolean committedSchema) {

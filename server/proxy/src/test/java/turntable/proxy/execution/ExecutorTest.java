@@ -66,6 +66,7 @@ class ExecutorTest {
     return List.of(
         new StalePlanException(),
         new RerunException.TableMoved(),
+        new RerunException.IncrementsAdded(),
         new SqlException(SqlState.TABLE_DROPPED, "dropped"));
   }
 

@@ -80,6 +80,20 @@ class NeedsTest {
   }
 
   @Test
+  void aRunThatItsProxyNeverReportsIsListed() throws SQLException {
+    cluster.stop("controller-1");
+    send("billing", "SELECT v", "t1");
+    sql.close();
+    List<String> proxies = List.of("proxy-1", "proxy-2");
+    proxies.forEach(cluster::stop);
+    proxies.forEach(cluster::start);
+    cluster.start("controller-1");
+    sql = new Sql(cluster.connect());
+    assertThat(sql.run("SELECT application, runs" + NEEDS + "WHERE kind = 'statement'"))
+        .isEqualTo("billing|1");
+  }
+
+  @Test
   void workThatBeganOnEngineAIsListedUntilItEnds() throws SQLException {
     sql.run("ALTER TABLE t1 SET ENGINE a");
     sql.run("INSERT INTO t1 SELECT generate_series(1, 50000)");

@@ -275,7 +275,10 @@ public final class TableWriters {
     try {
       Holder holder = transaction.holderIn(writer);
       holder.noteKeptFor(holding.keptNanos());
-      boolean granted = new Regrant(writer, holder, parts).grant(Waiting.NEVER);
+      if (holding.passedTurns()) {
+        writer.locks().turns().passTurns(holder);
+      }
+      boolean granted = new Regrant(writer, holder, parts).grant(Waiting.NEVER, true);
       if (holding.lapsed()) {
         lapse.accept(holding.transaction());
       }
