@@ -39,10 +39,6 @@ public final class EngineProtocol {
   public static final Method<Finish, Nothing> FINISH =
       Method.of("engine.finish", Finish.class, Nothing.class).perLoop();
 
-  /** Says that a transaction has sent its commit, so that others may have its turns. */
-  public static final Method<Long, Nothing> PASS_TURNS =
-      Method.of("engine.passTurns", Long.class, Nothing.class).perLoop();
-
   /** Asks a table's last writer for its locks. It grants no more. */
   public static final Method<Successor, HandOver> HAND_OVER =
       Method.of("engine.handOver", Successor.class, HandOver.class);
@@ -199,12 +195,7 @@ public final class EngineProtocol {
       long nanosLeft) {}
 
   public record Holding(
-      long transaction,
-      Address caller,
-      long keptNanos,
-      boolean passedTurns,
-      boolean lapsed,
-      List<StagedPart> parts) {}
+      long transaction, Address caller, long keptNanos, boolean lapsed, List<StagedPart> parts) {}
 
   public record Forwarded(Successor to, Freeing freeing) {}
 

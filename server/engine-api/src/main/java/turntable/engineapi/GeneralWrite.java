@@ -10,5 +10,5 @@ public record GeneralWrite(
     Indexes indexes,
     boolean overtaken,
     Input.InMessage input,
-    Ending.WithRows ending)
+    Ending ending)
     implements SnapshotWrite {}

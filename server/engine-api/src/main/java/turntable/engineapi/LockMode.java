@@ -31,19 +31,6 @@ public enum LockMode {
   /** FOR UPDATE, on a key that the holder has added or removed. */
   CHANGE_KEY,
 
-  /** On a row that the holder adds to, in a commit that it has sent. Any number share it. */
-  INCREMENT,
-
-  /**
-   * On a row that the holder will add to when it commits. It becomes INCREMENT once that commit is
-   * sent, and the next holder commits behind it.
-   */
-  TURN,
-  /**
-   * On a row whose increment was sealed at its commit. Any number share it. It keeps new turns off,
-   * which would only be rejected behind this late one.
-   */
-  SEAL,
   /**
    * An insert's look at a key. It waits for a change there, not for a mere lock, and blocks no one.
    */
@@ -64,14 +51,11 @@ public enum LockMode {
 
       case ACCESS_EXCLUSIVE -> range(READ, ACCESS_EXCLUSIVE);
       case FOR_KEY_SHARE -> bits(FOR_UPDATE, CHANGE_KEY);
-      case FOR_SHARE -> range(FOR_NO_KEY_UPDATE, SEAL);
-      case FOR_NO_KEY_UPDATE -> range(FOR_SHARE, SEAL);
-      case FOR_UPDATE -> range(FOR_KEY_SHARE, SEAL);
+      case FOR_SHARE -> range(FOR_NO_KEY_UPDATE, CHANGE_KEY);
+      case FOR_NO_KEY_UPDATE -> range(FOR_SHARE, CHANGE_KEY);
+      case FOR_UPDATE -> range(FOR_KEY_SHARE, CHANGE_KEY);
       case CHANGE -> range(FOR_SHARE, LOOK);
       case CHANGE_KEY -> range(FOR_KEY_SHARE, LOOK);
-      case INCREMENT -> range(FOR_SHARE, CHANGE_KEY) | LOOK.bit();
-      case TURN -> range(FOR_SHARE, CHANGE_KEY) | bits(TURN, LOOK);
-      case SEAL -> bits(TURN);
 
       case LOOK -> 0;
     };

@@ -3,7 +3,6 @@ package turntable.engineapi;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Addition;
 import turntable.catalog.api.Part;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -66,7 +65,7 @@ public sealed interface Reply {
   record TableWasLocked(StagedPart lock) implements Reply {}
 
   /** {@code id} names it to the writer that made it. */
-  record Sealed(long id, Part part, List<Addition> additions) implements Reply {}
+  record Sealed(long id, Part part) implements Reply {}
 
   /** The locks are held under this tenure, and were kept through this position and version. */
   record Reclaimed(long tenure, long position, long version) implements Reply {}
@@ -129,9 +128,6 @@ public sealed interface Reply {
 
     /** To a request for a table with NOWAIT: another is in the way. */
     WOULD_WAIT,
-
-    /** To a write that may only be staged as an increment: it cannot be. */
-    NOT_AN_INCREMENT,
 
     /** To a write under SKIP LOCKED: others have taken every row that its snapshot has. */
     ROWS_TAKEN,

@@ -40,7 +40,6 @@ public record Request(
                   + " in epoch "
                   + write.target().head().route().epoch();
           case Recall _ -> "recall an answer";
-          case Settle _ -> "settle increments";
           case LockTable _ -> "lock a table";
           case Reclaim _ -> "reclaim locks";
           case Fold fold -> "fold " + fold.parts().size() + " parts";
@@ -107,11 +106,6 @@ public record Request(
    * @param patient false to fail as under NOWAIT where it would wait
    */
   public record Page(int wanted, boolean patient) {}
-
-  /** Adds a transaction's increments to their rows before it commits, and stages those. */
-  public record Settle(
-      Target target, Definition.Table definition, int step, List<StagedPart> increments)
-      implements Work {}
 
   public enum Mode {
     READ_COMMITTED,

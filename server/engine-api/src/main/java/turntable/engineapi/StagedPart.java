@@ -39,11 +39,6 @@ public record StagedPart(
     /** It writes too many keys to list. */
     BULK,
 
-    /** It will add to one row, as its expectations say. A later part or the seal does that. */
-    INCREMENT,
-    /** As ROWS, and they have had all earlier increments added. */
-    SETTLED,
-
     /** It changes nothing. */
     LOCKS,
 
@@ -89,20 +84,11 @@ public record StagedPart(
         baseVersion,
         basePosition,
         kind == Kind.BULK ? change : NO_BYTES,
-        kind == Kind.INCREMENT ? expectations : NO_BYTES,
+        NO_BYTES,
         rowDelta,
         operation,
         shape,
         grant);
-  }
-
-  /** The increments that have yet to be added to their rows. */
-  public static List<StagedPart> pendingIncrements(List<StagedPart> parts) {
-    return parts.reversed().stream()
-        .takeWhile(part -> part.kind != Kind.SETTLED)
-        .filter(part -> part.kind == Kind.INCREMENT)
-        .toList()
-        .reversed();
   }
 
   /** What the parts did together. Locks are named only if nothing else was done. */

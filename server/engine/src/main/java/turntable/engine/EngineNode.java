@@ -130,11 +130,6 @@ public final class EngineNode implements AutoCloseable {
           return CompletableFuture.supplyAsync(
               () -> silently(transactions::finish).apply(finish), EagerThreads::start);
         });
-    transport.serve(
-        EngineProtocol.PASS_TURNS,
-        owner ->
-            CompletableFuture.supplyAsync(
-                () -> silently(transactions::passTurns).apply(owner), EagerThreads::start));
     transport.serveBlocking(
         EngineProtocol.WARM,
         silently(warm ->
@@ -165,7 +160,6 @@ public final class EngineNode implements AutoCloseable {
       case Request.Write write ->
           !(write.input() instanceof Input.Computed) || startsHeavily(write.call());
       case Request.Seal seal -> isLarge(seal.parts());
-      case Request.Settle settle -> isLarge(settle.increments());
       case Request.Recall _, Request.LockTable _, Request.Reclaim _, Request.Fold _ -> true;
     };
   }
@@ -182,10 +176,7 @@ public final class EngineNode implements AutoCloseable {
     for (StagedPart part : parts) {
       bytes += part.change().length;
       if (bytes > LIGHT_BYTES
-          || (part.kind() != StagedPart.Kind.ROWS
-              && part.kind() != StagedPart.Kind.LOCKS
-              && part.kind() != StagedPart.Kind.SETTLED
-              && part.kind() != StagedPart.Kind.INCREMENT)) {
+          || (part.kind() != StagedPart.Kind.ROWS && part.kind() != StagedPart.Kind.LOCKS)) {
         return true;
       }
     }
@@ -241,7 +232,6 @@ public final class EngineNode implements AutoCloseable {
       case Request.Reclaim reclaim ->
           CompletableFuture.completedFuture(writer.reclaim(job, reclaim));
       case Request.Fold fold -> CompletableFuture.completedFuture(writer.fold(job, fold));
-      case Request.Settle settle -> CompletableFuture.completedFuture(writer.settle(job, settle));
       case Request.Seal seal -> CompletableFuture.completedFuture(writer.seal(job, seal));
     };
   }

@@ -2,7 +2,6 @@ package turntable.catalog;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import turntable.catalog.api.Addition;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
@@ -22,16 +21,12 @@ abstract class CommandCatalog implements Catalog {
 
   @Override
   public CompletableFuture<Outcome> commit(
-      Commit commit, List<LockTrace> locks, List<Addition> additions, Deadline deadline) {
+      Commit commit, List<LockTrace> locks, Deadline deadline) {
     if (commit.entryBytes() > Room.COMMIT_BYTES) {
       return CompletableFuture.completedFuture(new Outcome.Rejected(Outcome.Reason.NO_ROOM, 0));
     }
     return outcomeOf(
-        !additions.isEmpty()
-            ? new Command.WriteAdding(commit, locks, additions)
-            : locks.isEmpty()
-                ? new Command.Write(commit)
-                : new Command.WriteUnderLocks(commit, locks),
+        locks.isEmpty() ? new Command.Write(commit) : new Command.WriteUnderLocks(commit, locks),
         deadline);
   }
 

@@ -9,12 +9,10 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.LockTrace;
 import turntable.engine.run.AgainException;
-import turntable.engine.write.apply.Incrementing;
 import turntable.engine.write.apply.LockedRows;
 import turntable.engine.write.apply.WriteRun;
 import turntable.engine.write.bulk.ChunkedWrite;
 import turntable.engine.write.rows.Changes;
-import turntable.engine.write.seal.Sealing;
 import turntable.engine.write.table.Locking;
 import turntable.engineapi.Ending;
 import turntable.engineapi.KeyedWrite;
@@ -48,10 +46,7 @@ final class KeyedPath extends WritePath {
     if (run.program().changes().isReadSingly()) {
       return applySingly();
     }
-    List<@Nullable Object[]> proposals = compute();
-    return request.ending() instanceof Ending.Increment increment
-        ? add(proposals, increment)
-        : apply(proposals);
+    return apply(compute());
   }
 
   private List<@Nullable Object[]> compute() {
@@ -68,21 +63,6 @@ final class KeyedPath extends WritePath {
       }
     }
     return Batches.rows(Batches.stream(batches));
-  }
-
-  private CompletableFuture<Reply> add(List<@Nullable Object[]> proposals, Ending.Increment terms) {
-    StagedPart increment =
-        proposals.size() == 1
-            ? new Incrementing(run, locking, terms).stage(run.toProposals(proposals).getFirst())
-            : null;
-    if (increment != null) {
-      Reply.Sealed sealed = Sealing.ahead(run, locking, increment, Changes.NONE, new long[0]);
-      return now(new Reply.Written(1, Reply.Rows.NONE, increment, sealed));
-    }
-    if (terms.orNothing()) {
-      throw new AgainException(Reply.Why.NOT_AN_INCREMENT);
-    }
-    return apply(proposals);
   }
 
   @Override
@@ -102,7 +82,7 @@ final class KeyedPath extends WritePath {
         }
         yield change.commit(id, LockTrace.UNCHECKED, request.premises());
       }
-      case Ending.Stage _, Ending.Increment _ -> {
+      case Ending.Stage _ -> {
         StagedPart part = change.stage();
         yield now(change.sealedAhead(part == null ? null : afterScan(part)));
       }

@@ -23,7 +23,6 @@ import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.rows.Version;
 import turntable.engine.write.seal.Sealing;
-import turntable.engine.write.seal.Settling;
 import turntable.engine.write.table.Locking;
 import turntable.engine.write.table.OpenTransaction;
 import turntable.engine.write.table.Regrant;
@@ -321,7 +320,7 @@ public final class Writer {
           request.held().tenure(), request.held().since(), request.version());
     }
     Regrant regrant = new Regrant(writer, holder, request.parts());
-    if (!regrant.grant(waits.of(job, writer.tableId()), false)) {
+    if (!regrant.grant(waits.of(job, writer.tableId()))) {
       return new Reply.Again(Reply.Why.LOCK_LOST);
     }
     // A lone write frees its locks before it commits.
@@ -366,19 +365,6 @@ public final class Writer {
       return new Sealing(services, request).seal(locking);
     } catch (RuntimeException failure) {
       writer.gate().leave(job.owner());
-      throw failure;
-    }
-  }
-
-  public Reply settle(Job job, Request.Settle request) {
-    Locking locking =
-        locking(
-            job, request.step(), LockMode.ROW_EXCLUSIVE, request.target(), request.definition());
-    try {
-      return new Reply.Written(
-          0, Reply.Rows.NONE, new Settling(services, locking, request).stage());
-    } catch (RuntimeException failure) {
-      locking.releaseStep();
       throw failure;
     }
   }

@@ -195,7 +195,7 @@ public final class SchemaCommands {
   }
 
   SessionWorkspace workspace(List<SqlType> types, Call call, LockMode tableMode) {
-    transaction.confirmLocks(session.cancellation());
+    transaction.confirmLocks();
     transaction.view().confirmedEntries();
     return new SessionWorkspace(context, types, call.parameters()).locking(tableMode);
   }

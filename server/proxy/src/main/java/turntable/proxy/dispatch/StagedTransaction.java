@@ -13,7 +13,6 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
-import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.engineapi.witness.Sample;
@@ -43,7 +42,6 @@ import turntable.proxy.dispatch.staged.ReadRedefinedException;
 import turntable.proxy.dispatch.staged.StagedTable;
 import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.proxy.dispatch.statement.Statement;
-import turntable.proxy.dispatch.write.NotAnIncrementException;
 import turntable.proxy.dispatch.write.Writing;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -105,15 +103,7 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public QueryView viewFor(Statement query, ReadPoint point) {
-    requireNoTurns();
     return new QueryView(links, this, scopeAt(point).fixedFor(query));
-  }
-
-  private void requireNoTurns() {
-    if (work.hasTurns()) {
-      // It was given its read point before an earlier statement ran.
-      throw new RerunException.IncrementsAdded();
-    }
   }
 
   @Override
@@ -123,7 +113,6 @@ public final class StagedTransaction implements Transaction {
 
   Result run(
       Statement statement, Invocation invocation, ReadPoint point, @Nullable PickedRows picked) {
-    requireNoTurns();
     Relation target = statement.target();
     Result result;
     if (target == null) {
@@ -162,74 +151,6 @@ public final class StagedTransaction implements Transaction {
             premises,
             (same, invocation, early) ->
                 write(same, invocation, early.assumed(), writing -> writing.runKeyed(early)));
-  }
-
-  @Override
-  public boolean prepareFor(@Nullable Statement statement, Cancellation cancellation) {
-    List<StagedTable> tables = work.incremented();
-    settle(tables, cancellation);
-    return !tables.isEmpty();
-  }
-
-  /**
-   * A write that finds all its rows and tells no more has missed nothing that others are
-   * committing.
-   */
-  @Override
-  public void prepareEarly(Statement statement, Cancellation cancellation) {
-    List<StagedTable> tables = work.incremented();
-    boolean apart =
-        statement.onlyCounts()
-            && (statement.increment() != null
-                || tables.stream().noneMatch(table -> table.id() == statement.tableIds()[0]));
-    settle(apart ? List.of() : tables, cancellation);
-  }
-
-  @Override
-  public void awaitTurns(Cancellation cancellation) {
-    settle(work.incremented(), cancellation);
-  }
-
-  /** Even work that is undone has told its client that the last holders have ended. */
-  private void awaitTurnsIfAble() {
-    if (!over && work.hasTurns()) {
-      try (RetryBudget budget = RetryBudget.resume()) {
-        work.incremented().forEach(table -> trySettle(table, new Cancellation(), budget));
-      } catch (SqlException | LockLostException _) {
-        // Only a failure can have caused it, and the work is given up in any case.
-      }
-    }
-  }
-
-  private void settle(List<StagedTable> tables, Cancellation cancellation) {
-    for (StagedTable table : tables) {
-      try (RetryBudget budget = RetryBudget.resume()) {
-        while (!trySettle(table, cancellation, budget)) {
-          budget.backOff("the table's writer is not available");
-          readPoint(new long[0]);
-        }
-      } catch (LockLostException lost) {
-        throw lost.error();
-      }
-    }
-  }
-
-  private boolean trySettle(StagedTable table, Cancellation cancellation, RetryBudget budget) {
-    Member node = table.writerAmong(links.nodes());
-    if (node == null) {
-      return false;
-    }
-    owner.accept(cancellation.terms());
-    int step = owner.nextStep();
-    Request.Settle request =
-        new Request.Settle(table.target(), table.definition(), step, table.increments());
-    if (LockOwner.answer(owner.send(node, links.newId(), request, budget), cancellation, budget)
-        instanceof Reply.Written written) {
-      work.add(
-          step, table.target(), table.lastDefinition(), requireNonNull(written.staged()), node);
-      return true;
-    }
-    return false;
   }
 
   @Override
@@ -278,10 +199,6 @@ public final class StagedTransaction implements Transaction {
             .sealedAhead(done.sealed());
       }
       return done.result();
-    } catch (NotAnIncrementException _) {
-      undoAfter(before);
-      settle(work.incremented(), invocation.cancellation());
-      throw new RerunException.IncrementsAdded();
     } catch (TableGrantedException late) {
       keepOnly(late.granted, before.step());
       throw new RerunException.TableWasLocked(null);
@@ -498,7 +415,6 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public Runnable rollbackKeepingLocks(Savepoint savepoint) {
-    awaitTurnsIfAble();
     work.undoAfter(savepoint.step());
     int last = owner.step();
     return () -> owner.release(savepoint.step() + 1, last);
@@ -553,7 +469,6 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public void rollback() {
-    awaitTurnsIfAble();
     over = true;
     work.releaseMemory();
     owner.abort();

@@ -139,10 +139,4 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
 
   /** Never fails, and does nothing once the transaction is over. */
   void rollback();
-
-  /**
-   * Call it before any answer leaves for the client. A lock may have been passed to this
-   * transaction by one that is still committing, and this waits for that.
-   */
-  void awaitTurns(Cancellation cancellation);
 }

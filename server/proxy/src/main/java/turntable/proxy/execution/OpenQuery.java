@@ -92,7 +92,6 @@ final class OpenQuery implements AutoCloseable {
   /** Returns the newest states of those rows that it could lock. */
   List<@Nullable Object[]> lock(CachedPlan step, List<@Nullable Object[]> rows, Request.Page page) {
     Transaction work = session.transaction().work();
-    work.prepareFor(step.statement(), session.cancellation());
     return lock(step, rows, page, work.readPoint(step.statement().tableIds()));
   }
 

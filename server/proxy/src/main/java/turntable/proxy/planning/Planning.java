@@ -268,9 +268,7 @@ public final class Planning {
     for (int attempt = 0; attempt < Reruns.MAX_ATTEMPTS; attempt++) {
       CachedPlan plan = current(statement);
       Runner runner = transaction.runner(plan.writes(), place);
-      boolean settled = runner.prepareFor(plan.statement(), session.cancellation());
       if (earlier != null
-          && !settled
           && earlier.confirmed().plan().equals(plan)
           && earlier.confirmed().runner().equals(runner)
           && session.client().taken() <= earlier.messages()) {
@@ -287,9 +285,7 @@ public final class Planning {
         }
       }
       ReadPoint point =
-          attempt == 0 && taken != null && !settled
-              ? taken
-              : runner.readPoint(plan.statement().tableIds());
+          attempt == 0 && taken != null ? taken : runner.readPoint(plan.statement().tableIds());
       Entries entries = transaction.view().entriesAt(point);
       // A right on a schema decides whether it is on the search path.
       if (plan.agreesWith(entries)
@@ -326,14 +322,10 @@ public final class Planning {
       return null;
     }
     Runner runner = transaction.runner(plan.writes(), place);
-    runner.prepareEarly(plan.statement(), session.cancellation());
     Premises premises = EarlyPremises.of(plan, entries, session);
     EarlyWrite early = premises == null ? null : runner.early(plan.statement(), premises);
     if (early == null || !plan.agreesWith(entries) || !plan.agreesWith(early.assumed())) {
       return null;
-    }
-    if (!place.isLast()) {
-      early.noteFollowed();
     }
     return new Confirmed(plan, early, early.assumed(), entries);
   }

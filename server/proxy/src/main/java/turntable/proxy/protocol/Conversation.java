@@ -73,7 +73,6 @@ final class Conversation {
     session.settings().report(connection.replies()::parameterStatus);
     connection.replies().backendKey(session.processId(), session.secret());
     session.ready(this::sayReady);
-    connection.replies().beforeEarlyFlush(this::awaitTurns);
     try {
       budget.during(() -> effect.during(() -> memory.during(this::answerMessages)));
     } catch (ConnectionEnded ended) {
@@ -131,9 +130,6 @@ final class Conversation {
         }
         awaitRoomForMessages();
         handle(message);
-        if (answeredWithReady) {
-          awaitTurns();
-        }
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         connection.throwIfAborted();
         SqlException error = fail(failure);
@@ -180,10 +176,6 @@ final class Conversation {
     effect.forget();
     session.transaction().beginStatement();
     session.clock().start(session.settings().values());
-  }
-
-  private void awaitTurns() {
-    session.transaction().awaitTurns(session.cancellation());
   }
 
   /** After its commit, a statement that obeyed could only say that its answer was lost. */
@@ -248,10 +240,7 @@ final class Conversation {
       case 'D' -> extended.describe(message);
       case 'E' -> extended.execute(message);
       case 'C' -> extended.close(message);
-      case 'H' -> {
-        awaitTurns();
-        connection.replies().flush();
-      }
+      case 'H' -> connection.replies().flush();
       case 'S' -> statements.endImplicitTransaction();
       case 'F' -> throw SqlException.unsupported("the function call message");
       // The rest of a COPY that has already failed.

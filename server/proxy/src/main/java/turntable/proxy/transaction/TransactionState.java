@@ -8,7 +8,6 @@ import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.Runner;
-import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.dispatch.sequence.SequenceUse;
 import turntable.proxy.settings.Settings;
@@ -332,18 +331,9 @@ public final class TransactionState {
   }
 
   /** For a statement that takes no read point of its own. Throws if a lock has been lost. */
-  public void confirmLocks(Cancellation cancellation) {
+  public void confirmLocks() {
     if (work != null && work.holdsLocks()) {
-      work.prepareFor(null, cancellation);
       work.readPoint(new long[0]);
-    }
-  }
-
-  /** See {@link Transaction#awaitTurns}. */
-  public void awaitTurns(Cancellation cancellation) {
-    Transaction open = work;
-    if (open != null) {
-      open.awaitTurns(cancellation);
     }
   }
 

@@ -43,18 +43,9 @@ public final class Replies {
   private @Nullable ByteBuf buffer;
 
   private int lengthAt;
-  private Runnable beforeEarlyFlush = () -> {};
 
   Replies(Consumer<ByteBuf> socket) {
     this.socket = socket;
-  }
-
-  /**
-   * The action runs before messages are sent part way through a request: because there are many, or
-   * to ask for a COPY's rows. It may throw.
-   */
-  public void beforeEarlyFlush(Runnable action) {
-    beforeEarlyFlush = action;
   }
 
   public void authentication(int code, byte[] data) {
@@ -140,7 +131,7 @@ public final class Replies {
   /** Passes on whole messages that were encoded elsewhere. */
   public void encoded(byte[] messages) {
     if (messages.length >= FLUSH_BYTES) {
-      flushEarly();
+      flush();
       socket.accept(Unpooled.wrappedBuffer(messages));
     } else {
       out().writeBytes(messages);
@@ -149,7 +140,6 @@ public final class Replies {
   }
 
   public void copyIn(boolean binary, int columns) {
-    beforeEarlyFlush.run();
     copyResponse('G', binary, columns);
     flush();
   }
@@ -245,13 +235,8 @@ public final class Replies {
 
   private void flushIfFull() {
     if (out().readableBytes() >= FLUSH_BYTES) {
-      flushEarly();
+      flush();
     }
-  }
-
-  private void flushEarly() {
-    beforeEarlyFlush.run();
-    flush();
   }
 
   private ByteBuf out() {

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import turntable.catalog.LocalCatalog;
-import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
@@ -85,9 +84,9 @@ final class ScriptedFleet implements Transport {
       new LocalCatalog() {
         @Override
         public CompletableFuture<Outcome> commit(
-            Commit commit, List<LockTrace> locks, List<Addition> additions, Deadline deadline) {
+            Commit commit, List<LockTrace> locks, Deadline deadline) {
           return completedFuture(
-              step(commitFaults, () -> super.commit(commit, locks, additions, deadline).join()));
+              step(commitFaults, () -> super.commit(commit, locks, deadline).join()));
         }
       };
   private final IdSource ids = new IdSource(catalog);
@@ -142,7 +141,7 @@ final class ScriptedFleet implements Transport {
       case Request.Seal seal -> {
         log.add("seal " + node);
         Part part = part(engine, seal.target().head(), seal.parts().getFirst().epoch());
-        yield step(sealFaults, () -> new Reply.Sealed(ids.next(), part, List.of()));
+        yield step(sealFaults, () -> new Reply.Sealed(ids.next(), part));
       }
       case Request.Recall _ -> {
         log.add("recall " + node);

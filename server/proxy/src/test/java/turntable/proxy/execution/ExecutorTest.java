@@ -66,7 +66,6 @@ class ExecutorTest {
     return List.of(
         new StalePlanException(),
         new RerunException.TableMoved(),
-        new RerunException.IncrementsAdded(),
         new SqlException(SqlState.TABLE_DROPPED, "dropped"));
   }
 

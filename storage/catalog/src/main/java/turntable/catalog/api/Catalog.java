@@ -36,13 +36,7 @@ public interface Catalog {
    * Except on a proxy, commits from one thread reach the log in order. Never fails: past the
    * deadline the outcome is Unknown.
    */
-  CompletableFuture<Outcome> commit(
-      Commit commit, List<LockTrace> locks, List<Addition> additions, Deadline deadline);
-
-  default CompletableFuture<Outcome> commit(
-      Commit commit, List<LockTrace> locks, Deadline deadline) {
-    return commit(commit, locks, List.of(), deadline);
-  }
+  CompletableFuture<Outcome> commit(Commit commit, List<LockTrace> locks, Deadline deadline);
 
   /** For a commit that holds no locks. */
   default CompletableFuture<Outcome> commit(Commit commit, Deadline deadline) {

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.LocalCatalog;
-import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
@@ -51,10 +50,8 @@ final class LoginTest {
       new LocalCatalog() {
         @Override
         public CompletableFuture<Outcome> commit(
-            Commit commit, List<LockTrace> locks, List<Addition> additions, Deadline deadline) {
-          return beforeCommit
-              .get()
-              .thenCompose(_ -> super.commit(commit, locks, additions, deadline));
+            Commit commit, List<LockTrace> locks, Deadline deadline) {
+          return beforeCommit.get().thenCompose(_ -> super.commit(commit, locks, deadline));
         }
       };
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();

@@ -36,7 +36,6 @@ public final class Holder {
   /** The parts of the steps that have ended well. Only their locks pass to the next writer. */
   final List<StagedPart> kept = new ArrayList<>(0);
 
-  final List<Headroom.Reserved> reserved = new ArrayList<>(0);
   final List<CompletableFuture<Void>> waits = new ArrayList<>(0);
 
   final Charge memory = MemoryAccount.ofHeap().open("the rows that the transaction has locked");
@@ -44,7 +43,6 @@ public final class Holder {
   volatile boolean leaving;
 
   volatile boolean keepsWritersOff;
-  public volatile boolean passedTurns;
   boolean ended;
 
   /** That of its latest wait. */
@@ -139,10 +137,6 @@ public final class Holder {
 
   public void noteKeptFor(long nanos) {
     activeSince = System.nanoTime() - nanos;
-  }
-
-  public boolean hasPassedTurns() {
-    return passedTurns;
   }
 
   public boolean isLeaving() {

@@ -1,7 +1,5 @@
 package turntable.engine.write.lock;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -177,15 +175,6 @@ final class Lock {
       }
     }
     return false;
-  }
-
-  /** One of the holds of a transaction that has any. */
-  Hold holdOf(Holder holder) {
-    Hold hold = requireNonNull(first);
-    while (hold.holder != holder) {
-      hold = requireNonNull(hold.next);
-    }
-    return hold;
   }
 
   /** The transactions whose holds keep the holder from this mode. */

@@ -27,7 +27,7 @@ import turntable.net.TimeLimits;
 
 /**
  * One table's locks, on the table and on keys, and the tenure that they are granted under. Its
- * monitor guards every mutable field, also of its {@link Claims} and {@link Turns}.
+ * monitor guards every mutable field, also of its {@link Claims}.
  */
 public final class Locks {
   /** The keys of a large change. They are tested outside the monitor, as that may read files. */
@@ -51,7 +51,6 @@ public final class Locks {
 
   private final Lines lines = new Lines(this);
   private final Claims claims = new Claims(this, keys);
-  private final Turns turns = new Turns(this, keys);
 
   /** See {@link LockTrace}. No other writer grants under it meanwhile. */
   private long tenure;
@@ -84,10 +83,6 @@ public final class Locks {
 
   public Claims claims() {
     return claims;
-  }
-
-  public Turns turns() {
-    return turns;
   }
 
   public synchronized void join(Holder holder) {
@@ -154,9 +149,7 @@ public final class Locks {
       int step,
       boolean patient,
       Waiting waiting) {
-    // Increments take turns, or a busy row would never be free of them.
-    boolean inTurn =
-        key == null ? mode != LockMode.READ : mode == LockMode.INCREMENT || mode == LockMode.TURN;
+    boolean inTurn = key == null && mode != LockMode.READ;
     return acquire(holder, key, mode, step, patient, inTurn, waiting);
   }
 
@@ -323,10 +316,6 @@ public final class Locks {
     }
   }
 
-  void awaitEnd(Holder holder, CompletableFuture<Void> end, Holder blocker, Waiting waiting) {
-    await(holder, end, () -> new Waiting.Blockers(List.of(blocker), List.of()), waiting);
-  }
-
   void await(Holder holder, CompletableFuture<Void> end, Waiting.Cause cause, Waiting waiting) {
     CompletableFuture<Void> own = end.copy();
     synchronized (this) {
@@ -393,12 +382,6 @@ public final class Locks {
     }
   }
 
-  /** Whether an ordinary write to the key would have to wait for another. */
-  public synchronized boolean isBusy(Holder holder, RowKey key) {
-    Lock lock = keys.get(key);
-    return lock != null && lock.obstacle(holder, LockMode.CHANGE) != null;
-  }
-
   /** Notes that a step has ended well. {@code withTenure} makes its part. */
   public synchronized StagedPart keep(Holder holder, LongFunction<StagedPart> withTenure) {
     StagedPart part = withTenure.apply(tenureOf(holder));
@@ -420,7 +403,6 @@ public final class Locks {
 
   /** Frees what was locked in steps {@code first} to {@code last}. */
   public synchronized void release(Holder holder, int first, int last) {
-    turns.free(holder, first, last);
     holder.remove(first, last).forEach(use -> release(use.hold()));
     holder.forgetKept(first, last);
     claims.free(holder, first, last);
@@ -434,7 +416,7 @@ public final class Locks {
     }
   }
 
-  void release(Lock.Hold hold) {
+  private void release(Lock.Hold hold) {
     hold.lock.release(hold);
     dropIfFree(hold.lock);
   }
@@ -562,7 +544,6 @@ public final class Locks {
                         holder.transaction,
                         holder.caller,
                         holder.keptNanos(),
-                        holder.passedTurns,
                         holder.hasLapsed(),
                         List.copyOf(holder.kept)))
                 .toList(),

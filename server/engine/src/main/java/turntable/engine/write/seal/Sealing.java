@@ -8,17 +8,14 @@ import turntable.catalog.api.TableHead;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.write.apply.WriteRun;
-import turntable.engine.write.lock.Increment;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Expectations;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.Version;
-import turntable.engine.write.table.AddedRows;
 import turntable.engine.write.table.Locking;
 import turntable.engine.write.table.OpenTransaction;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Call;
-import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
@@ -47,7 +44,7 @@ public final class Sealing {
 
   /** For a table that the transaction itself creates. */
   public Reply.Sealed sealNew() {
-    return new Reply.Sealed(0, part(change(), 0, null), List.of());
+    return new Reply.Sealed(0, part(change(), 0, null));
   }
 
   /**
@@ -69,9 +66,8 @@ public final class Sealing {
       bytes += isListed(part) ? part.change().length : MAX_BYTES_AHEAD;
     }
     TableWriter writer = locking.writer();
-    List<Increment> sums = sumsOf(parts, writer);
 
-    if (bytes >= MAX_BYTES_AHEAD || (sums.isEmpty() && bytes == 0)) {
+    if (bytes >= MAX_BYTES_AHEAD || bytes == 0) {
       return null;
     }
     Definition.Table definition = run.view().committed().definition();
@@ -81,47 +77,28 @@ public final class Sealing {
             new Request.Seal(run.request().target(), definition, definition, 0, parts, 0));
     Version base = new Version(last.baseVersion(), last.basePosition());
     return parts.size() == 1
-        ? sealing.sealed(locking, change, sums, base, keys)
-        : sealing.sealed(
-            locking, sealing.change(), sums, base, sealing.expectations(writer).hashes());
-  }
-
-  private static List<Increment> sumsOf(List<StagedPart> parts, TableWriter writer) {
-    return Increment.sumsOf(StagedPart.pendingIncrements(parts), writer.layout());
+        ? sealing.sealed(locking, change, base, keys)
+        : sealing.sealed(locking, sealing.change(), base, sealing.expectations(writer).hashes());
   }
 
   private static boolean isListed(StagedPart part) {
-    return part.kind() == StagedPart.Kind.ROWS
-        || part.kind() == StagedPart.Kind.SETTLED
-        || part.kind() == StagedPart.Kind.LOCKS
-        || part.kind() == StagedPart.Kind.INCREMENT;
+    return part.kind() == StagedPart.Kind.ROWS || part.kind() == StagedPart.Kind.LOCKS;
   }
 
   private Expectations expectations(TableWriter writer) {
     Expectations expectations = new Expectations();
-    parts.stream()
-        .filter(part -> part.kind() != StagedPart.Kind.INCREMENT)
-        .forEach(part -> expectations.addAll(part.expectations(), writer.layout()));
+    parts.forEach(part -> expectations.addAll(part.expectations(), writer.layout()));
     return expectations;
   }
 
   private Reply.Sealed sealed(
-      Locking locking, Change written, List<Increment> sums, Version base, long @Nullable [] keys) {
+      Locking locking, Change change, Version base, long @Nullable [] keys) {
     TableWriter writer = locking.writer();
     long id = services.ids().next();
-    AddedRows added =
-        sums.isEmpty()
-            ? AddedRows.NONE
-            : AddedRows.of(sums, writer.changes().at(base), id, locking);
-    Change rows = new Change.Rows(added.rows());
-    Change change =
-        sums.isEmpty()
-            ? written
-            : written.equals(Changes.NONE) ? rows : new Change.Several(List.of(written, rows));
     if (request.before().equals(request.after())) {
-      locking.transaction().sealed(writer, id, change, added);
+      locking.transaction().sealed(writer, id, change);
     }
-    return new Reply.Sealed(id, part(change, base.number(), keys), added.additions());
+    return new Reply.Sealed(id, part(change, base.number(), keys));
   }
 
   /**
@@ -131,15 +108,6 @@ public final class Sealing {
   public Reply.Sealed seal(Locking locking) {
     OpenTransaction transaction = locking.transaction();
     TableWriter writer = locking.writer();
-    List<Increment> sums = sumsOf(parts, writer);
-    if (!sums.isEmpty()) {
-      sums.forEach(sum -> locking.acquire(sum.key(), LockMode.SEAL, true));
-      sums.forEach(locking::awaitPredecessors);
-
-      if (writer.locks().tenureOf(locking.holder()) != request.tenure()) {
-        throw new AgainException(Reply.Why.TENURE_ENDED);
-      }
-    }
     Change change = change();
     Expectations expectations = expectations(writer);
     boolean listed =
@@ -154,7 +122,7 @@ public final class Sealing {
     if (base == null) {
       throw new AgainException(Reply.Why.LOCK_LOST);
     }
-    return sealed(locking, change, sums, base, listed ? expectations.hashes() : null);
+    return sealed(locking, change, base, listed ? expectations.hashes() : null);
   }
 
   /** The parts that still have an effect: those since the table was last emptied. */

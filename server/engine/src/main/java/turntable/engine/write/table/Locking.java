@@ -2,9 +2,7 @@ package turntable.engine.write.table;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import turntable.engine.write.lock.Headroom;
 import turntable.engine.write.lock.Holder;
-import turntable.engine.write.lock.Increment;
 import turntable.engine.write.lock.LockedKeys;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.lock.Waiting;
@@ -99,19 +97,6 @@ public record Locking(
   public void trade(
       int firstStep, Locks.Region region, Map<RowKey, LockMode> listed, @Nullable StagedPart part) {
     writer.locks().trade(holder, firstStep, step, region, listed, part);
-  }
-
-  /** Returns how far all the increments of a row, which must be locked, could then move it. */
-  public Map<Integer, Headroom.Reach> reserve(Increment increment) {
-    return writer.locks().turns().reserve(holder, step, increment);
-  }
-
-  public void unreserve() {
-    writer.locks().turns().free(holder, step, step);
-  }
-
-  public void awaitPredecessors(Increment increment) {
-    writer.locks().turns().awaitPredecessors(holder, increment, waiting);
   }
 
   /** Takes back the step's latest lock on a key. */

@@ -13,7 +13,7 @@ import turntable.table.Change;
  * What one transaction, or one lone statement, holds on this node. The monitor guards its fields.
  */
 public final class OpenTransaction {
-  record Seal(long id, Change change, AddedRows added) {}
+  record Seal(long id, Change change) {}
 
   private final long id;
   private final Address caller;
@@ -66,8 +66,8 @@ public final class OpenTransaction {
   }
 
   /** Remembers the last change sealed for a table, which spares fetching it once it commits. */
-  public synchronized void sealed(TableWriter writer, long seal, Change change, AddedRows added) {
-    seals.put(writer, new Seal(seal, change, added));
+  public synchronized void sealed(TableWriter writer, long seal, Change change) {
+    seals.put(writer, new Seal(seal, change));
   }
 
   synchronized @Nullable Seal seal(TableWriter writer, long seal) {

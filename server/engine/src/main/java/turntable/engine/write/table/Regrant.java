@@ -11,7 +11,6 @@ import turntable.catalog.api.LockHistory;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.ReadPoint;
 import turntable.engine.write.lock.Holder;
-import turntable.engine.write.lock.Increment;
 import turntable.engine.write.lock.LockedKeys;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.lock.Waiting;
@@ -38,12 +37,12 @@ public final class Regrant {
    * Returns false if another has one of the locks. Waiting for it could only end in a conflict, or
    * in a deadlock that the clients' own order of locking does not have.
    */
-  public boolean grant(Waiting waiting, boolean handedOver) {
+  public boolean grant(Waiting waiting) {
     Locks locks = writer.locks();
     Set<Long> held = locks.keptParts(holder);
     for (StagedPart part : parts) {
       if (!held.contains(part.id())) {
-        if (!grant(part, waiting) || !reserve(part, handedOver)) {
+        if (!grant(part, waiting)) {
           return false;
         }
         locks.keep(holder, _ -> part);
@@ -58,29 +57,11 @@ public final class Regrant {
     return locks.acquire(holder, null, grant.table(), grant.step(), false, waiting)
         && keysOf(part).entrySet().stream()
             .allMatch(key ->
-                locks.acquire(
-                    holder,
-                    key.getKey(),
-                    key.getValue() == LockMode.TURN && holder.passedTurns
-                        ? LockMode.INCREMENT
-                        : key.getValue(),
-                    grant.step(),
-                    false,
-                    waiting))
+                locks.acquire(holder, key.getKey(), key.getValue(), grant.step(), false, waiting))
         && (part.kind() != StagedPart.Kind.BULK
             || locks
                 .claims()
                 .claim(holder, new StagedRegion(writer, part), grant.step(), false, waiting));
-  }
-
-  /** After a failure, others may have been given the headroom that an increment had. */
-  private boolean reserve(StagedPart part, boolean handedOver) {
-    if (part.kind() != StagedPart.Kind.INCREMENT) {
-      return true;
-    }
-    Increment increment = Increment.of(part, writer.layout());
-    writer.locks().turns().reserve(holder, requireNonNull(part.grant()).step(), increment);
-    return handedOver || !writer.locks().turns().isIncrementedByOthers(holder, increment.key());
   }
 
   /** A view's lock is on a key, and has a table's modes. */

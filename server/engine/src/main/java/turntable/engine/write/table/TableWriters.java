@@ -275,10 +275,7 @@ public final class TableWriters {
     try {
       Holder holder = transaction.holderIn(writer);
       holder.noteKeptFor(holding.keptNanos());
-      if (holding.passedTurns()) {
-        writer.locks().turns().passTurns(holder);
-      }
-      boolean granted = new Regrant(writer, holder, parts).grant(Waiting.NEVER, true);
+      boolean granted = new Regrant(writer, holder, parts).grant(Waiting.NEVER);
       if (holding.lapsed()) {
         lapse.accept(holding.transaction());
       }

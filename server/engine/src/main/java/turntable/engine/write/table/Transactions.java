@@ -146,13 +146,6 @@ public final class Transactions {
     }
   }
 
-  public void passTurns(long owner) {
-    OpenTransaction transaction = open.get(owner);
-    if (transaction != null) {
-      transaction.holders().forEach((writer, holder) -> writer.locks().turns().passTurns(holder));
-    }
-  }
-
   /** Says at once, without blocking, that {@link #finish} is about to be called. */
   public void expectFinish(long owner) {
     OpenTransaction transaction = open.get(owner);
@@ -205,7 +198,7 @@ public final class Transactions {
       Version version = new Version(made.version(), finish.position());
       OpenTransaction.Seal seal = transaction.seal(writer, made.seal());
       writer.head().settle();
-      if (seal != null && seal.added().areAsStored(writer.head().snapshot(), version)) {
+      if (seal != null) {
         writer.changes().committed(version, seal.change());
       }
       writer.head().catchUp(version);
@@ -248,10 +241,6 @@ public final class Transactions {
                         abandon(owner);
                       }));
           writer.gate().leave(owner);
-          // The next turns depend on its commit without waiting for any lock.
-          if (holder.hasPassedTurns()) {
-            Thread.startVirtualThread(() -> abandon(owner));
-          }
         });
   }
 

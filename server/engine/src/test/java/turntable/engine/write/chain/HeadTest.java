@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import turntable.blob.MemoryStore;
 import turntable.catalog.LocalCatalog;
-import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
@@ -64,10 +63,9 @@ class HeadTest {
       new LocalCatalog() {
         @Override
         public CompletableFuture<Outcome> commit(
-            Commit commit, List<LockTrace> locks, List<Addition> additions, Deadline deadline) {
+            Commit commit, List<LockTrace> locks, Deadline deadline) {
           CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-          onTheirWay.add(
-              () -> outcome.complete(super.commit(commit, locks, additions, deadline).join()));
+          onTheirWay.add(() -> outcome.complete(super.commit(commit, locks, deadline).join()));
           return outcome;
         }
       };

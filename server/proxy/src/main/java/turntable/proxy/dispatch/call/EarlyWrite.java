@@ -34,7 +34,6 @@ public final class EarlyWrite implements Runner {
   private final Premises premises;
   private final Sender sender;
   private boolean sent;
-  private boolean followed;
   private @Nullable CompletableFuture<ReadPoint> ownPoint;
 
   private EarlyWrite(ReadPoint assumed, Premises premises, Sender sender) {
@@ -80,15 +79,6 @@ public final class EarlyWrite implements Runner {
             : null;
     return now != null
         && !now.route().equals(requireNonNull(assumed.tables().get(tableId)).route());
-  }
-
-  /** Says that the client has sent more, and need not hear this answer before that has run. */
-  public void noteFollowed() {
-    followed = true;
-  }
-
-  public boolean isFollowed() {
-    return followed;
   }
 
   public void noteOwnPoint(CompletableFuture<ReadPoint> point) {

@@ -5,7 +5,6 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.witness.Sample;
 import turntable.metadata.Premises;
 import turntable.proxy.dispatch.result.Result;
-import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.statement.Statement;
 
 /** Runs statements: each on its own, or within one transaction. */
@@ -26,15 +25,6 @@ public interface Runner {
     return null;
   }
 
-  /**
-   * Call it before a statement's read point, or with null before a schema change. It adds
-   * increments to their rows if the statement might tell that they had not been, and returns
-   * whether it did.
-   */
-  default boolean prepareFor(@Nullable Statement statement, Cancellation cancellation) {
-    return false;
-  }
-
   /** Runs a statement whose names agree with {@code point}, which is from {@link #readPoint}. */
   Result run(Statement statement, Invocation invocation, ReadPoint point);
 
@@ -43,7 +33,4 @@ public interface Runner {
    * is locked or committed.
    */
   Sample sample(Statement statement, Invocation invocation, ReadPoint point);
-
-  /** As {@link #prepareFor}, for a statement that may yet go without a read point. */
-  default void prepareEarly(Statement statement, Cancellation cancellation) {}
 }

@@ -1,13 +1,10 @@
 package turntable.proxy.dispatch.commit;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Entry;
@@ -87,8 +84,8 @@ public final class Committing {
       // A large commit keeps its tables, or a stream of short ones could overtake it for ever.
       boolean keeps =
           !someAhead && seals != null && seals.stream().anyMatch(s -> s.part().keys() == null);
-      if ((tables.size() > 1 && !keeps) || !work.incremented().isEmpty()) {
-        // The next attempt must take the tables and rows in order again.
+      if (tables.size() > 1 && !keeps) {
+        // The next attempt must take the tables in order again.
         owner.releaseAfter(unsealed);
       }
       budget.backOff("the transaction could not be committed in time");
@@ -116,8 +113,6 @@ public final class Committing {
             Stream.of(changes, work.requirements(), work.premises())
                 .flatMap(List::stream)
                 .toList());
-    List<Addition> additions = new ArrayList<>(0);
-    seals.forEach(seal -> additions.addAll(seal.additions()));
     NamedLocks guard = work.guard();
     List<LockTrace> traces =
         Stream.concat(
@@ -126,17 +121,7 @@ public final class Committing {
             .toList();
     try {
       return links.submit(
-          commit.id(),
-          deadline -> {
-            CompletableFuture<Outcome> outcome =
-                links.catalog().commit(commit, traces, additions, deadline);
-            // The next holder is planned under the entries as they are.
-            if (work.hasTurns() && work.changes().isEmpty()) {
-              owner.passTurns();
-            }
-            return outcome;
-          },
-          budget);
+          commit.id(), deadline -> links.catalog().commit(commit, traces, deadline), budget);
     } catch (SqlException failure) {
       if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         owner.inDoubt();

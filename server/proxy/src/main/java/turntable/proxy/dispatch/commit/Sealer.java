@@ -37,14 +37,14 @@ record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
       Reply.Sealed ahead = takeAhead ? table.takeSeal() : null;
       if (ahead != null) {
         seals.add(ahead);
-      } else if (table.hasIncrements() || (ordered && !work.hasAlone(table.id()))) {
+      } else if (ordered && !work.hasAlone(table.id())) {
         inTurn.add(table);
       } else {
         asked.put(table, ask(table));
       }
     }
     asked.forEach((table, exchange) -> take(table, exchange, seals));
-    // A seal keeps large commits, and an increment's row, waiting until this commit is over. Two
+    // A seal keeps large commits waiting until this commit is over. Two
     // commits that took their tables in different orders would wait for each other.
     inTurn.sort(Comparator.comparingLong(StagedTable::id));
     for (int i = 0; i < inTurn.size() && seals.size() == tables.size() - inTurn.size() + i; i++) {

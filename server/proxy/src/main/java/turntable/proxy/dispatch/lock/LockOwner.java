@@ -173,12 +173,6 @@ public final class LockOwner {
     finish(new EngineProtocol.Finish(id, position, made), !wroteAllItLocked);
   }
 
-  /** If a message is lost, the locks are freed as usual when the commit is over. */
-  public void passTurns() {
-    contacted.forEach(
-        node -> links.transport().send(node.address(), EngineProtocol.PASS_TURNS, id));
-  }
-
   public void inDoubt() {
     finish(new EngineProtocol.Finish(id, EngineProtocol.Finish.IN_DOUBT, Map.of()), false);
   }

@@ -10,7 +10,6 @@ public abstract sealed class RerunException extends RuntimeException
     permits StalePlanException,
         RerunException.NeedsReadPoint,
         RerunException.TableWasLocked,
-        RerunException.IncrementsAdded,
         RerunException.RowsTaken,
         RerunException.TableMoved {
   RerunException(String cause) {
@@ -47,13 +46,6 @@ public abstract sealed class RerunException extends RuntimeException
     /** If the statement had no transaction, one that holds the lock. The catcher must end it. */
     public @Nullable Holder holder() {
       return holder;
-    }
-  }
-
-  /** The transaction's increments had to be added to their rows first. */
-  public static final class IncrementsAdded extends RerunException {
-    public IncrementsAdded() {
-      super("increments had to be added first");
     }
   }
 

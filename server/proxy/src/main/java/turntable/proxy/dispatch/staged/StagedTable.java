@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.LockTrace;
@@ -39,9 +38,6 @@ public final class StagedTable {
   /** About how much larger a definition is as objects than as bytes. */
   private static final int DECODED_GROWTH = 4;
 
-  private static final Set<StagedPart.Kind> MAY_FOLLOW_INCREMENTS =
-      Set.of(StagedPart.Kind.INCREMENT, StagedPart.Kind.SETTLED, StagedPart.Kind.LOCKS);
-
   /**
    * What goes with a part.
    *
@@ -68,7 +64,6 @@ public final class StagedTable {
   private Request.Target target;
   private int firstVisible;
   private boolean emptied;
-  private boolean hadIncrements;
   private boolean beyondUse;
 
   /** The part from which on it has the table to itself. */
@@ -197,14 +192,6 @@ public final class StagedTable {
     }
   }
 
-  public boolean hasIncrements() {
-    return hadIncrements && !increments().isEmpty();
-  }
-
-  public List<StagedPart> increments() {
-    return StagedPart.pendingIncrements(parts);
-  }
-
   public boolean hasLocks() {
     return locks != null;
   }
@@ -257,9 +244,6 @@ public final class StagedTable {
   }
 
   void add(int step, Definition.Table writtenAs, StagedPart part, boolean folded) {
-    if (hasIncrements() && !MAY_FOLLOW_INCREMENTS.contains(part.kind())) {
-      throw new IllegalStateException("rows were staged over increments that are not added yet");
-    }
     Note last = notes.isEmpty() ? null : notes.getLast();
     boolean joins =
         last != null
@@ -294,8 +278,6 @@ public final class StagedTable {
   /** Not one that empties the table, or locks it in a way that writes do not. */
   private static boolean canFold(StagedPart part) {
     return part.kind() != StagedPart.Kind.REPLACE
-        && part.kind() != StagedPart.Kind.INCREMENT
-        && part.kind() != StagedPart.Kind.SETTLED
         && (part.grant() == null
             || part.grant().table() == LockMode.ROW_EXCLUSIVE
             || part.grant().table() == LockMode.ROW_SHARE);
@@ -352,7 +334,6 @@ public final class StagedTable {
       lock = part;
     }
     sealed = null;
-    hadIncrements |= part.kind() == StagedPart.Kind.INCREMENT;
     relyOnEpoch(part.epoch());
     parts.add(part);
   }

@@ -3,7 +3,6 @@ package turntable.proxy.dispatch.staged;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,7 +64,6 @@ public final class StagedWork {
   private final Charge memory =
       MemoryAccount.ofHeap().open("the rows that the transaction has written");
   private long bytes;
-  private boolean hadIncrements;
 
   private @Nullable NamedLocks guard;
   private @Nullable ReadPoint lastWritePoint;
@@ -163,23 +161,6 @@ public final class StagedWork {
     return tables.values().stream().filter(StagedTable::hasLocks).toList();
   }
 
-  /**
-   * The tables with increments that have yet to be added, in the order in which that must be done.
-   */
-  public List<StagedTable> incremented() {
-    return !hadIncrements
-        ? List.of()
-        : tables.values().stream()
-            .filter(StagedTable::hasIncrements)
-            .sorted(Comparator.comparingLong(StagedTable::id))
-            .toList();
-  }
-
-  /** Whether it may hold a lock whose last holder has yet to commit. */
-  public boolean hasTurns() {
-    return !incremented().isEmpty();
-  }
-
   public boolean watchesLocks() {
     return !watched.isEmpty() || guard() != null;
   }
@@ -215,7 +196,6 @@ public final class StagedWork {
       Member writer) {
     add(step, target, definition, part);
     StagedTable table = requireNonNull(tables.get(target.head().id()));
-    hadIncrements |= part.kind() == StagedPart.Kind.INCREMENT;
     Grant grant = part.grant();
     if (grant != null) {
       table.noteGrant(grant, writer, target);

@@ -33,8 +33,6 @@ public final class Statement {
   private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
-  private volatile @Nullable IncrementShape increment;
-  private volatile boolean shaped;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private volatile @Nullable PlanHash planHash;
   private volatile byte @Nullable [] slots;
@@ -172,23 +170,6 @@ public final class Statement {
 
   public PartitionBounds partitions() {
     return partitions;
-  }
-
-  /** Null unless it only adds to one row. */
-  public @Nullable IncrementShape increment() {
-    if (!shaped) {
-      increment = isKeyedWrite() ? IncrementShape.of(bound) : null;
-      shaped = true;
-    }
-    return increment;
-  }
-
-  /** Whether it is a keyed write whose answer is only a count. */
-  public boolean onlyCounts() {
-    return isKeyedWrite()
-        && bound.program() instanceof Program.Write<Plan> write
-        && write.returning() == null
-        && !write.command().locksOnly();
   }
 
   public EarlyOdds earlyOdds() {

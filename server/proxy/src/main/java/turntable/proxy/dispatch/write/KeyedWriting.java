@@ -2,14 +2,12 @@ package turntable.proxy.dispatch.write;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
-import turntable.engineapi.Ending;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
@@ -19,9 +17,7 @@ import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.staged.LockCheck;
-import turntable.proxy.dispatch.staged.StagedTable;
 import turntable.proxy.dispatch.staged.StagedWork;
-import turntable.proxy.dispatch.statement.IncrementShape;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Futures;
 
@@ -30,11 +26,6 @@ import turntable.sql.memory.Futures;
  * statement then runs again, at a snapshot.
  */
 final class KeyedWriting {
-  /** Their rows ride in the log entry. With more in one table, they are added at once. */
-  private static final int MAX_INCREMENTS = 100;
-
-  /** Long enough for a queue of turns, and too short for a client's lock. */
-  private static final Duration WAIT_WITHOUT_SNAPSHOT = Duration.ofMillis(250);
 
   private final Writing write;
   private final EarlyWrite early;
@@ -52,9 +43,9 @@ final class KeyedWriting {
     Member node = writerOn(engine);
     WriteAttempt attempt = new WriteAttempt(write, engine, node);
     StagedWork work = write.scope().work();
-    Ending ending = work == null ? attempt.commitIfLone() : endingIn(work);
     KeyedWrite request =
-        new KeyedWrite(attempt.begin(target), early.premises().conditions(), ending);
+        new KeyedWrite(
+            attempt.begin(target), early.premises().conditions(), attempt.commitIfLone());
     write.links.open().noteSnapshot(write.owner.id(), false);
     if (work == null) {
       askForOwnPoint();
@@ -69,7 +60,7 @@ final class KeyedWriting {
       return null;
     }
     if (!(reply instanceof Reply.Written written)) {
-      throw failureOf(reply, ending, node);
+      throw failureOf(reply, node);
     }
     write.invocation.watched().report(written.keyReports());
     attempt.noteCached();
@@ -109,19 +100,14 @@ final class KeyedWriting {
     return node;
   }
 
-  private RuntimeException failureOf(Reply reply, Ending ending, Member node) {
+  private RuntimeException failureOf(Reply reply, Member node) {
     return switch (reply) {
-      case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_AN_INCREMENT ->
-          new NotAnIncrementException();
       case Reply.Again _ -> new RerunException.NeedsReadPoint();
       case Reply.TableWasLocked(StagedPart lock) -> write.granted(lock, node, false);
       case Reply.Failed failed when withdrawn && failed.state() == SqlState.QUERY_CANCELED ->
           new RerunException.NeedsReadPoint();
       case Reply.Failed failed when !endsAnyAttempt(failed.state()) ->
-          // The error may not hold of the row with the earlier increments.
-          ending instanceof Ending.Increment increment && increment.orNothing()
-              ? new NotAnIncrementException()
-              : new RerunException.NeedsReadPoint();
+          new RerunException.NeedsReadPoint();
       default -> Exchange.errorOf(reply, write.invocation.cancellation());
     };
   }
@@ -150,10 +136,6 @@ final class KeyedWriting {
           && !early
               .premises()
               .holdIn(write.links.mirror().atLeast(point, write.budget.deadline()))) {
-        throw new RerunException.NeedsReadPoint();
-      }
-      // The point may lack the commits before its turns, so it cannot serve as a snapshot.
-      if (work.hasTurns() && !Futures.awaitFor(exchange.reply(), WAIT_WITHOUT_SNAPSHOT.toNanos())) {
         throw new RerunException.NeedsReadPoint();
       }
       return point;
@@ -186,27 +168,5 @@ final class KeyedWriting {
     return new Request.Target(
         new TableHead(head.id(), part.baseVersion(), head.definedAt(), head.route(), head.rows()),
         part.basePosition());
-  }
-
-  /**
-   * A turn is granted before the last holder's commit is durable. So its answer must be one that
-   * can be held back, or the client might look for that commit and miss it.
-   */
-  private Ending endingIn(StagedWork work) {
-    IncrementShape shape = early.isFollowed() ? write.statement.increment() : null;
-    StagedTable staged = work.table(write.table.id());
-    boolean pending = staged != null && staged.hasIncrements();
-    if (shape != null
-        && write.invocation.watched().watches().isEmpty()
-        && shape.suits(write.invocation.parameters())
-        && (staged == null || staged.increments().size() < MAX_INCREMENTS)) {
-      Ending.Sharing sharing =
-          work.hasTurns() ? Ending.Sharing.IN_TURN : Ending.Sharing.IN_TURN_IF_BUSY;
-      return new Ending.Increment(shape.columns(), pending, sharing);
-    }
-    if (pending) {
-      throw new NotAnIncrementException();
-    }
-    return Ending.STAGE;
   }
 }

@@ -53,7 +53,7 @@ final class WriteAttempt {
     return id;
   }
 
-  Ending.WithRows commitIfLone() {
+  Ending commitIfLone() {
     return write.isLone()
         ? new Ending.Commit(
             new CommitId(
