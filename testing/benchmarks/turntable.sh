@@ -4,6 +4,7 @@
 #   main          the main job: 2,500 statements/s while every table moves to B
 #   rate:N        N statements/s while every table moves to the other engine
 #   peak:N        the same as rate:N, on the peak day
+#   burst:N       the same as rate:N, with the tables moved by a burst of ALTER TABLE
 #   payments:N    N of the peak day's payments a second, alone, while their tables keep flipping
 #   cached        the same as rate:2500, with the result cache on
 #   overload:N    the same as rate:N, then twice the rate for 20 s, then N again
@@ -56,11 +57,12 @@ for step; do
   rate=${step#*:}
   small=(--schema "${step//[-:]/_}" --tables 2 --rows 1000 --rate "$rate" --connections 512 --warm-up 8)
   case $step in
-    main | cached | rate:* | peak:* | overload:* | deaths:*)
+    main | cached | rate:* | peak:* | burst:* | overload:* | deaths:*)
       [[ $step = *:* ]] || rate=2500
       case $step in
         cached) options=(--after 0 --result-cache) ;;
         peak:*) options=(--after 0 --mix peak_day) ;;
+        burst:*) options=(--after 0 --one-by-one) ;;
         overload:*) options=(--after 0 --overload 20) ;;
         deaths:*)
           options=(--after 60)

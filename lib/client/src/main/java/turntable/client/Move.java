@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Moves a schema's tables with the SQL that an administrator would use. */
 public final class Move {
@@ -47,6 +48,23 @@ public final class Move {
         before,
         engine,
         pattern);
+  }
+
+  /** Flips each table by a statement of its own, on several connections and with no pause. */
+  public static void oneByOne(Endpoint endpoint, String engine, String schema, IntConsumer done)
+      throws SQLException {
+    List<String> flips = new ArrayList<>();
+    try (Connection connection = endpoint.connect();
+        PreparedStatement query =
+            connection.prepareStatement(
+                "SELECT format('ALTER TABLE %I.%I SET ENGINE %I', schemaname, tablename, ?::text) FROM pg_tables WHERE schemaname = ?")) {
+      query.setString(1, engine);
+      query.setString(2, schema);
+      for (ResultSet rows = query.executeQuery(); rows.next(); ) {
+        flips.add(rows.getString(1));
+      }
+    }
+    endpoint.forEach(flips, done, Endpoint::executeRetrying);
   }
 
   /** Does {@code pause}, {@code resume} or {@code undo} to the newest, and follows the outcome. */

@@ -228,6 +228,16 @@ public final class Bench {
 
   private void moveTo(String engine, Traffic traffic) throws SQLException {
     long from = traffic.nowMicros();
+    if (options.oneByOne) {
+      Move.oneByOne(
+          endpoint, engine, options.schema(), counting("Moving to " + engine, options.tables));
+    } else {
+      migrateTo(engine, traffic);
+    }
+    moveSeconds.add((traffic.nowMicros() - from) / 1e6);
+  }
+
+  private void migrateTo(String engine, Traffic traffic) throws SQLException {
     Move.Status end =
         Move.run(
             endpoint,
@@ -236,7 +246,6 @@ public final class Bench {
             status ->
                 progress.show(
                     "Moving to " + engine, status.moved(), status.total(), checked(traffic)));
-    moveSeconds.add((traffic.nowMicros() - from) / 1e6);
     if (!end.state().equals("done") || end.moved() != end.total()) {
       findings.add(Findings.Kind.FAILED, "the move ended as " + end);
     }

@@ -85,6 +85,11 @@ public final class BenchOptions {
   Destination move = Destination.B;
 
   @Option(
+      names = "--one-by-one",
+      description = "Move the tables by a burst of ALTER TABLE statements, with no migration.")
+  boolean oneByOne;
+
+  @Option(
       names = "--job-seconds",
       description = "How long each long job sleeps within its statement; 0 for no jobs.")
   int jobSeconds = 10;
