@@ -108,8 +108,9 @@ public final class Migrator {
             elsewhere.stream().filter(table -> !held.contains(table)).toList(),
             survey.usedTogether());
     int nodes = catalog.fleet().withRole(Member.Role.ENGINE_B).size();
+    Pace pace = new Pace(traffic);
     Preloading preloading =
-        new Preloading(entries, warmer, waves.stream().flatMap(List::stream).toList(), nodes);
+        new Preloading(entries, warmer, pace, waves.stream().flatMap(List::stream).toList(), nodes);
     long rehearsed =
         to == Engine.B
             ? stage.rehearse(
@@ -132,6 +133,7 @@ public final class Migrator {
       // A way back is wanted in a hurry, and engine A has the tables cached or loads them as they
       // are used.
       if (to == Engine.B) {
+        pace.awaitCalm();
         preloading.load(wave);
       }
       if (haltedForHarm(migration, before, startedAt)

@@ -21,13 +21,15 @@ final class Preloading {
 
   private final EntryCache entries;
   private final Warmer warmer;
+  private final Pace pace;
   private final Iterator<List<Long>> ahead;
   private final Map<Long, Long> loadedVersions = new HashMap<>();
 
   /** {@code tables} are in the order in which they will move. */
-  Preloading(EntryCache entries, Warmer warmer, List<Long> tables, int nodes) {
+  Preloading(EntryCache entries, Warmer warmer, Pace pace, List<Long> tables, int nodes) {
     this.entries = entries;
     this.warmer = warmer;
+    this.pace = pace;
     ahead =
         tables.stream()
             .gather(Gatherers.windowFixed(TABLES_PER_NODE_AT_ONCE * Math.max(1, nodes)))
@@ -37,7 +39,7 @@ final class Preloading {
   /** Takes at least that long, even if nothing is left to load. */
   void loadAheadFor(Duration time) {
     Deadline end = Deadline.after(time);
-    while (ahead.hasNext() && !end.passed()) {
+    while (ahead.hasNext() && !end.passed() && pace.isCalm()) {
       load(ahead.next());
     }
     LockSupport.parkNanos(end.remainingNanos());

@@ -1,5 +1,6 @@
 package turntable.control.traffic;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
@@ -30,9 +31,16 @@ public final class TrafficWindow {
     expire();
   }
 
-  public synchronized Traffic recent() {
-    expire();
-    return reports.stream().map(Timed::traffic).reduce(Traffic.NONE, Traffic::plus);
+  public Traffic recent() {
+    return within(Duration.ofSeconds(ControlProtocol.TRAFFIC_WINDOW_SECONDS));
+  }
+
+  public synchronized Traffic within(Duration time) {
+    long now = System.nanoTime();
+    return reports.reversed().stream()
+        .takeWhile(report -> now - report.nanoTime() <= time.toNanos())
+        .map(Timed::traffic)
+        .reduce(Traffic.NONE, Traffic::plus);
   }
 
   private void expire() {
