@@ -2,6 +2,7 @@ package turntable.controlapi;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
@@ -26,6 +27,13 @@ public final class RecordWriter {
    */
   private static final long FIRST_ID = 1L << 32;
 
+  /**
+   * Every statement in the fleet waits for a record that is not quiet. One in so many is not, so
+   * that the controller hears of the others, and prunes them.
+   */
+  private static final int QUIET_NOTES = 256;
+
+  private final AtomicLong notes = new AtomicLong();
   private final Catalog catalog;
   private final IdSource ids;
 
@@ -66,7 +74,11 @@ public final class RecordWriter {
             String.valueOf(id),
             id,
             new Flip(to, System.currentTimeMillis(), tableIds, by, reason, names));
-    Commit commit = new Commit(commitId(deadline), List.of(), List.of(record));
+    List<EntryChange> changes =
+        notes.incrementAndGet() % QUIET_NOTES == 0
+            ? List.of(record)
+            : List.of(record, new EntryChange.Quiet());
+    Commit commit = new Commit(commitId(deadline), List.of(), changes);
     if (!(Overdue.await(catalog.commit(commit, deadline)) instanceof Outcome.Committed)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "the flip could not be recorded in time");

@@ -15,9 +15,8 @@ final class CatalogTurns {
   private final ReentrantLock turn = new ReentrantLock();
 
   <T> T take(Deadline deadline, Supplier<T> work) {
-    if (!turn.tryLock() && !await(deadline)) {
-      throw new RpcException(
-          RpcException.Reason.TIMED_OUT, "the catalog has yet to answer an earlier request");
+    if (!turn.tryLock()) {
+      await(deadline, turn::tryLock);
     }
     try {
       return work.get();
@@ -26,20 +25,25 @@ final class CatalogTurns {
     }
   }
 
-  private boolean await(Deadline deadline) {
+  interface TimedWait {
+    boolean endsWithin(long time, TimeUnit unit) throws InterruptedException;
+  }
+
+  /** Waits for another caller's request. */
+  static void await(Deadline deadline, TimedWait wait) {
+    long since = System.nanoTime();
     try {
-      long since = System.nanoTime();
-      while (!turn.tryLock(
-          Math.min(deadline.remainingNanos(), Overdue.LOOK_EVERY_NANOS), TimeUnit.NANOSECONDS)) {
-        if (deadline.passed()) {
-          return false;
-        }
+      while (!deadline.passed()) {
         Overdue.checkSince(since);
+        long slice = Math.min(deadline.remainingNanos(), Overdue.LOOK_EVERY_NANOS);
+        if (wait.endsWithin(slice, TimeUnit.NANOSECONDS)) {
+          return;
+        }
       }
-      return true;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      return false;
     }
+    throw new RpcException(
+        RpcException.Reason.TIMED_OUT, "the catalog has yet to answer an earlier request");
   }
 }

@@ -337,6 +337,7 @@ public final class Entries {
           EntryChange.RequireFree _,
           EntryChange.RequireUnchangedUnder _,
           EntryChange.BeyondRoom _,
+          EntryChange.Quiet _,
           EntryChange.SameRows _,
           EntryChange.KeepSequence _ ->
           false;
@@ -372,6 +373,7 @@ public final class Entries {
                 EntryChange.RequireFree _,
                 EntryChange.RequireUnchangedUnder _,
                 EntryChange.BeyondRoom _,
+                EntryChange.Quiet _,
                 EntryChange.SameRows _,
                 EntryChange.KeepSequence _ ->
                 result;

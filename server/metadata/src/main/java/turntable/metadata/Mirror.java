@@ -2,10 +2,14 @@ package turntable.metadata;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Deadline;
 import turntable.sql.memory.Overdue;
@@ -23,7 +27,7 @@ public final class Mirror {
 
     final UnaryOperator<List<Definition.TableColumn>> share =
         Interner.<List<Definition.TableColumn>>newWeakInterner()::intern;
-    final CatalogTurns pulling = new CatalogTurns();
+    final AtomicReference<@Nullable CountDownLatch> pulling = new AtomicReference<>();
     final AtomicLong keptBytes = new AtomicLong();
     volatile Entries current = Entries.EMPTY;
 
@@ -56,7 +60,14 @@ public final class Mirror {
   /** Entries at least as new as the read point. Callers that wait together share one request. */
   public Entries atLeast(ReadPoint point, Deadline deadline) {
     while (copy.current.definitionsAt() < point.definitionsAt()) {
-      var _ = copy.pulling.take(deadline, () -> pull(point.definitionsAt(), deadline));
+      CountDownLatch own = new CountDownLatch(1);
+      CountDownLatch underWay = copy.pulling.compareAndExchange(null, own);
+      if (underWay == null) {
+        pull(point.definitionsAt(), own, deadline);
+      } else {
+        // All wake together. Behind a lock, each would also wait for every later pull before it.
+        CatalogTurns.await(deadline, underWay::await);
+      }
     }
     return current();
   }
@@ -66,14 +77,27 @@ public final class Mirror {
     return atLeast(Overdue.await(catalog.readPoint(new long[0], deadline)), deadline);
   }
 
-  private Entries pull(long position, Deadline deadline) {
-    Entries known = copy.current;
-    if (known.definitionsAt() < position) {
-      copy.current =
-          known.updated(
-              Overdue.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
-              copy::itemOf);
+  /** As {@link #confirmed}, with the {@linkplain EntryChange.Quiet quiet} entries too. */
+  public Entries confirmedWithQuiet(Deadline deadline) {
+    return fetch(Overdue.await(catalog.readPoint(new long[0], deadline)).position(), deadline)
+        .in(database);
+  }
+
+  private void pull(long position, CountDownLatch ended, Deadline deadline) {
+    try {
+      if (copy.current.definitionsAt() < position) {
+        copy.current = fetch(position, deadline);
+      }
+    } finally {
+      copy.pulling.set(null);
+      ended.countDown();
     }
-    return current();
+  }
+
+  private Entries fetch(long position, Deadline deadline) {
+    Entries known = copy.current;
+    return known.updated(
+        Overdue.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
+        copy::itemOf);
   }
 }

@@ -84,7 +84,7 @@ public final class ProxyNode implements AutoCloseable {
     MigrationProcedures migrations = new MigrationProcedures(catalog, records);
     ControllerClient controller = new ControllerClient(transport, catalog);
     EngineEvidence evidence = new EngineEvidence(catalog, controller);
-    ControlViews.addTo(system, controller, evidence);
+    ControlViews.addTo(system, mirror, controller, evidence);
     DriftGuard guard =
         new DriftGuard(
             transport, catalog, dispatcher, quarantines, records, new Rebinding(mirror, system));

@@ -23,7 +23,9 @@ import turntable.controlapi.TableName;
 import turntable.controlapi.Wave;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.Mirror;
 import turntable.net.Method;
+import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.drift.Naming;
 import turntable.proxy.drift.Quarantines;
 import turntable.proxy.spi.SessionInfo;
@@ -46,7 +48,7 @@ public final class ControlViews {
   }
 
   public static void addTo(
-      SystemViews views, ControllerClient controller, EngineEvidence evidence) {
+      SystemViews views, Mirror mirror, ControllerClient controller, EngineEvidence evidence) {
     ControlViews control = new ControlViews(views);
     control.add(
         "migrations",
@@ -58,7 +60,8 @@ public final class ControlViews {
         "table_name name_now",
         (session, wanted) -> {
           requireAdministrator(session, "moves");
-          return new MoveHistory(session, wanted).rows().toList();
+          Entries entries = RetryBudget.waitFor(mirror::confirmedWithQuiet);
+          return new MoveHistory(session, wanted).rows(entries).toList();
         });
     control.addForSession(
         "blockers",

@@ -14,6 +14,7 @@ import turntable.controlapi.Flip;
 import turntable.controlapi.Migration;
 import turntable.controlapi.TableName;
 import turntable.controlapi.Wave;
+import turntable.metadata.Entries;
 import turntable.proxy.drift.Naming;
 import turntable.proxy.spi.SessionInfo;
 
@@ -24,8 +25,8 @@ record MoveHistory(SessionInfo session, Predicate<String> wantedName) {
 
   private record Move(@Nullable Long migration, Flip flip) {}
 
-  Stream<@Nullable Object[]> rows() {
-    List<Entry> records = MigrationProcedures.records(session.entries()).toList();
+  Stream<@Nullable Object[]> rows(Entries entries) {
+    List<Entry> records = MigrationProcedures.records(entries).toList();
     Map<Long, String> requesters =
         Migration.TYPE.readAll(records.stream()).stream()
             .collect(Collectors.toMap(Migration::id, Migration::requestedBy));

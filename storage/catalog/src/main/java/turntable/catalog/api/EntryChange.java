@@ -56,4 +56,10 @@ public sealed interface EntryChange {
 
   /** Changes nothing, but no entry may have this name. */
   record RequireFree(Entry.Name name) implements EntryChange {}
+
+  /**
+   * For a commit that only creates entries on which no statement rests. It does not move {@link
+   * ReadPoint#definitionsAt}, so copies of the entries get them with the next other change.
+   */
+  record Quiet() implements EntryChange {}
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log position that a majority confirmed after the request was made.
  *
- * @param definitionsAt the position of the newest change to any entry
+ * @param definitionsAt the position of the newest change to any entry, quiet ones apart
  * @param tables the requested tables that exist; it may hold others too
  * @param locks by table, the lock histories that were requested
  */

@@ -29,7 +29,8 @@ final class EntryPages {
 
   private static final Duration KEPT = Duration.ofSeconds(30);
 
-  private record Source(long since, long definitionsAt) {}
+  /** Quiet entries add to the count alone. */
+  private record Source(long since, long definitionsAt, int count) {}
 
   /** {@code bytes} is 0 for a copy of all entries, most of which the state still holds. */
   private record Kept(Request.Copy name, List<EntryUpdates> pages, long bytes) {}
@@ -58,7 +59,9 @@ final class EntryPages {
     List<EntryUpdates> pages = split(chosen);
     return pages.size() == 1
         ? new Reply.Updates(chosen)
-        : keep(new Source(chosen.complete() ? 0 : since, chosen.definitionsAt()), pages);
+        : keep(
+            new Source(chosen.complete() ? 0 : since, chosen.definitionsAt(), chosen.put().size()),
+            pages);
   }
 
   private synchronized Reply keep(Source source, List<EntryUpdates> pages) {

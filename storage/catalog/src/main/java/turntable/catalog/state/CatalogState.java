@@ -88,7 +88,7 @@ public final class CatalogState {
           zoneRules = inForce.zoneRules();
         }
         case StateChunk.LongMemory memory -> lengthenMemory(memory);
-        case StateChunk.EntryRun run -> run.entries().forEach(entries::add);
+        case StateChunk.EntryRun run -> run.entries().forEach(entries::restore);
         case StateChunk.TableRun run -> run.tables().forEach(tables::put);
         case StateChunk.LockRun run -> run.tables().forEach(locks::put);
         case StateChunk.TotalRun run -> run.rows().forEach(tables.totals()::put);
@@ -252,6 +252,7 @@ public final class CatalogState {
             EntryChange.RequireFree _,
             EntryChange.RequireUnchangedUnder _,
             EntryChange.BeyondRoom _,
+            EntryChange.Quiet _,
             EntryChange.SameRows _,
             EntryChange.KeepSequence _ -> {}
       }

@@ -78,8 +78,10 @@ final class Entries {
       before.values().forEach(entry -> entry.ifPresent(this::add));
       return rejected;
     }
-    for (long id : before.keySet()) {
+    if (!before.isEmpty() && !changes.contains(new EntryChange.Quiet())) {
       definitionsAt = position;
+    }
+    for (long id : before.keySet()) {
       touched.add(new Touched(position, id));
     }
     while (touched.size() > MAX_REMEMBERED_CHANGES) {
@@ -138,7 +140,7 @@ final class Entries {
                               && isUnder(entry, id))
               ? new Rejected(Reason.SCHEMA, id)
               : null;
-      case EntryChange.BeyondRoom _, EntryChange.SameRows _ -> null;
+      case EntryChange.BeyondRoom _, EntryChange.Quiet _, EntryChange.SameRows _ -> null;
       case EntryChange.RequireUnchanged(long since) ->
           definitionsAt <= since ? null : new Rejected(Reason.SCHEMA, 0);
       case EntryChange.RequireNoChildren(long id) ->
@@ -184,7 +186,15 @@ final class Entries {
     return null;
   }
 
-  void add(Entry entry) {
+  /** Takes an entry of a snapshot. */
+  void restore(Entry entry) {
+    add(entry);
+    if (entry.definedAt() > definitionsAt) {
+      touched.add(new Touched(entry.definedAt(), entry.id()));
+    }
+  }
+
+  private void add(Entry entry) {
     count(entry, 1);
     byId.put(entry.id(), entry);
     byName.put(entry.name(), entry.id());

@@ -354,6 +354,19 @@ class CatalogStateTest {
   }
 
   @Test
+  void aQuietEntryMovesNoReadPointAndStillReachesEveryCopy() {
+    long known = state.readPoint(new long[0]).definitionsAt();
+    Entry note =
+        new Entry(new Entry.Name(Entry.Space.RECORD, 0, "n"), 9, Entry.Kind.RECORD, 0, new byte[0]);
+    committed(change(new EntryChange.Create(note, A), new EntryChange.Quiet()));
+    committed(change(new EntryChange.RequireUnchanged(known)));
+    for (CatalogState member : List.of(state, new CatalogState(LIMITS, state.snapshot()))) {
+      assertThat(member.readPoint(new long[0]).definitionsAt()).isEqualTo(known);
+      assertThat(member.entriesSince(known).put()).extracting(Entry::id).containsExactly(9L);
+    }
+  }
+
+  @Test
   void aParentOutlivesItsChildren() {
     Entry schema =
         new Entry(new Entry.Name(Entry.Space.SCHEMA, 0, "s"), 8, Entry.Kind.SCHEMA, 0, NONE);

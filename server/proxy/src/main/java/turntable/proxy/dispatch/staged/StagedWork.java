@@ -330,6 +330,7 @@ public final class StagedWork {
           EntryChange.RequireFree _,
           EntryChange.RequireUnchangedUnder _,
           EntryChange.BeyondRoom _,
+          EntryChange.Quiet _,
           EntryChange.RequireUnchanged _ -> {}
     }
   }
