@@ -103,9 +103,10 @@ public final class CatalogNode implements AutoCloseable {
     return startup.stopped();
   }
 
-  /** Adds nothing to the log, so it leaves that as a crash would. */
+  /** A leader first makes way for another. The log is left as a crash would leave it. */
   @Override
   public void close() {
+    startup.prepareToStop().join();
     // On the member's own thread, so that the library is not stopped in the middle of a step.
     scheduler.execute(startup::stop);
     scheduler.close();

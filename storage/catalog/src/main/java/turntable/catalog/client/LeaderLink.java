@@ -31,7 +31,11 @@ public final class LeaderLink {
   public static final Duration TICK = Duration.ofMillis(50);
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+
+  /** A planned change of leader takes a few milliseconds. Pauses grow as the trouble lasts. */
+  private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(2).toNanos();
+
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
 
   /** A relay retries by itself, so its nodes need not. */
   private static final Duration RELAYED_RETRY_PAUSE = Duration.ofMillis(100);
@@ -81,6 +85,7 @@ public final class LeaderLink {
   private volatile List<Address> membersInFleet = List.of();
 
   private volatile Deadline watchedUntil;
+  private volatile long troubledSince;
   private volatile long slotForFleet;
   private volatile long slotForDistance;
   private volatile boolean closed;
@@ -227,7 +232,10 @@ public final class LeaderLink {
   /** Looks for the leader, and runs the task a moment later. */
   void afterPause(Runnable task) {
     troubled();
-    scheduler.schedule(task, view.relay() == null ? RETRY_PAUSE : RELAYED_RETRY_PAUSE);
+    long pause =
+        Math.clamp(
+            (scheduler.nanoTime() - troubledSince) / 4, FIRST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+    scheduler.schedule(task, view.relay() == null ? Duration.ofNanos(pause) : RELAYED_RETRY_PAUSE);
   }
 
   public void tick() {
@@ -245,6 +253,9 @@ public final class LeaderLink {
   }
 
   void troubled() {
+    if (scheduler.passed(watchedUntil)) {
+      troubledSince = scheduler.nanoTime();
+    }
     watchedUntil = scheduler.after(WATCH);
     if (view.relay() == null) {
       probe();

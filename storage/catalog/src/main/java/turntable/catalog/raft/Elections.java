@@ -112,6 +112,15 @@ final class Elections {
     }
   }
 
+  /** For the member that a resigning leader has named. An ordinary vote follows. */
+  void standAtOnce() {
+    if (suspicion.trusted()
+        && state.role() == RaftRole.FOLLOWER
+        && state.isVotingMember(state.localEndpoint())) {
+      node.toCandidate(false);
+    }
+  }
+
   /** Stops leading, and lets the others try first. */
   void standAside() {
     node.toFollower(state.term());

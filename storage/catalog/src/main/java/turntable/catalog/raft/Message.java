@@ -60,6 +60,9 @@ sealed interface Message {
 
   record Want(long snapshotIndex, int chunkIndex) implements Answer {}
 
-  /** The leader has stepped down, so the others need not wait out its silence. */
-  record Resigned() implements Message {}
+  /**
+   * The leader has stepped down, so the others need not wait out its silence. The {@code heir}, if
+   * any, has its whole log and stands at once.
+   */
+  record Resigned(@Nullable Address heir) implements Message {}
 }

@@ -40,6 +40,7 @@ final class Proposals {
   private long waitingBytes;
   private int openEntries;
   private boolean posted;
+  private boolean held;
 
   /** For traces: the last wait for a disk to end, which is the one that made a majority. */
   private List<Trace.Step> lastAwaited = List.of();
@@ -74,6 +75,14 @@ final class Proposals {
             new Trace.Step(member, "log sync", waited.syncNanos()));
   }
 
+  /** While they are held, batches only wait, so that a follower can draw level. */
+  void hold(boolean wanted) {
+    synchronized (this) {
+      held = wanted;
+    }
+    postIfDue();
+  }
+
   private void postIfDue() {
     if (claimTurn()) {
       thread.post(this::propose);
@@ -81,7 +90,7 @@ final class Proposals {
   }
 
   private synchronized boolean claimTurn() {
-    boolean due = !posted && !waiting.isEmpty() && openEntries < MAX_OPEN_ENTRIES;
+    boolean due = !held && !posted && !waiting.isEmpty() && openEntries < MAX_OPEN_ENTRIES;
     posted |= due;
     return due;
   }

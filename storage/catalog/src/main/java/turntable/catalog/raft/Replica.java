@@ -60,6 +60,7 @@ public final class Replica {
   private final Resignation resignation;
   private final Peers peers;
   private final Proposals proposals;
+  private final Succession succession;
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
   private final Set<Long> rejoining = new HashSet<>();
   private @Nullable Replication replication;
@@ -116,6 +117,7 @@ public final class Replica {
     resignation = new Resignation(thread.scheduler());
     peers = new Peers(transport, thread, elections::gone);
     proposals = new Proposals(node, thread, this::review);
+    succession = new Succession(state, thread, peers, proposals, this::resign);
   }
 
   private RaftState raftState() {
@@ -143,9 +145,12 @@ public final class Replica {
   }
 
   private void receive(Envelope arrived) throws IOException {
-    if (arrived.message() instanceof Message.Resigned) {
+    if (arrived.message() instanceof Message.Resigned resigned) {
       if (arrived.term() == state.term()) {
         elections.gone(arrived.from());
+        if (self.equals(resigned.heir())) {
+          elections.standAtOnce();
+        }
       }
       return;
     }
@@ -228,7 +233,7 @@ public final class Replica {
 
   private void tick() throws IOException {
     logEnd = state.log().lastLogOrSnapshotEntry();
-    List<Address> others = members().stream().filter(member -> !member.equals(self)).toList();
+    List<Address> others = others();
     List<Standing> answering = peers.of(others);
     majorityLag = peers.lagOfQuickest(others, Protocol.majorityOf(members().size()) - 1);
     if (majorityLag.worstMillis() >= Lag.NOTICEABLE_MILLIS) {
@@ -236,7 +241,10 @@ public final class Replica {
     }
     resignation
         .due(standing(), answering, peers.lagOf(self), limping)
-        .ifPresent(why -> resign(others, why));
+        .ifPresent(why -> {
+          LOG.warn("{} {}, and makes way for a quicker leader", self, why);
+          resign(null);
+        });
     if (replication != null && replication.isCurrent() && !replication.tick()) {
       LOG.warn("{} stops leading, since it does not hear from a majority", self);
       node.toFollower(state.term());
@@ -251,11 +259,23 @@ public final class Replica {
   }
 
   /** An ordinary election follows, so nothing here bears on safety. */
-  private void resign(List<Address> others, String why) {
-    LOG.warn("{} {}, and makes way for a quicker leader", self, why);
-
+  private void resign(@Nullable Address heir) {
     elections.standAside();
-    others.forEach(other -> send(other, state.term(), new Message.Resigned()));
+    others().forEach(other -> send(other, state.term(), new Message.Resigned(heir)));
+  }
+
+  private List<Address> others() {
+    return members().stream().filter(member -> !member.equals(self)).toList();
+  }
+
+  /** For a member that is about to stop. Completes once another leads, or that seems unlikely. */
+  public CompletableFuture<Method.Nothing> handOver() {
+    CompletableFuture<Method.Nothing> done = new CompletableFuture<>();
+    thread.post(() -> {
+      succession.begin(done);
+      review();
+    });
+    return done;
   }
 
   /**
@@ -273,6 +293,7 @@ public final class Replica {
   private void review() throws IOException {
     suspicion.review();
     replicate();
+    succession.review(replication);
     if (suspicion.trusted() && !identity.whole()) {
       store.flush();
       identity = new Identity(identity.members(), true);

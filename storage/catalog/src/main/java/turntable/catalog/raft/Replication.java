@@ -67,6 +67,13 @@ final class Replication {
     }
   }
 
+  /** Whether the whole log is committed, and on this follower's disk. */
+  boolean isLevel(Address follower) {
+    Feed feed = feeds.get(follower);
+    long last = state.log().lastLogOrSnapshotIndex();
+    return feed != null && feed.heldIndex() == last && state.commitIndex() == last;
+  }
+
   /** Whether the log has grown since this was last asked. */
   boolean takeGrowth() {
     long before = seenIndex;

@@ -128,6 +128,16 @@ public final class Startup {
     return thread.stopped();
   }
 
+  /** Lets another member lead, if this one does. Never fails. */
+  public CompletableFuture<Method.Nothing> prepareToStop() {
+    Replica running = replica;
+    return running == null
+        ? CompletableFuture.completedFuture(Method.NOTHING)
+        : running
+            .handOver()
+            .applyToEither(stopped().exceptionally(_ -> Method.NOTHING), nothing -> nothing);
+  }
+
   public void stop() {
     thread.stop();
   }

@@ -34,8 +34,12 @@ final class SimulatedNetwork {
   private int healings;
 
   SimulatedNetwork(World world) {
+    this(world, world.anyOf(List.of(200_000L, 3_000_000L, 15_000_000L)));
+  }
+
+  SimulatedNetwork(World world, long latencyNanos) {
     this.world = world;
-    latencyNanos = world.anyOf(List.of(200_000L, 3_000_000L, 15_000_000L));
+    this.latencyNanos = latencyNanos;
     troubleOneIn = world.anyOf(List.of(20, 200, Integer.MAX_VALUE));
   }
 

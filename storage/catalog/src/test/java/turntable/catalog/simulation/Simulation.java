@@ -65,6 +65,37 @@ final class Simulation {
     return new Simulation(seed).run();
   }
 
+  /** The same, while leaders also keep making way. Half of them then stop. */
+  static Report runWithHandOvers(long seed) {
+    Simulation simulation = new Simulation(seed);
+    for (int i = 0; i < 30; i++) {
+      simulation.world.within(STORM, simulation::handOver);
+    }
+    return simulation.run();
+  }
+
+  private void handOver() {
+    for (SimulatedMember member : members) {
+      if (member.leads()) {
+        var _ =
+            member
+                .replica()
+                .handOver()
+                .thenRun(() -> {
+                  counts.merge(member.leads() ? "kept leading" : "handed over", 1L, Long::sum);
+                  if (world.oneIn(2)) {
+                    world.within(
+                        Duration.ofMillis(5),
+                        () -> {
+                          member.process().kill();
+                          member.startIfDown();
+                        });
+                  }
+                });
+      }
+    }
+  }
+
   private Report run() {
     members.subList(0, seeds.size()).forEach(SimulatedMember::startIfDown);
     List<Address> clients = addresses("client", 3);
