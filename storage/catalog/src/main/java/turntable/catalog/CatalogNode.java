@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import turntable.catalog.host.FileDisk;
 import turntable.catalog.host.ThreadScheduler;
 import turntable.catalog.raft.Machine;
@@ -36,6 +37,9 @@ public final class CatalogNode implements AutoCloseable {
    * they would run out together.
    */
   public static final int LEAST_HEAP_MB = 1024;
+
+  /** After this long, a closing member stops serving while it finishes its snapshot. */
+  private static final long MAX_SNAPSHOT_SECONDS = 5;
 
   private final FileDisk disk;
   private final ThreadScheduler scheduler = new ThreadScheduler("catalog");
@@ -103,10 +107,17 @@ public final class CatalogNode implements AutoCloseable {
     return startup.stopped();
   }
 
-  /** A leader first makes way for another. The log is left as a crash would leave it. */
+  /**
+   * It serves on while it saves a snapshot, and a leader then makes way for another. The log is
+   * left as a crash would leave it.
+   */
   @Override
   public void close() {
-    startup.prepareToStop().join();
+    startup
+        .shortenReplay()
+        .completeOnTimeout(Method.NOTHING, MAX_SNAPSHOT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    startup.handOver().join();
     // On the member's own thread, so that the library is not stopped in the middle of a step.
     scheduler.execute(startup::stop);
     scheduler.close();

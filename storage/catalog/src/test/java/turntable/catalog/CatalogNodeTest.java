@@ -131,6 +131,24 @@ class CatalogNodeTest {
   }
 
   @Test
+  void aCleanStopLeavesNoLongLogToReplay() throws IOException {
+    startGroup(1);
+    Address only = group.members.getFirst();
+    TableHead head = await(client.allTables(soon())).tables().get(TABLE);
+    await(
+        client.commit(
+            Commits.write(
+                new CommitId(1, ++unique), Commits.part(head, 2).withChange(new byte[200_000])),
+            soon()));
+    written++;
+    assertThat(group.files(only, "snapshot-")).isEmpty();
+    group.stop(only);
+    assertThat(group.files(only, "snapshot-")).hasSize(1);
+    group.start(only);
+    write(1);
+  }
+
+  @Test
   void aRestartOfAllWaitsForAll() throws IOException {
     startGroup(3);
     write(100);

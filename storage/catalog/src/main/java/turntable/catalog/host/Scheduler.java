@@ -20,6 +20,9 @@ public interface Scheduler {
   /** Runs a task beside the ordered ones. */
   void background(Runnable task);
 
+  /** Lets a background task leave the disk and the processor to others for a while. */
+  default void rest(Duration time) {}
+
   long nanoTime();
 
   long wallClockMillis();

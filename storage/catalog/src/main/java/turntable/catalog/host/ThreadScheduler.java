@@ -6,6 +6,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,6 +126,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   @Override
   public void sync(Runnable task) {
     syncs.execute(() -> runLogged(task));
+  }
+
+  @Override
+  public void rest(Duration time) {
+    LockSupport.parkNanos(time.toNanos());
   }
 
   private static void runLogged(Runnable task) {

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.host.Disk;
 import turntable.catalog.state.StateChunk;
 import turntable.catalog.store.LogRecord;
@@ -20,18 +19,15 @@ import turntable.catalog.store.SnapshotFiles;
 final class DurableLog implements RaftStore {
   private final RaftThread thread;
   private final SegmentedLog log;
-  private final Disk disk;
   private final SnapshotFiles snapshots;
   private final Map<Integer, StateChunk> received = new TreeMap<>();
   private final LogSyncs syncs;
   private boolean deferring;
 
   private long receivingIndex;
-  private boolean writingSnapshot;
-  private @Nullable Snapshot waitingSnapshot;
+  private long lastLargeIndex;
 
   DurableLog(RaftThread thread, SegmentedLog log, Disk disk) {
-    this.disk = disk;
     this.thread = thread;
     this.log = log;
     snapshots = new SnapshotFiles(disk);
@@ -42,6 +38,10 @@ final class DurableLog implements RaftStore {
     return syncs;
   }
 
+  long lastLargeIndex() {
+    return lastLargeIndex;
+  }
+
   /** While the step runs, a flush only starts a sync. Its answers must wait for {@link #syncs}. */
   void deferringSyncs(Runnable step) {
     deferring = true;
@@ -50,35 +50,6 @@ final class DurableLog implements RaftStore {
     } finally {
       deferring = false;
     }
-  }
-
-  /**
-   * Saves a snapshot of this member's own state, off its thread. The log's files stay until that is
-   * done.
-   */
-  void saveInBackground(Snapshot snapshot) {
-    if (writingSnapshot) {
-      waitingSnapshot = snapshot;
-      return;
-    }
-    writingSnapshot = true;
-    waitingSnapshot = null;
-    thread.background(() -> {
-      // A member can apply entries that only the others have synced.
-      log.flush();
-      snapshots.write(snapshot);
-      snapshots.deleteBefore(snapshot.header().index());
-      for (String name : log.releaseThrough(snapshot.header().index())) {
-        disk.delete(name);
-      }
-
-      thread.post(() -> {
-        writingSnapshot = false;
-        if (waitingSnapshot != null) {
-          saveInBackground(waitingSnapshot);
-        }
-      });
-    });
   }
 
   /**
@@ -125,7 +96,9 @@ final class DurableLog implements RaftStore {
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
     for (LogEntry entry : entries) {
-      log.add(LibraryModel.toItem(entry));
+      LogRecord.Item item = LibraryModel.toItem(entry);
+      log.add(item);
+      lastLargeIndex = item.operation().isLarge() ? item.index() : lastLargeIndex;
     }
   }
 

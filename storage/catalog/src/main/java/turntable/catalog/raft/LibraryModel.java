@@ -217,7 +217,7 @@ final class LibraryModel {
         .build();
   }
 
-  private static RaftGroupMembersView view(long index, List<Address> members) {
+  static RaftGroupMembersView view(long index, List<Address> members) {
     return MODEL
         .createRaftGroupMembersViewBuilder()
         .setLogIndex(index)

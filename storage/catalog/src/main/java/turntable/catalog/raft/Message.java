@@ -11,6 +11,14 @@ import turntable.net.Method;
 /** Raft's messages as they travel. {@code flow} pairs an answer with its request. */
 sealed interface Message {
 
+  /** Whether a network thread may handle it. */
+  default boolean isQuick() {
+    return this instanceof Appended
+        || (this instanceof Append append
+            && append.entries().size() <= 1
+            && (append.entries().isEmpty() || !append.entries().getFirst().operation().isLarge()));
+  }
+
   /** What a follower says to its leader. */
   sealed interface Answer extends Message {}
 

@@ -21,6 +21,8 @@ final class RaftThread implements RaftNodeExecutor {
   private final Scheduler scheduler;
   private final CompletableFuture<Method.Nothing> stopped = new CompletableFuture<>();
 
+  private volatile boolean longTasks;
+
   RaftThread(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -51,7 +53,16 @@ final class RaftThread implements RaftNodeExecutor {
 
   /** For a short task, which need not wake the member's thread. The caller must hold no lock. */
   void postOrRun(Task task) {
-    scheduler.executeHere(() -> run(task));
+    if (longTasks) {
+      post(task);
+    } else {
+      scheduler.executeHere(() -> run(task));
+    }
+  }
+
+  /** Any task may apply entries. While that could take long, callers keep to their read points. */
+  void expectLongTasks(boolean expected) {
+    longTasks = expected;
   }
 
   void sync(Task task) {

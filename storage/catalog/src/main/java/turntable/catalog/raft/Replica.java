@@ -30,6 +30,7 @@ import turntable.catalog.raft.Message.Envelope;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.store.Identity;
 import turntable.catalog.store.Operation;
+import turntable.catalog.store.SegmentedLog;
 import turntable.catalog.store.Snapshot;
 import turntable.catalog.store.StoredState;
 import turntable.net.Address;
@@ -53,6 +54,7 @@ public final class Replica {
   private final RaftNodeImpl node;
   private final RaftState state;
   private final DurableLog store;
+  private final Snapshots snapshots;
   private final Applier applier;
   private final LogGuard guard;
   private final Suspicion suspicion;
@@ -84,8 +86,12 @@ public final class Replica {
     // This also sizes the library's ring of entries, which must hold whatever was on disk.
     int period = 4 * Math.max(tuning.snapshotEntries(), stored.entries().size());
     TickClock clock = new TickClock();
-    store = new DurableLog(thread, stored.openLog(tuning.segmentBytes()), disk);
-    applier = new Applier(tuning, period, thread, store, this::raftState, this::rejoined);
+    SegmentedLog log = stored.openLog(tuning.segmentBytes());
+    store = new DurableLog(thread, log, disk);
+    snapshots =
+        new Snapshots(
+            tuning, period, incarnation, new SnapshotWriter(thread, log, disk), this::raftState);
+    applier = new Applier(tuning.limits(), thread, snapshots, this::raftState, this::rejoined);
     Snapshot snapshot = stored.snapshot();
     node =
         (RaftNodeImpl)
@@ -133,8 +139,7 @@ public final class Replica {
     transport.serve(
         Envelope.METHOD,
         envelope -> {
-          if (envelope.message() instanceof Message.Append
-              || envelope.message() instanceof Message.Appended) {
+          if (envelope.message().isQuick()) {
             thread.postOrRun(() -> receive(envelope));
           } else {
             thread.post(() -> receive(envelope));
@@ -292,6 +297,7 @@ public final class Replica {
 
   private void review() throws IOException {
     suspicion.review();
+    thread.expectLongTasks(store.lastLargeIndex() > state.lastApplied());
     replicate();
     succession.review(replication);
     if (suspicion.trusted() && !identity.whole()) {
@@ -319,6 +325,15 @@ public final class Replica {
   /** Completes once this member is above suspicion. */
   CompletableFuture<Method.Nothing> ready() {
     return ready;
+  }
+
+  /** Completes once a restart would replay little. The member works on meanwhile. */
+  CompletableFuture<Method.Nothing> shortenReplay() {
+    CompletableFuture<Method.Nothing> saved = new CompletableFuture<>();
+    thread.post(() -> {
+      var _ = snapshots.shortenReplay(state()).thenAccept(saved::complete);
+    });
+    return saved;
   }
 
   void closeFiles() throws IOException {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -128,13 +129,23 @@ public final class Startup {
     return thread.stopped();
   }
 
-  /** Lets another member lead, if this one does. Never fails. */
-  public CompletableFuture<Method.Nothing> prepareToStop() {
+  /** Completes once a restart would replay little. */
+  public CompletableFuture<Method.Nothing> shortenReplay() {
+    return whileRunning(Replica::shortenReplay);
+  }
+
+  /** Lets another member lead, if this one does. */
+  public CompletableFuture<Method.Nothing> handOver() {
+    return whileRunning(Replica::handOver);
+  }
+
+  /** Never fails, and completes early if the member stops. */
+  private CompletableFuture<Method.Nothing> whileRunning(
+      Function<Replica, CompletableFuture<Method.Nothing>> step) {
     Replica running = replica;
     return running == null
         ? CompletableFuture.completedFuture(Method.NOTHING)
-        : running
-            .handOver()
+        : step.apply(running)
             .applyToEither(stopped().exceptionally(_ -> Method.NOTHING), nothing -> nothing);
   }
 

@@ -12,9 +12,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
@@ -39,17 +39,16 @@ import turntable.catalog.api.Tails;
 import turntable.catalog.state.Command.Result;
 
 /**
- * The state machine. Its own lock guards everything, and is never held for longer than one command
- * or query.
+ * The state machine. Every read point needs its monitor, so that is never held for work on each of
+ * many tables. A command holds {@code applying} as well, and may read under that alone.
  */
 public final class CatalogState {
-  /** Sizes at which sending a snapshot's chunk does not hold up the leader for long. */
-  private static final int CHUNK_ELEMENTS = RunQueue.RUN_LENGTH;
 
   /** Totals for operators. {@code rejections} counts since the cluster was made. */
   public record Totals(
       long position, long horizon, int tables, long tailBytes, Map<Reason, Long> rejections) {}
 
+  private final Object applying = new Object();
   private final TableSet tables;
   private final Entries entries;
   private final IdMemory ids;
@@ -102,7 +101,27 @@ public final class CatalogState {
   }
 
   /** {@code timeMillis} is only recorded, for history. */
-  public synchronized Result apply(Command command, long timeMillis) {
+  public Result apply(Command command, long timeMillis) {
+    synchronized (applying) {
+      Supplier<Outcome> flip =
+          switch (command) {
+            case Command.Flip plain -> prepare(plain, false, timeMillis);
+            case Command.ForceFlip(CommitId id, long[] tableIds, Engine to) ->
+                prepare(new Command.Flip(id, tableIds, to, true), true, timeMillis);
+            case Command.WriteAndFlip(
+                    Commit commit,
+                    long[] tableIds,
+                    Engine to,
+                    boolean distrust) ->
+                prepare(
+                    new Command.Flip(commit.id(), tableIds, to, distrust), distrust, timeMillis);
+            default -> Outcome.Unknown::new;
+          };
+      return apply(command, flip, timeMillis);
+    }
+  }
+
+  private synchronized Result apply(Command command, Supplier<Outcome> flip, long timeMillis) {
     position++;
     return switch (command) {
       case Command.Write(Commit commit) ->
@@ -113,13 +132,11 @@ public final class CatalogState {
           new Result.Ended(write(commit, traces, additions, timeMillis));
       case Command.Resolve(CommitId id) ->
           new Result.Ended(once(id, () -> new Rejected(Reason.CANCELLED, 0)));
-      case Command.Flip flip ->
-          new Result.Ended(once(flip.id(), () -> flip(flip, false, timeMillis)));
-      case Command.ForceFlip(CommitId id, long[] tableIds, Engine to) ->
-          new Result.Ended(
-              once(id, () -> flip(new Command.Flip(id, tableIds, to, true), true, timeMillis)));
+      case Command.Flip plain -> new Result.Ended(once(plain.id(), flip));
+      case Command.ForceFlip forced -> new Result.Ended(once(forced.id(), flip));
       case Command.WriteAndFlip both ->
-          new Result.Ended(once(both.commit().id(), () -> writeAndFlip(both, timeMillis)));
+          new Result.Ended(
+              once(both.commit().id(), () -> writeAndFlip(both.commit(), flip, timeMillis)));
       case Command.SwapCheckpoint swap -> new Result.Swapped(swap(swap));
       case Command.Reserve(long counter, long count) -> reserve(counter, count);
       case Command.UseSequence(SequenceRequest request) ->
@@ -303,24 +320,14 @@ public final class CatalogState {
     return null;
   }
 
-  private Outcome writeAndFlip(Command.WriteAndFlip both, long timeMillis) {
-    Outcome outcome = attempt(both.commit(), List.of(), List.of(), timeMillis);
-    Command.Flip flip =
-        new Command.Flip(both.commit().id(), both.tableIds(), both.to(), both.distrust());
-    return outcome instanceof Rejected ? outcome : flip(flip, both.distrust(), timeMillis);
+  private Outcome writeAndFlip(Commit commit, Supplier<Outcome> flip, long timeMillis) {
+    Outcome outcome = attempt(commit, List.of(), List.of(), timeMillis);
+    return outcome instanceof Rejected ? outcome : flip.get();
   }
 
-  private Outcome flip(Command.Flip flip, boolean evenIfThere, long timeMillis) {
-    long[] versions = new long[flip.tableIds().length];
-    for (int i = 0; i < versions.length; i++) {
-      TableState table = tables.get(flip.tableIds()[i]);
-      if (table != null && (evenIfThere || table.head().route().engine() != flip.to())) {
-        table = table.flipped(flip.to(), flip.distrust(), position, timeMillis);
-        tables.put(table);
-      }
-      versions[i] = table == null ? 0 : table.head().version();
-    }
-    return new Outcome.Committed(position, versions);
+  private Supplier<Outcome> prepare(Command.Flip flip, boolean evenIfThere, long timeMillis) {
+    Supplier<long[]> versions = tables.prepareFlip(flip, evenIfThere, position + 1, timeMillis);
+    return () -> new Outcome.Committed(position, versions.get());
   }
 
   private boolean swap(Command.SwapCheckpoint swap) {
@@ -376,15 +383,14 @@ public final class CatalogState {
     return table == null ? null : table.head();
   }
 
-  /** Only the references are copied under the lock, which every statement's read point needs. */
   public ReadPoint allTables() {
     ReadPoint empty;
-    List<TableState> all;
+    Stream<TableState> all;
     synchronized (this) {
       empty = readPoint(new long[0]);
       all = tables.all();
     }
-    Map<Long, TableHead> heads = HashMap.newHashMap(all.size());
+    Map<Long, TableHead> heads = new HashMap<>();
     all.forEach(table -> heads.put(table.head().id(), table.head()));
     return new ReadPoint(empty.position(), empty.definitionsAt(), heads);
   }
@@ -393,8 +399,12 @@ public final class CatalogState {
     return entries.find(name);
   }
 
-  public synchronized EntryUpdates entriesSince(long definitionsAt) {
-    return entries.since(definitionsAt);
+  public EntryUpdates entriesSince(long definitionsAt) {
+    Supplier<EntryUpdates> updates;
+    synchronized (this) {
+      updates = entries.since(definitionsAt);
+    }
+    return updates.get();
   }
 
   public synchronized Optional<TableLog> tableLog(long tableId, long afterVersion) {
@@ -411,18 +421,19 @@ public final class CatalogState {
   }
 
   public Tails largestTails(int limit) {
-    List<TableState> all;
+    Stream<TableState> all;
+    long totalBytes;
     synchronized (this) {
       all = tables.all();
+      totalBytes = tables.tailBytes();
     }
     List<TableState> largest =
-        all.stream()
-            .filter(table -> table.tailBytes() > 0)
+        all.filter(table -> table.tailBytes() > 0)
             .sorted(Comparator.comparingLong(TableState::tailBytes).reversed())
             .limit(Math.max(0, limit))
             .toList();
     return new Tails(
-        all.stream().mapToLong(TableState::tailBytes).sum(),
+        totalBytes,
         largest.stream().mapToLong(table -> table.head().id()).toArray(),
         largest.stream().mapToLong(TableState::tailBytes).toArray());
   }
@@ -432,8 +443,11 @@ public final class CatalogState {
         position, horizon, tables.size(), tables.tailBytes(), new EnumMap<>(rejections));
   }
 
-  /** Copies only references, so the slow work of encoding can go on while commands are applied. */
-  public synchronized List<StateChunk> snapshot() {
+  public List<StateChunk> snapshot() {
+    return copy().chunks();
+  }
+
+  public synchronized StateCopy copy() {
     List<StateChunk> chunks = new ArrayList<>();
     chunks.add(
         new StateChunk.Header(
@@ -451,21 +465,16 @@ public final class CatalogState {
     if (room != null) {
       chunks.add(new StateChunk.Bounds(room));
     }
-    split(entries.all(), run -> chunks.addAll(new StateChunk.EntryRun(run).cut()));
-    split(tables.totals().all(), run -> chunks.add(new StateChunk.TotalRun(run)));
-    split(locks.all(), run -> chunks.add(new StateChunk.LockRun(run)));
-    tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));
-    ids.runs().forEach(run -> chunks.add(new StateChunk.OutcomeRun(run)));
-    split(sequences.counts(), run -> chunks.add(new StateChunk.AlterationRun(run)));
-    split(sequences.origins(), run -> chunks.add(new StateChunk.OriginRun(run)));
-    split(sequences.all(), run -> chunks.add(new StateChunk.SequenceRun(run)));
-    split(tables.all(), run -> chunks.addAll(new StateChunk.TableRun(run).cut()));
-    return chunks;
-  }
-
-  private static <T> void split(List<T> all, Consumer<List<T>> runs) {
-    for (int from = 0; from < all.size(); from += CHUNK_ELEMENTS) {
-      runs.accept(all.subList(from, Math.min(all.size(), from + CHUNK_ELEMENTS)));
-    }
+    StateCopy copy = new StateCopy(chunks);
+    copy.add(entries.all(), StateChunk.EntryRun::new);
+    copy.add(tables.totals().all(), StateChunk.TotalRun::new);
+    copy.add(locks.all(), StateChunk.LockRun::new);
+    copy.addRuns(tables.recentKeys().runs(), StateChunk.KeyRun::new);
+    copy.addRuns(ids.runs(), StateChunk.OutcomeRun::new);
+    copy.add(sequences.counts(), StateChunk.AlterationRun::new);
+    copy.add(sequences.origins(), StateChunk.OriginRun::new);
+    copy.add(sequences.all(), StateChunk.SequenceRun::new);
+    copy.add(tables.all(), StateChunk.TableRun::new);
+    return copy;
   }
 }

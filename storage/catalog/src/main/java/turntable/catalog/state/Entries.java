@@ -1,7 +1,6 @@
 package turntable.catalog.state;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
@@ -13,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
@@ -28,7 +29,7 @@ final class Entries {
 
   private record Touched(long position, long id) {}
 
-  private final Long2ObjectLinkedOpenHashMap<Entry> byId = new Long2ObjectLinkedOpenHashMap<>();
+  private final IdMap<Entry> byId = new IdMap<>(Entry::id);
   private final Map<Entry.Name, Long> byName = new HashMap<>();
   private final Long2IntOpenHashMap childCounts = new Long2IntOpenHashMap();
   private final Deque<Touched> touched = new ArrayDeque<>();
@@ -54,8 +55,8 @@ final class Entries {
     return Optional.ofNullable(byName.get(name)).map(this::get);
   }
 
-  List<Entry> all() {
-    return new ArrayList<>(byId.values());
+  Stream<Entry> all() {
+    return byId.copy();
   }
 
   /** Applies all the changes, or none of them and says why. */
@@ -114,7 +115,7 @@ final class Entries {
       EntryChange change, long position, Map<Long, Optional<Entry>> before) {
     return switch (change) {
       case EntryChange.Create(Entry entry, var _) ->
-          entry.id() == 0 || byId.containsKey(entry.id()) || before.containsKey(entry.id())
+          entry.id() == 0 || byId.contains(entry.id()) || before.containsKey(entry.id())
               ? new Rejected(Reason.NAME_TAKEN, entry.id())
               : put(entry, position, before);
       case EntryChange.Replace(Entry entry, long expected) ->
@@ -123,7 +124,7 @@ final class Entries {
               ? put(entry, position, before)
               : new Rejected(Reason.SCHEMA, entry.id());
       case EntryChange.Drop(long id, long expected) when expected == EntryChange.Drop.IF_PRESENT ->
-          byId.containsKey(id) ? drop(id, before) : null;
+          byId.contains(id) ? drop(id, before) : null;
       case EntryChange.Drop(long id, long expected) ->
           isAsSeen(id, expected, before) ? drop(id, before) : new Rejected(Reason.SCHEMA, id);
       case EntryChange.KeepSequence _, EntryChange.RequireUnaltered _ -> null;
@@ -133,7 +134,7 @@ final class Entries {
           byName.containsKey(name) ? new Rejected(Reason.SCHEMA, 0) : null;
       case EntryChange.RequireUnchangedUnder(long id, long since) ->
           definitionsAt > since
-                  && byId.values().stream()
+                  && all()
                       .anyMatch(entry ->
                           entry.definedAt() > since
                               && entry.definedAt() != position
@@ -156,7 +157,7 @@ final class Entries {
   }
 
   private boolean isAsSeen(long id, long expectedDefinedAt, Map<Long, Optional<Entry>> before) {
-    return byId.containsKey(id) && definedAtBefore(id, before) == expectedDefinedAt;
+    return byId.contains(id) && definedAtBefore(id, before) == expectedDefinedAt;
   }
 
   /** Zero for an entry that did not exist before this commit. */
@@ -170,7 +171,7 @@ final class Entries {
       return new Rejected(Reason.NAME_TAKEN, holder);
     }
     long parent = entry.name().parent();
-    if (parent != 0 && !byId.containsKey(parent)) {
+    if (parent != 0 && !byId.contains(parent)) {
       return new Rejected(Reason.SCHEMA, parent);
     }
     before.putIfAbsent(entry.id(), Optional.ofNullable(remove(entry.id())));
@@ -196,7 +197,7 @@ final class Entries {
 
   private void add(Entry entry) {
     count(entry, 1);
-    byId.put(entry.id(), entry);
+    byId.put(entry);
     byName.put(entry.name(), entry.id());
     childCounts.addTo(entry.name().parent(), 1);
   }
@@ -218,9 +219,12 @@ final class Entries {
     recordBytes += entry.kind() == Entry.Kind.RECORD ? sign * entry.definition().length : 0;
   }
 
-  EntryUpdates since(long position) {
+  /** The result may be asked for without the lock. */
+  Supplier<EntryUpdates> since(long position) {
+    long at = definitionsAt;
     if (position < touchedKnownAfter || position == 0) {
-      return new EntryUpdates(definitionsAt, true, all(), new long[0]);
+      Stream<Entry> all = all();
+      return () -> new EntryUpdates(at, true, all.toList(), new long[0]);
     }
     LongLinkedOpenHashSet ids = new LongLinkedOpenHashSet();
     for (Touched each : touched.reversed()) {
@@ -239,6 +243,6 @@ final class Entries {
         put.add(entry);
       }
     }
-    return new EntryUpdates(definitionsAt, false, put, dropped.toLongArray());
+    return () -> new EntryUpdates(at, false, put, dropped.toLongArray());
   }
 }

@@ -1,8 +1,7 @@
 package turntable.catalog.state;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.LockHistory;
 import turntable.catalog.api.LockTrace;
@@ -13,11 +12,11 @@ import turntable.catalog.api.Part;
 final class LockHistories {
   record OfTable(long tableId, LockHistory history) {}
 
-  private final Long2ObjectLinkedOpenHashMap<LockHistory> byTable =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final IdMap<OfTable> byTable = new IdMap<>(OfTable::tableId);
 
   LockHistory of(long tableId) {
-    return byTable.getOrDefault(tableId, LockHistory.EMPTY);
+    OfTable table = byTable.get(tableId);
+    return table == null ? LockHistory.EMPTY : table.history();
   }
 
   /** Why a commit with this trace may not apply, or null if it may. */
@@ -36,30 +35,28 @@ final class LockHistories {
   /** Notes a commit that applied. A part without a trace is foreign to every holder. */
   void note(List<Part> parts, List<LockTrace> traces, long position) {
     for (LockTrace trace : traces) {
-      byTable.put(
-          trace.tableId(), of(trace.tableId()).then(trace.tenure(), position, trace.beyondRows()));
+      put(
+          new OfTable(
+              trace.tableId(),
+              of(trace.tableId()).then(trace.tenure(), position, trace.beyondRows())));
     }
     for (Part part : parts) {
       LockHistory history = of(part.tableId());
       if (history.any().position() != position && part.definedAt() != 0) {
-        byTable.put(part.tableId(), history.then(LockHistory.NO_TENURE, position, false));
+        put(new OfTable(part.tableId(), history.then(LockHistory.NO_TENURE, position, false)));
       }
     }
   }
 
   void put(OfTable table) {
-    byTable.put(table.tableId(), table.history());
+    byTable.put(table);
   }
 
   void remove(long tableId) {
     byTable.remove(tableId);
   }
 
-  List<OfTable> all() {
-    List<OfTable> all = new ArrayList<>(byTable.size());
-    byTable
-        .long2ObjectEntrySet()
-        .fastForEach(each -> all.add(new OfTable(each.getLongKey(), each.getValue())));
-    return all;
+  Stream<OfTable> all() {
+    return byTable.copy();
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  */
 final class RunQueue<T> {
   /** Each run becomes one chunk of a snapshot. */
-  static final int RUN_LENGTH = 4096;
+  private static final int RUN_LENGTH = StateChunk.FULL_ELEMENTS;
 
   private final Deque<AppendList<T>> runs = new ArrayDeque<>();
 

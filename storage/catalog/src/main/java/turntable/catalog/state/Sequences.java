@@ -1,10 +1,10 @@
 package turntable.catalog.state;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.EntryChange;
@@ -85,17 +85,16 @@ final class Sequences {
     }
   }
 
-  private final Map<Long, Count> counts = new TreeMap<>();
-  private final Map<Long, Stored> byId = new TreeMap<>();
+  private final IdMap<Count> counts = new IdMap<>(Count::id);
+  private final IdMap<Stored> byId = new IdMap<>(Stored::id);
+  private final IdMap<Origin> origins = new IdMap<>(Origin::id);
 
-  private final Map<Long, Origin> origins = new TreeMap<>();
-
-  List<Origin> origins() {
-    return new ArrayList<>(origins.values());
+  Stream<Origin> origins() {
+    return origins.copy().sorted(Comparator.comparingLong(Origin::id));
   }
 
   void put(Origin origin) {
-    origins.put(origin.id(), origin);
+    origins.put(origin);
   }
 
   /** The alteration that made the state which this one sees, or 0. */
@@ -107,16 +106,16 @@ final class Sequences {
         : committed == null ? 0 : committed.alteration();
   }
 
-  List<Stored> all() {
-    return new ArrayList<>(byId.values());
+  Stream<Stored> all() {
+    return byId.copy().sorted(Comparator.comparingLong(Stored::id));
   }
 
-  List<Count> counts() {
-    return new ArrayList<>(counts.values());
+  Stream<Count> counts() {
+    return counts.copy().sorted(Comparator.comparingLong(Count::id));
   }
 
   void put(Count count) {
-    counts.put(count.id(), count);
+    counts.put(count);
   }
 
   private long alterations(long id) {
@@ -125,7 +124,7 @@ final class Sequences {
   }
 
   void put(Stored sequence) {
-    byId.put(sequence.id(), sequence);
+    byId.put(sequence);
   }
 
   /**
@@ -235,7 +234,7 @@ final class Sequences {
   Outcome.@Nullable Rejected check(List<EntryChange> changes) {
     for (EntryChange change : changes) {
       if (change instanceof EntryChange.KeepSequence(long id, long alteration)
-          && (!byId.containsKey(id) || byId.get(id).indexOf(alteration) < 0)) {
+          && !(byId.get(id) instanceof Stored sequence && sequence.indexOf(alteration) >= 0)) {
         return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
       }
       if (change instanceof EntryChange.RequireUnaltered(long id, long seen)
@@ -255,16 +254,16 @@ final class Sequences {
           put(new Origin(id, origin(old, alteration)));
           put(new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt(), old.claim()));
         }
-      } else if (change instanceof EntryChange.Drop drop) {
-        byId.computeIfPresent(
-            drop.id(), (id, old) -> new Stored(id, old.committed(), old.altered(), position, null));
+      } else if (change instanceof EntryChange.Drop drop
+          && byId.get(drop.id()) instanceof Stored old) {
+        put(new Stored(old.id(), old.committed(), old.altered(), position, null));
       }
     }
   }
 
   void forgetDroppedBefore(long horizon) {
-    byId.values().removeIf(sequence -> sequence.droppedAt() != 0 && sequence.droppedAt() < horizon);
-    counts.keySet().retainAll(byId.keySet());
-    origins.keySet().retainAll(byId.keySet());
+    byId.removeIf(sequence -> sequence.droppedAt() != 0 && sequence.droppedAt() < horizon);
+    counts.removeIf(count -> !byId.contains(count.id()));
+    origins.removeIf(origin -> !byId.contains(origin.id()));
   }
 }

@@ -15,7 +15,10 @@ import turntable.net.Versions;
  * One piece of a snapshot. Pieces are immutable and share their contents with the running state.
  */
 public sealed interface StateChunk {
+  /** Sizes at which sending a chunk does not hold up the leader for long. */
   int FULL_BYTES = 1 << 20;
+
+  int FULL_ELEMENTS = 4096;
 
   /** Always the first. */
   record Header(

@@ -1,10 +1,11 @@
 package turntable.catalog.state;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Corrected;
@@ -18,14 +19,17 @@ final class TableSet {
   /** Additions do not conflict with one another, just as the links of a chain do not. */
   private static final long ADDING = -1;
 
+  /** Flipping this many takes about as long as making a draft of them all. */
+  private static final int FEW_TABLES = 100;
+
   private final Limits limits;
   private final RowTotals totals = new RowTotals();
-  private final Long2ObjectLinkedOpenHashMap<TableState> byId =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private IdMap<TableState> byId = new IdMap<>(table -> table.head().id());
   private final KeyWindow recentKeys;
   private long keysKept;
   private long tailBytes;
   private long checkpointBytes;
+  private long changes;
 
   TableSet(Limits limits) {
     this.limits = limits;
@@ -41,8 +45,8 @@ final class TableSet {
     return byId.get(id);
   }
 
-  List<TableState> all() {
-    return new ArrayList<>(byId.values());
+  Stream<TableState> all() {
+    return byId.copy();
   }
 
   KeyWindow recentKeys() {
@@ -62,7 +66,8 @@ final class TableSet {
   }
 
   void put(TableState table) {
-    TableState old = byId.put(table.head().id(), table);
+    TableState old = byId.put(table);
+    changes++;
     count(old, -1);
     count(table, 1);
   }
@@ -76,6 +81,7 @@ final class TableSet {
 
   void remove(long id) {
     count(byId.remove(id), -1);
+    changes++;
   }
 
   private void count(@Nullable TableState table, long sign) {
@@ -83,6 +89,51 @@ final class TableSet {
       tailBytes += sign * table.tailBytes();
       checkpointBytes += sign * table.checkpoint().length;
     }
+  }
+
+  /**
+   * Works out a flip, which only reads. The result makes it take effect, and gives the tables'
+   * versions. That is quick, unless a table has changed in between.
+   */
+  Supplier<long[]> prepareFlip(
+      Command.Flip flip, boolean evenIfThere, long position, long timeMillis) {
+    Supplier<long[]> inPlace = () -> adopt(flipIn(byId, flip, evenIfThere, position, timeMillis));
+    if (flip.tableIds().length <= FEW_TABLES) {
+      return inPlace;
+    }
+    Flipped draft = flipIn(byId.draft(), flip, evenIfThere, position, timeMillis);
+    long draftedAt = changes;
+    return () -> changes == draftedAt ? adopt(draft) : inPlace.get();
+  }
+
+  private record Flipped(IdMap<TableState> tables, long[] versions, long addedBytes) {}
+
+  private static Flipped flipIn(
+      IdMap<TableState> tables,
+      Command.Flip flip,
+      boolean evenIfThere,
+      long position,
+      long timeMillis) {
+    long[] versions = new long[flip.tableIds().length];
+    long addedBytes = 0;
+    for (int i = 0; i < versions.length; i++) {
+      TableState table = tables.get(flip.tableIds()[i]);
+      if (table != null && (evenIfThere || table.head().route().engine() != flip.to())) {
+        addedBytes -= table.tailBytes();
+        table = table.flipped(flip.to(), flip.distrust(), position, timeMillis);
+        addedBytes += table.tailBytes();
+        tables.put(table);
+      }
+      versions[i] = table == null ? 0 : table.head().version();
+    }
+    return new Flipped(tables, versions, addedBytes);
+  }
+
+  private long[] adopt(Flipped flipped) {
+    byId = flipped.tables();
+    tailBytes += flipped.addedBytes();
+    changes++;
+    return flipped.versions();
   }
 
   /** Why the part may not commit to the table, or null if it may. */

@@ -17,6 +17,11 @@ public sealed interface Operation {
   /** The group after one member was added or removed. */
   record ChangeMembers(List<Address> members) implements Operation {}
 
+  /** Whether it could be a flip of thousands of tables, which takes milliseconds to apply. */
+  default boolean isLarge() {
+    return weight() > 4 << 10;
+  }
+
   /** About how much room it takes, in memory or on the wire. */
   default long weight() {
     long bytes = 64;

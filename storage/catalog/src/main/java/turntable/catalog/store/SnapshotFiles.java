@@ -24,13 +24,20 @@ public final class SnapshotFiles {
 
   /** May run on any thread. */
   public void write(Snapshot snapshot) throws IOException {
+    write(snapshot, () -> {});
+  }
+
+  /** {@code pause} runs before each chunk. */
+  public void write(Snapshot snapshot, Runnable pause) throws IOException {
     List<StateChunk> chunks = snapshot.chunks();
     FramedFile.publish(
         disk,
         name(snapshot.header().index()),
         IntStream.rangeClosed(0, chunks.size())
-            .mapToObj(
-                i -> i == 0 ? HEADER.toBytes(snapshot.header()) : CHUNK.toBytes(chunks.get(i - 1)))
+            .mapToObj(i -> {
+              pause.run();
+              return i == 0 ? HEADER.toBytes(snapshot.header()) : CHUNK.toBytes(chunks.get(i - 1));
+            })
             .iterator());
   }
 

@@ -9,8 +9,10 @@ import static turntable.catalog.Commits.part;
 import static turntable.catalog.Commits.table;
 import static turntable.catalog.Commits.write;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import turntable.catalog.api.Addition;
@@ -378,6 +380,55 @@ class CatalogStateTest {
             .position();
     rejected(change(new EntryChange.Drop(8, at)), Reason.NOT_EMPTY);
     committed(change(new EntryChange.Drop(9, at), new EntryChange.Drop(8, at)));
+  }
+
+  @Test
+  void aCopyThatIsCutLaterHoldsTheStateOfItsOwnPosition() {
+    commit(part(head(1), 5));
+    add(head(2), 9, 0, "1", "1");
+    Codec<StateChunk> codec = Codec.of(StateChunk.class);
+    List<byte[]> expected = state.snapshot().stream().map(codec::toBytes).toList();
+    StateCopy copy = state.copy();
+    commit(part(head(1), 6));
+    add(head(2), 9, 0, "1", "2");
+    flip(Engine.B, false);
+    commit(createTable(id(), 3));
+    committed(change(new EntryChange.Drop(2, head(2).definedAt())));
+    assertThat(copy.chunks().stream().map(codec::toBytes)).containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void aFlipTakesInWhatItsCommitDidAndAppliesOnce() {
+    Commit commit = new Commit(id(), List.of(part(head(1), 5)), createTable(id(), 3).changes());
+    Command both = new Command.WriteAndFlip(commit, new long[] {1, 1, 3, 4}, Engine.B, true);
+    committed(run(both), 2, 3, 1, 0);
+    committed(run(both), 2, 3, 1, 0);
+    committed(commit(part(head(1), 6)), 4);
+    assertThat(state.tableLog(1, 0).orElseThrow().tail())
+        .extracting(TableLog.Version::operation)
+        .containsExactly("insert", "route", "route", "insert");
+    assertThat(state.totals()).isEqualTo(new CatalogState(LIMITS, state.snapshot()).totals());
+  }
+
+  @Test
+  void aLargeFlipIsNoDifferent() {
+    long[] many = LongStream.rangeClosed(1, 500).toArray();
+    Command first = new Command.Flip(id(), many, Engine.B, false);
+    Part stale = part(head(1), 4);
+    run(first);
+    rejected(
+        run(new Command.WriteAndFlip(write(id(), stale), many, Engine.A, false)), Reason.FENCE);
+    assertThat(head(2).route()).isEqualTo(new Route(Engine.B, 2, 1));
+    Commit commit = new Commit(id(), List.of(part(head(1), 5)), createTable(id(), 3).changes());
+    committed(
+        run(new Command.WriteAndFlip(commit, many, Engine.A, true)),
+        Arrays.copyOf(new long[] {3, 2, 1}, many.length));
+    run(first);
+    assertThat(head(2).route()).isEqualTo(new Route(Engine.A, 3, 3));
+    assertThat(state.tableLog(1, 0).orElseThrow().tail())
+        .extracting(TableLog.Version::operation)
+        .containsExactly("route", "insert", "route");
+    assertThat(state.totals()).isEqualTo(new CatalogState(LIMITS, state.snapshot()).totals());
   }
 
   @Test
