@@ -21,4 +21,4 @@ A barrier, which is an addition with no amounts, looked dead. But bb3bc28b wrote
 
 Commit 0043fde0 lets one request carry locks and keyed writes. It is in the history, but not in the tree: with it, the simulation's drill of a frozen proxy stalled for 1,792 ms, against a limit of 1,500.
 The same drill stalled for 2,329 ms on ea9ebf8d with seed 123, one of 189, so such stalls are older. Neither was traced. The guess is that `Sweeper` lets only the owners that it asked about lapse,
-so a younger transaction waits through a second silence. Mend that first.
+so a younger transaction waits through a second silence. That proved to be [one of two causes](../bugs/waits/second-silence.md).

@@ -154,6 +154,9 @@ public final class EngineProtocol {
     public static final long IN_DOUBT = -1;
   }
 
+  /** From a table's former writer: the transaction's proxy has fallen silent. */
+  public record Lapse(long transaction) implements Freeing {}
+
   /** The version that a commit gave a table, with the part of this seal. */
   public record Made(long version, long seal) {}
 

@@ -107,7 +107,17 @@ final class Sweeper implements AutoCloseable {
                   patience,
                   (one, other) -> one.remainingNanos() < other.remainingNanos() ? one : other)
               .passed();
-      free = mayReturn && !abandonJobs ? transactions::lapse : transactions::abandon;
+      if (mayReturn && !abandonJobs) {
+        free = transactions::lapse;
+        // Those that were too young to be asked about have been through the same silence.
+        transactions.forEachOpen(TimeLimits.SILENCE.minus(EVERY), (caller, owner) -> {
+          if (caller.equals(proxy)) {
+            owners.add(owner);
+          }
+        });
+      } else {
+        free = transactions::abandon;
+      }
     } finally {
       beingAsked.remove(proxy);
     }

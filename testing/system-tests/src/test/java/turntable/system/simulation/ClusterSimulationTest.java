@@ -167,7 +167,9 @@ class ClusterSimulationTest {
             "many holders, large write: 5000 at once",
             "many tables: 10 at once",
             "many tables, another row: 1",
-            "many tables, its row: 40001");
+            "many tables, its row: 40001",
+            "young holder: 1 after one silence",
+            "young holder and a flip: 1 after one silence");
   }
 
   /** A count that rises is a regression. One that falls belongs here and in the manual. */

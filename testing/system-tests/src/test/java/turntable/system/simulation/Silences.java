@@ -1,5 +1,6 @@
 package turntable.system.simulation;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import turntable.catalog.api.Member.Role;
@@ -32,6 +33,31 @@ public final class Silences {
     Scenarios.play(arguments, "many tables", Silences::renewMany);
     Scenarios.play(arguments, "many tables, another row", bed -> loseOneOfMany(bed, "2"));
     Scenarios.play(arguments, "many tables, its row", bed -> loseOneOfMany(bed, "1"));
+    Scenarios.play(arguments, "young holder", bed -> waitBehindYoungHolder(bed, false));
+    Scenarios.play(arguments, "young holder and a flip", bed -> waitBehindYoungHolder(bed, true));
+  }
+
+  /**
+   * The writer is already asking the proxy about an older transaction, and a flip gives the lock to
+   * one that has not asked at all. Neither may make the waiter sit through a second silence.
+   */
+  private static String waitBehindYoungHolder(Testbed bed, boolean flip) {
+    Client older = bed.client(1);
+    Client holder = bed.client(1);
+    Client other = bed.client(2);
+    Scenarios.createCounter(other, "t");
+    older.run("BEGIN; INSERT INTO t VALUES (2, 0)");
+    bed.pause(500);
+    holder.run("BEGIN");
+    holder.run(LOCK, 1);
+    holder.proxy.process.freeze();
+    long start = bed.world().now();
+    CompletableFuture<String> got = bed.meanwhile(() -> other.run(LOCK, 1).count());
+    if (flip) {
+      bed.pause(900);
+      bed.client(2).run("ALTER TABLE t SET ENGINE b");
+    }
+    return got.join() + (bed.world().now() - start < 1_500_000_000 ? " after one silence" : " late");
   }
 
   private static Client lockManyTables(Testbed bed) {

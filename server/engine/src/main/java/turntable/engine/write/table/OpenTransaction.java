@@ -3,10 +3,13 @@ package turntable.engine.write.table;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.lock.Holder;
 import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.table.Change;
 
 /**
@@ -19,6 +22,7 @@ public final class OpenTransaction {
   private final Address caller;
   private final long since = System.nanoTime();
   private volatile boolean takenOver;
+  private volatile Deadline vouchedFor = Deadline.after(Duration.ZERO);
   private final Map<TableWriter, Holder> holders = new HashMap<>(2);
   private final Map<TableWriter, Seal> seals = new HashMap<>(0);
 
@@ -44,12 +48,27 @@ public final class OpenTransaction {
     takenOver = true;
   }
 
+  /** Its proxy has answered that it is still open. */
+  void noteVouchedFor() {
+    vouchedFor = Deadline.after(TimeLimits.SILENCE.dividedBy(2));
+  }
+
+  boolean wasJustVouchedFor() {
+    return !vouchedFor.passed();
+  }
+
   boolean olderThan(Duration age) {
     return takenOver || System.nanoTime() - since > age.toNanos();
   }
 
   synchronized Map<TableWriter, Holder> holders() {
     return Map.copyOf(holders);
+  }
+
+  synchronized Map<TableWriter, Holder> holders(Predicate<TableWriter> where) {
+    Map<TableWriter, Holder> some = new HashMap<>(holders);
+    some.keySet().removeIf(where.negate());
+    return some;
   }
 
   public synchronized Holder holderIn(TableWriter writer) {

@@ -59,6 +59,13 @@ public final class Transactions {
     writers.awaitReady(to.tableId());
     switch (word.freeing()) {
       case EngineProtocol.Finish finish -> finish(finish);
+      case EngineProtocol.Lapse(long owner) -> {
+        // It may be the former writer that is cut off.
+        OpenTransaction transaction = open.get(owner);
+        if (transaction != null && !transaction.wasJustVouchedFor()) {
+          lapse(owner, writer -> writer.id() == to.writerId());
+        }
+      }
       case EngineProtocol.Release release ->
           release(release, writer -> writer.id() == to.writerId());
     }
@@ -71,8 +78,7 @@ public final class Transactions {
   private void release(EngineProtocol.Release release, Predicate<TableWriter> where) {
     OpenTransaction transaction = open.get(release.transaction());
     if (transaction != null) {
-      Map<TableWriter, Holder> holders = new HashMap<>(transaction.holders());
-      holders.keySet().removeIf(where.negate());
+      Map<TableWriter, Holder> holders = transaction.holders(where);
       holders.forEach((writer, holder) -> {
         writer.locks().release(holder, release.first(), release.last());
         writer.gate().leave(transaction.id());
@@ -114,7 +120,8 @@ public final class Transactions {
   public void noteOpen(long owner, boolean stalled) {
     OpenTransaction transaction = open.get(owner);
     if (transaction != null) {
-      for (Holder holder : transaction.holders().values()) {
+      transaction.noteVouchedFor();
+for (Holder holder : transaction.holders().values()) {
         holder.revive();
         holder.setStalled(stalled);
       }
@@ -224,13 +231,18 @@ public final class Transactions {
    * until another proxy's client wants one of that proxy's in one of its tables.
    */
   public void lapse(long owner) {
+    lapse(owner, _ -> true);
+  }
+
+  /** A writer that has taken the locks over would otherwise wait through a silence of its own. */
+  private void lapse(long owner, Predicate<TableWriter> where) {
     OpenTransaction transaction = open.get(owner);
     if (transaction == null) {
       return;
     }
-    transaction
-        .holders()
-        .forEach((writer, holder) -> {
+    Map<TableWriter, Holder> holders = transaction.holders(where);
+    
+    holders.forEach((writer, holder) -> {
           writer
               .locks()
               .lapse(
@@ -242,6 +254,7 @@ public final class Transactions {
                       }));
           writer.gate().leave(owner);
         });
+    Thread.startVirtualThread(() -> forward(new EngineProtocol.Lapse(owner), holders.keySet()));
   }
 
   /** Frees the locks of a transaction whose proxy has gone, or does not know how it ended. */
