@@ -110,11 +110,13 @@ final class Sweeper implements AutoCloseable {
       if (mayReturn && !abandonJobs) {
         free = transactions::lapse;
         // Those that were too young to be asked about have been through the same silence.
-        transactions.forEachOpen(TimeLimits.SILENCE.minus(EVERY), (caller, owner) -> {
-          if (caller.equals(proxy)) {
-            owners.add(owner);
-          }
-        });
+        transactions.forEachOpen(
+            TimeLimits.SILENCE.minus(EVERY),
+            (caller, owner) -> {
+              if (caller.equals(proxy)) {
+                owners.add(owner);
+              }
+            });
       } else {
         free = transactions::abandon;
       }

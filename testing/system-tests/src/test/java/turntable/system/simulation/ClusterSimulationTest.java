@@ -181,11 +181,11 @@ class ClusterSimulationTest {
             "read in a transaction: 7 trips, 7 beside writers",
             "keyed write: 4 trips, 4 beside writers",
             "insert with a serial and a foreign key: 10 trips, 10 beside writers",
-            "transfer: 8 trips, 8 beside writers, held for 7, or 7 in a long queue",
-            "transfer between tables: 8 trips, 8 beside writers, held for 7, or 9 in a long queue",
-            "transfer in one piece: 6 trips, 6 beside writers, held for 4, or 6 in a long queue",
-            "lock, insert and update: 15 trips, 17 beside writers, held for 11, or 13 in a long queue",
-            "read, lock, insert and update: 23 trips, 24 beside writers, held for 14, or 16 in a long queue");
+            "transfer: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
+            "transfer between tables: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
+            "transfer in one piece: 5 trips, 5 beside writers, held for 3, or 3 in a long queue",
+            "lock, insert and update: 15 trips, 15 beside writers, held for 10, or 11 in a long queue",
+            "read, lock, insert and update: 23 trips, 24 beside writers, held for 13, or 13 in a long queue");
   }
 
   private List<String> simulate(Class<?> main, long first, long count)

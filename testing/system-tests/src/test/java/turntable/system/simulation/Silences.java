@@ -57,7 +57,8 @@ public final class Silences {
       bed.pause(900);
       bed.client(2).run("ALTER TABLE t SET ENGINE b");
     }
-    return got.join() + (bed.world().now() - start < 1_500_000_000 ? " after one silence" : " late");
+    return got.join()
+        + (bed.world().now() - start < 1_500_000_000 ? " after one silence" : " late");
   }
 
   private static Client lockManyTables(Testbed bed) {

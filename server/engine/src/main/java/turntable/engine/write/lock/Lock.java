@@ -123,9 +123,12 @@ final class Lock {
     lastPassedAt = now;
   }
 
-  /** Whether a queue is left, which stood still for long before it last moved. */
-  boolean hasJustResumed() {
-    return lastTurnWasLong && !waiters.isEmpty();
+  /**
+   * Whether a queue is left, which stood still for long before it last moved. Time before {@code
+   * since} does not count.
+   */
+  boolean hasJustResumed(long since) {
+    return lastTurnWasLong && lastPassedAt - since > LONG_TURN_NANOS && !waiters.isEmpty();
   }
 
   /** Leaves the time so far out of the present turn. */

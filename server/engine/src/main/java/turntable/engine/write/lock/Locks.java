@@ -58,6 +58,8 @@ public final class Locks {
   /** No commit that kept writers off the table is known to have come after this position. */
   private volatile long lockedUntil;
 
+  private volatile long fencePassedAt = System.nanoTime() - Lock.LONG_TURN_NANOS;
+
   /** Whether a tenure has ended here. */
   private boolean broken;
 
@@ -306,7 +308,12 @@ public final class Locks {
   }
 
   private synchronized boolean hasJustResumed(Lock lock) {
-    return lock.hasJustResumed();
+    return lock.hasJustResumed(fencePassedAt);
+  }
+
+  /** For when a commit that this writer sealed has just applied, so the table has not flipped. */
+  public void noteFencePassed() {
+    fencePassedAt = System.nanoTime();
   }
 
   void requireCurrent() {

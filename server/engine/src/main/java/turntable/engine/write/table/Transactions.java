@@ -1,7 +1,6 @@
 package turntable.engine.write.table;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -121,7 +120,7 @@ public final class Transactions {
     OpenTransaction transaction = open.get(owner);
     if (transaction != null) {
       transaction.noteVouchedFor();
-for (Holder holder : transaction.holders().values()) {
+      for (Holder holder : transaction.holders().values()) {
         holder.revive();
         holder.setStalled(stalled);
       }
@@ -209,6 +208,9 @@ for (Holder holder : transaction.holders().values()) {
         writer.changes().committed(version, seal.change());
       }
       writer.head().catchUp(version);
+      if (seal != null) {
+        writer.locks().noteFencePassed();
+      }
     }
   }
 
@@ -241,19 +243,19 @@ for (Holder holder : transaction.holders().values()) {
       return;
     }
     Map<TableWriter, Holder> holders = transaction.holders(where);
-    
+
     holders.forEach((writer, holder) -> {
-          writer
-              .locks()
-              .lapse(
-                  holder,
-                  () ->
-                      Thread.startVirtualThread(() -> {
-                        writer.locks().forfeitAllOf(transaction.caller());
-                        abandon(owner);
-                      }));
-          writer.gate().leave(owner);
-        });
+      writer
+          .locks()
+          .lapse(
+              holder,
+              () ->
+                  Thread.startVirtualThread(() -> {
+                    writer.locks().forfeitAllOf(transaction.caller());
+                    abandon(owner);
+                  }));
+      writer.gate().leave(owner);
+    });
     Thread.startVirtualThread(() -> forward(new EngineProtocol.Lapse(owner), holders.keySet()));
   }
 

@@ -2,27 +2,17 @@ package turntable.proxy.dispatch.staged;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
-import turntable.catalog.api.TableHead;
-import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
-import turntable.net.TimeLimits;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.HeldLocks;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.retry.RetryBudget;
-import turntable.sql.memory.Overdue;
 import turntable.sql.schema.Definition;
 
 /**
@@ -31,8 +21,6 @@ import turntable.sql.schema.Definition;
  * locks.
  */
 public record LockCheck(Links links, LockOwner owner, StagedWork work) {
-  /** Fewer are quickly asked about one by one, which also finds a failed writer sooner. */
-  private static final int MANY_TABLES = 16;
 
   /** Throws LockLostException if a lock is gone for good. */
   public ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
@@ -64,10 +52,11 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
       ids[tableIds.length + i] = ReadPoint.withLocks(locked.get(i).id());
     }
     while (true) {
+      Renewals renewals = new Renewals(links, owner, locked, budget);
       ReadPoint point = links.readPoint(ids, budget);
       // Leases need only outlast the point, however long it takes to go through the tables.
       long at = System.nanoTime();
-      renewTogether(locked, point, at, budget);
+      renewals.awaitThoseDueAt(at);
       if (locked.stream().allMatch(table -> confirm(table, point, at, budget))) {
         return point;
       }
@@ -76,43 +65,6 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
       }
       budget.backOff("the transaction's locks could not be confirmed in time");
     }
-  }
-
-  /** Asks each writer once for all its tables. What that leaves unconfirmed is reclaimed. */
-  private void renewTogether(
-      List<StagedTable> locked, ReadPoint point, long at, RetryBudget budget) {
-    if (locked.size() < MANY_TABLES) {
-      return;
-    }
-    Map<Member, List<EngineProtocol.Tenure>> due = new LinkedHashMap<>();
-    for (StagedTable table : locked) {
-      TableHead head = point.tables().get(table.id());
-      if (head != null && table.locks().mayHaveLapsed(owner, at)) {
-        Member writer = links.nodes().writer(head.route().engine(), table.id());
-        if (writer != null && table.locks().areAt(writer)) {
-          due.computeIfAbsent(writer, _ -> new ArrayList<>())
-              .add(new EngineProtocol.Tenure(head, table.locks().tenure()));
-        }
-      }
-    }
-    Deadline lease = LockOwner.newLease();
-    Deadline patience = budget.deadline().atMost(TimeLimits.SILENCE);
-    List<CompletableFuture<long[]>> replies = new ArrayList<>();
-    due.forEach((writer, tables) ->
-        replies.add(
-            links
-                .transport()
-                .call(
-                    writer.address(),
-                    EngineProtocol.RENEW,
-                    new EngineProtocol.Renewal(owner.id(), tables),
-                    patience)
-                .exceptionally(_ -> new long[0])));
-    Set<Long> renewed = new HashSet<>();
-    replies.forEach(reply -> Arrays.stream(Overdue.await(reply)).forEach(renewed::add));
-    locked.stream()
-        .filter(table -> renewed.contains(table.id()))
-        .forEach(table -> table.locks().renewUntil(lease));
   }
 
   private boolean confirm(StagedTable table, ReadPoint point, long at, RetryBudget budget) {

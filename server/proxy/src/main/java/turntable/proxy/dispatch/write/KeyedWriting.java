@@ -138,6 +138,7 @@ final class KeyedWriting {
               .holdIn(write.links.mirror().atLeast(point, write.budget.deadline()))) {
         throw new RerunException.NeedsReadPoint();
       }
+      work.noteWritePoint(point);
       return point;
     } catch (RuntimeException failure) {
       // Its locks can be freed only once it has stopped taking them.
