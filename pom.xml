@@ -187,6 +187,9 @@
           <version>3.5.5</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss8m</argLine>
+            <environmentVariables>
+              <TURNTABLE_REHEARSAL_SECONDS>0</TURNTABLE_REHEARSAL_SECONDS>
+            </environmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <configurationParameters>

@@ -30,7 +30,8 @@ import turntable.net.RpcException;
       BackupCommand.class,
       RestoreCommand.class,
       DownCommand.class,
-      DeployCommand.class
+      DeployCommand.class,
+      CachesCommand.class
     })
 public final class Main {
   /** Others, such as status and down, must work even where no native library loads. */

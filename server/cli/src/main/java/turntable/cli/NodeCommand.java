@@ -1,6 +1,8 @@
 package turntable.cli;
 
 import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -14,6 +16,8 @@ import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.NodeLauncher;
 import turntable.cli.cluster.NodeLock;
 import turntable.cli.cluster.TimeSlices;
+import turntable.cli.rehearsal.Director;
+import turntable.cli.rehearsal.Rehearsal;
 import turntable.net.Cores;
 
 @Command(name = "node", description = "Start, stop or run one node.")
@@ -71,16 +75,33 @@ final class NodeCommand {
       TimeSlices.follow();
     }
     ClusterDirectory directory = where.directory();
-    try (NodeLock lock = new NodeLock(directory, directory.description().node(name));
-        Node node = new Node(directory, name, transport -> transport)) {
+    NodeDescription self = directory.description().node(name);
+    try (NodeLock lock = new NodeLock(directory, self);
+        Node node = warmNode(directory, self)) {
       AtExit.run(node::close);
-      HeapGrowth.start();
       node.start();
       lock.markReady();
       node.awaitRefill(lock);
       LoggerFactory.getLogger(NodeCommand.class).info("{} is up", name);
       node.awaitStop();
     }
+    return 0;
+  }
+
+  private static Node warmNode(ClusterDirectory directory, NodeDescription self)
+      throws IOException {
+    HeapGrowth.start();
+    Rehearsal.attend(directory, self);
+    return new Node(directory, self.name(), transport -> transport);
+  }
+
+  @Command(
+      name = "direct",
+      hidden = true,
+      description = "Direct a rehearsal, until it is over or the standard input ends.")
+  int direct(@Parameters(paramLabel = "SECONDS") int seconds, @Mixin DirectoryOption where)
+      throws IOException, SQLException {
+    Director.direct(where.directory().root(), Duration.ofSeconds(seconds));
     return 0;
   }
 }

@@ -13,8 +13,16 @@ import turntable.cli.cluster.FreePorts;
 /** A cluster of separate processes, driven by the turntable command as a user would drive it. */
 public final class ProcessCluster implements Server {
   private final ClusterDirectory directory;
+  private final Map<String, String> variables;
 
+  /** To save time its nodes do not rehearse, so tests meet them as cold as they can be. */
   public ProcessCluster(Path root, String... sizeOptions) {
+    this(root, Map.of(), sizeOptions);
+  }
+
+  /** Its commands run with these further {@code variables}. */
+  public ProcessCluster(Path root, Map<String, String> variables, String... sizeOptions) {
+    this.variables = variables;
     directory = new ClusterDirectory(root);
     turntable(
             Stream.concat(
@@ -32,6 +40,10 @@ public final class ProcessCluster implements Server {
                 .toArray(String[]::new))
         .checked();
     Fleets.awaitWhole(this, EmbeddedCluster.unchecked(directory::description));
+  }
+
+  public static Map<String, String> rehearsing(int seconds) {
+    return Map.of("TURNTABLE_REHEARSAL_SECONDS", String.valueOf(seconds));
   }
 
   /** The command, without its launcher's build step. */
@@ -52,7 +64,7 @@ public final class ProcessCluster implements Server {
   /** Runs a command with this cluster's --dir. */
   public Shell.Result turntable(String... arguments) {
     return Shell.run(
-        Map.of(),
+        variables,
         command(
             Stream.concat(Stream.of(arguments), Stream.of("--dir", directory.root().toString()))
                 .toArray(String[]::new)));

@@ -104,6 +104,7 @@ public record ZoneDatabase(String release, Map<String, ZoneRules> zones) {
           e);
     }
     ZoneRulesProvider.registerProvider(new Provider());
+    Zones.rulesChanged();
   }
 
   private final class Provider extends ZoneRulesProvider {

@@ -32,14 +32,7 @@ public final class Zones {
   private static final String OTHER_LABEL = "UT";
 
   /** Each name in lower case, with the id that has its whole history. */
-  private static final Map<String, String> NAMES =
-      ZoneId.getAvailableZoneIds().stream()
-          .filter(id -> !id.startsWith("SystemV") && !id.equals(MOSCOW_TIME))
-          .collect(
-              Collectors.toUnmodifiableMap(
-                  id -> Texts.lower(withoutPrefix(id)),
-                  id -> id,
-                  (one, other) -> one.startsWith(ZoneHistories.PREFIX) ? one : other));
+  private static volatile Map<String, String> ids = readIds();
 
   private static final Set<String> NOT_IN_JDK = Set.of("roc", "factory", "localtime", "posixrules");
 
@@ -52,6 +45,21 @@ public final class Zones {
   private static final Properties CALLED = Resources.properties("zone-names.properties");
 
   private Zones() {}
+
+  private static Map<String, String> readIds() {
+    return ZoneId.getAvailableZoneIds().stream()
+        .filter(id -> !id.startsWith("SystemV") && !id.equals(MOSCOW_TIME))
+        .collect(
+            Collectors.toUnmodifiableMap(
+                id -> Texts.lower(withoutPrefix(id)),
+                id -> id,
+                (one, other) -> one.startsWith(ZoneHistories.PREFIX) ? one : other));
+  }
+
+  /** Other rules may have other zones. */
+  static void rulesChanged() {
+    ids = readIds();
+  }
 
   /** The zone that AT TIME ZONE means: an abbreviation comes before a zone of the same name. */
   public static ZoneId parse(String text) {
@@ -119,12 +127,12 @@ public final class Zones {
       return null;
     }
     return meaning.contains("/")
-        ? ZoneId.of(NAMES.getOrDefault(Texts.lower(meaning), meaning))
+        ? ZoneId.of(ids.getOrDefault(Texts.lower(meaning), meaning))
         : fixed(Integer.parseInt(meaning));
   }
 
   private static @Nullable ZoneId named(String name) {
-    String id = NAMES.get(name);
+    String id = ids.get(name);
     if (id != null) {
       return ZoneId.of(id);
     }
@@ -192,7 +200,7 @@ public final class Zones {
   }
 
   public static Stream<ZoneId> all() {
-    return NAMES.values().stream().map(ZoneId::of);
+    return ids.values().stream().map(ZoneId::of);
   }
 
   /** Only the JDK's own zones know which offsets are summer time. */

@@ -80,6 +80,13 @@ public record ClusterDescription(
     nodes = List.copyOf(nodes);
   }
 
+  /** A cluster on this machine, with no Iceberg catalog. */
+  public static ClusterDescription local(
+      int endpointPort, int consolePort, List<NodeDescription> nodes) {
+    return new ClusterDescription(
+        FORMAT, "turntable", "admin", null, endpointPort, consolePort, null, null, nodes);
+  }
+
   /**
    * The same cluster with an installed engine, such as spark, as engine B. Null changes nothing.
    */

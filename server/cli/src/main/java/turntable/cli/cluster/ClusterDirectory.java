@@ -267,7 +267,12 @@ public record ClusterDirectory(Path root) {
 
   /** A running node holds a lock on this file, which has its process id. */
   Path lockFile(NodeDescription node) throws IOException {
-    return privateDirectory(root.resolve("run")).resolve(node.name() + ".pid");
+    return runDirectory().resolve(node.name() + ".pid");
+  }
+
+  /** Nothing in it outlives the nodes. */
+  public Path runDirectory() throws IOException {
+    return privateDirectory(root.resolve("run"));
   }
 
   private static Path privateDirectory(Path path) throws IOException {

@@ -12,11 +12,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import turntable.blob.BlobNode;
 import turntable.blob.BlobStore;
 import turntable.blob.Refill;
@@ -67,6 +67,9 @@ public final class Node implements AutoCloseable {
       Set.of(Member.Role.CATALOG, Member.Role.PROXY, Member.Role.CONTROLLER);
 
   private static final Duration MAX_FLEET_WAIT = Duration.ofSeconds(5);
+  private static final Duration PEERS_WATCHED = Duration.ofMillis(250);
+  private static final Duration MAX_QUIET_WAIT = Duration.ofSeconds(20);
+  private static final Duration MEMBER_POLL = Duration.ofMillis(100);
   private static final Duration FLEET_POLL = Duration.ofMillis(10);
 
   private final ClusterDirectory directory;
@@ -78,6 +81,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
   private final CompletableFuture<Method.Nothing> stopped = new CompletableFuture<>();
 
+  private volatile boolean abandoned;
   private volatile @Nullable Refill refill;
 
   /** Starts listening. {@code wrapper} lets a test stand between the node and the network. */
@@ -132,6 +136,9 @@ public final class Node implements AutoCloseable {
     if (self.httpPort() != null) {
       own(monitor).listen(self.host(), self.httpPort());
     }
+    if (member.role() != Member.Role.CATALOG) {
+      awaitAnyMember();
+    }
     Entrance entrance = new Entrance(transport, cluster.catalogAddresses(), self, stopped);
     CompletableFuture<?> probed = entrance.probeMembers();
     if (member.role() == Member.Role.CATALOG) {
@@ -162,15 +169,10 @@ public final class Node implements AutoCloseable {
         monitor.refillingUntil(started.done());
       }
       case ENGINE_A, ENGINE_B -> {
-        if (self.engine() == null) {
-          Supplier<QueryEngine> scratch = () -> standIn(Resources.serial());
-          // Where no peer serves meanwhile, joining at once is the shorter stall.
-          if (hasPeer(catalog, member)) {
-            Joining joining = new Joining(transport, catalog, member);
-            WarmUp.load(member, scratch);
-            joining.begin(new LoopQueues(network.loops()));
-          }
-          WarmUp.start(member, scratch);
+        if (self.engine() == null && hasPeer(catalog, member)) {
+          Joining joining = new Joining(transport, catalog, member);
+          LockSupport.parkNanos(PEERS_WATCHED.toNanos());
+          joining.begin(new LoopQueues(network.loops()));
         }
         StoredTables tables = tables(catalog, own(directory.openStore(transport, catalog)));
         WriterFlushes.serve(transport, tables);
@@ -240,6 +242,16 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** A client would dial so often that it took much of the processors from those that rehearse. */
+  private void awaitAnyMember() {
+    Deadline patience = Deadline.after(MAX_QUIET_WAIT);
+    while (cluster.withRole(Member.Role.CATALOG).stream().noneMatch(NodeDescription::listens)
+        && !patience.passed()
+        && !stopped.isDone()) {
+      LockSupport.parkNanos(MEMBER_POLL.toNanos());
+    }
+  }
+
   private static boolean hasPeer(Catalog catalog, Member member) {
     Deadline patience = Deadline.after(MAX_FLEET_WAIT);
     while (catalog.fleet().version() == 0 && !patience.passed()) {
@@ -296,10 +308,7 @@ public final class Node implements AutoCloseable {
     if (self.engine() != null) {
       return InstalledEngines.start(self.engine(), scratch);
     }
-    return standIn(Resources.ofMachine(scratch));
-  }
-
-  private QueryEngine standIn(Resources resources) {
+    Resources resources = Resources.ofMachine(scratch);
     return self.memberRole() == Member.Role.ENGINE_A
         ? new StandInA(resources)
         : new StandInB(resources);
@@ -336,9 +345,16 @@ public final class Node implements AutoCloseable {
       try {
         part.close();
       } catch (Exception e) {
-        LOG.warn("could not close {}", part, e);
+        LOG.atLevel(abandoned ? Level.DEBUG : Level.WARN).log("could not close {}", part, e);
       }
     }
+  }
+
+  /** Closes a node whose cluster is gone, without waiting for any peer. */
+  public void abandon() {
+    abandoned = true;
+    network.close();
+    close();
   }
 
   private static long tableCacheBytes(long heapMb) {

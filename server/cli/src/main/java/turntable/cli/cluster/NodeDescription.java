@@ -1,5 +1,8 @@
 package turntable.cli.cluster;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ public record NodeDescription(
     int memoryMb,
     @Nullable String engine) {
   private static final int LEAST_MEMORY_MB = 128;
+  private static final int CONNECT_MILLIS = 1_000;
 
   /** Spark needs this much beside the node's caches. */
   static final int LEAST_MB_WITH_ENGINE = 1024;
@@ -118,6 +122,16 @@ public record NodeDescription(
 
   public Address address() {
     return advertised == null ? listenAddress() : Address.parse(advertised);
+  }
+
+  /** A frozen node still accepts connections, so it is found too. */
+  public boolean listens() {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address().host(), address().port()), CONNECT_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** A node with no stated zone is a zone of its own. */

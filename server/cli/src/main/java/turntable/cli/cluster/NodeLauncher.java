@@ -11,6 +11,7 @@ import turntable.net.Cores;
 /** The command line of a node's process. */
 public final class NodeLauncher {
   private static final long THREADS_PER_CORE = 3;
+  private static final int DIRECTOR_MB = 384;
 
   private static final List<String> JVM_OPTIONS =
       List.of(
@@ -67,16 +68,16 @@ public final class NodeLauncher {
                 ? List.of("-XX:+UseG1GC")
                 : collector.options(node.memoryMb(), nodesHere == 1),
             JVM_OPTIONS,
-            node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)
+            node.engine() == null
+                ? CodeCache.of(collector, node.memoryMb()).options()
+                : INSTALLED_ENGINE)
         .flatMap(List::stream)
         .toList();
   }
 
   public static List<String> command(
       ClusterDirectory directory, NodeDescription node, int nodesHere) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    List<String> command = new ArrayList<>();
     int cores = Runtime.getRuntime().availableProcessors();
     List<String> given =
         new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList();
@@ -88,16 +89,43 @@ public final class NodeLauncher {
     command.add("-Djdk.virtualThreadScheduler.parallelism=" + threads);
     command.add("-XX:ParallelGCThreads=" + threads);
     command.addAll(given);
-    command.addAll(
-        List.of(
-            "-cp",
-            System.getProperty("turntable.product.path", System.getProperty("java.class.path")),
-            "turntable.cli.Main",
-            "node",
-            "run",
-            node.name(),
-            "--dir",
-            directory.root().toString()));
-    return command;
+    return java(command, "run", node.name(), directory.root());
+  }
+
+  /**
+   * A rehearsal's director lives for seconds, and leaves the processors to the nodes' compilers.
+   */
+  public static List<String> director(Path stage, int seconds) {
+    return director(
+        Collector.FRUGAL.options(DIRECTOR_MB, false), CodeCache.NARROW.options(), stage, seconds);
+  }
+
+  /** A director that leaves a cache at {@code output}. */
+  public static List<String> trainer(CodeCache cache, Path output, Path stage, int seconds) {
+    return director(List.of(), cache.optionsToMake(output), stage, seconds);
+  }
+
+  private static List<String> director(
+      List<String> collector, List<String> cache, Path stage, int seconds) {
+    return java(
+        Stream.of(List.of("-Xmx" + DIRECTOR_MB + "m"), JVM_OPTIONS, collector, cache)
+            .flatMap(List::stream)
+            .toList(),
+        "direct",
+        String.valueOf(seconds),
+        stage);
+  }
+
+  private static List<String> java(
+      List<String> options, String verb, String argument, Path directory) {
+    String classPath =
+        System.getProperty("turntable.product.path", System.getProperty("java.class.path"));
+    return Stream.of(
+            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()),
+            options,
+            List.of("-cp", classPath, "turntable.cli.Main"),
+            List.of("node", verb, argument, "--dir", directory.toString()))
+        .flatMap(List::stream)
+        .toList();
   }
 }

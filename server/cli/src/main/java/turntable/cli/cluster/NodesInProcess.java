@@ -21,9 +21,20 @@ public final class NodesInProcess implements AutoCloseable {
   public NodesInProcess(
       ClusterDirectory directory, BiFunction<String, Transport, Transport> wrapper)
       throws IOException {
+    this(
+        directory,
+        directory.description().nodes().stream().map(NodeDescription::name).toList(),
+        wrapper);
+  }
+
+  /** Only these nodes. */
+  public NodesInProcess(
+      ClusterDirectory directory,
+      List<String> names,
+      BiFunction<String, Transport, Transport> wrapper) {
     this.directory = directory;
     this.wrapper = wrapper;
-    names = directory.description().nodes().stream().map(NodeDescription::name).toList();
+    this.names = names;
     // Virtual threads that load classes keep their carriers, and so many can leave none free.
     names.stream()
         .map(name -> CompletableFuture.runAsync(() -> start(name), Thread.ofPlatform()::start))

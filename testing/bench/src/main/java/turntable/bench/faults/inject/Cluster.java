@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -222,6 +223,8 @@ public final class Cluster implements AutoCloseable {
                 "-cp",
                 System.getProperty("turntable.product.path", System.getProperty("java.class.path")),
                 "turntable.cli.Main"));
+    Optional.ofNullable(System.getProperty("turntable.caches"))
+        .ifPresent(caches -> command.add(1, "-Dturntable.caches=" + caches));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", directory.toString()));
     return run(command);
