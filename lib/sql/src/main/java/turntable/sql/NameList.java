@@ -12,8 +12,12 @@ public final class NameList {
   private NameList() {}
 
   public static boolean contains(Class<?> owner, String resource, String name) {
+    return List.of(read(owner, resource).split("\\s+", -1)).contains(name);
+  }
+
+  static String read(Class<?> owner, String resource) {
     try (InputStream in = owner.getResourceAsStream(resource)) {
-      return List.of(new String(in.readAllBytes(), UTF_8).split("\\s+", -1)).contains(name);
+      return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

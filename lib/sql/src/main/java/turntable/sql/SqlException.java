@@ -58,6 +58,11 @@ public final class SqlException extends RuntimeException {
     return requireNonNull(super.getMessage());
   }
 
+  /** What the client is told. A routine can raise any code, which the field C then holds. */
+  public String code() {
+    return fields.getOrDefault('C', state.code());
+  }
+
   public SqlState state() {
     return state;
   }

@@ -1,6 +1,7 @@
 package turntable.engineapi;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
@@ -9,8 +10,20 @@ import turntable.sql.type.SqlType;
 public sealed interface StatementText {
   /** For engine A, which binds it against {@code names}. */
   record Postgres(
-      Form form, List<String> searchPath, List<Relation> names, List<SqlType> parameters)
-      implements StatementText {}
+      Form form,
+      List<String> searchPath,
+      List<Relation> names,
+      List<SqlType> parameters,
+      @Nullable Piece piece)
+      implements StatementText {
+    public Postgres(
+        Form form, List<String> searchPath, List<Relation> names, List<SqlType> parameters) {
+      this(form, searchPath, names, parameters, null);
+    }
+  }
+
+  /** One of the {@code Pieces} of a statement with so many parameters. */
+  record Piece(int parameters, int index) {}
 
   record Spark(Rewritten rewritten) implements StatementText {}
 

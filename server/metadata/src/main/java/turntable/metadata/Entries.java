@@ -28,8 +28,10 @@ import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
+import turntable.sql.type.RowShape;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
+import turntable.sql.type.Types;
 
 /** The entries at one moment. Immutable; a change costs time logarithmic in their number. */
 public final class Entries {
@@ -194,13 +196,22 @@ public final class Entries {
         .stream();
   }
 
-  /** The enum, the domain or the array of one that has this id. */
+  public RowShape shapeOf(NamedType.Row type) {
+    Item item = byId(type.entryId());
+    if (item == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "type \"" + type.name() + "\" does not exist");
+    }
+    return RowShape.of(item.rel().definition().columns());
+  }
+
+  /** The declared type, or the array of one, that has this id. */
   public @Nullable SqlType type(long oid) {
     Item item = byId(ObjectIds.relationOf(oid));
     if (item == null || item.kind() != Entry.Kind.TYPE || !isHere(item)) {
       return null;
     }
-    return oid == item.id()
+    return oid == Integer.toUnsignedLong(Types.oid(item.type()))
         ? item.type()
         : oid == ObjectIds.arrayType(item.id()) ? item.type().asArray() : null;
   }
@@ -229,7 +240,11 @@ public final class Entries {
   /** A table, view or sequence as a binder sees it. */
   public Relation asRelation(Item item) {
     return new Relation(
-        item.id(), schemaName(item), item.name(), item.rel().definition(), item.oid());
+        item.id(),
+        schemaName(item),
+        item.entry().name().name(),
+        item.rel().definition(),
+        item.oid());
   }
 
   /** Whether anything outside a schema rests on what is in it. */

@@ -13,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Partition;
+import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.Rel;
+import turntable.sql.schema.StoredTree;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -90,6 +94,9 @@ public final class Item {
   }
 
   public String name() {
+    if (kind() == Entry.Kind.ROUTINE) {
+      return Routine.nameIn(entry.name().name());
+    }
     return decoded() instanceof StoredObject.ForeignKey key ? key.name() : entry.name().name();
   }
 
@@ -99,6 +106,9 @@ public final class Item {
 
   /** The kind as messages name it. */
   public String noun() {
+    if (kind() == Entry.Kind.ROUTINE) {
+      return routine().procedure() ? "procedure" : "function";
+    }
     return isMaterialized()
         ? "materialized view"
         : partition() != null ? "table" : kind().name().toLowerCase(Locale.ROOT);
@@ -150,7 +160,17 @@ public final class Item {
   }
 
   public SqlType type() {
-    return ((Definition.Type) rel().definition()).type();
+    return rel().definition() instanceof Definition.Type(SqlType type)
+        ? type
+        : SqlType.of(TypeKind.RECORD).as(new NamedType.Row(id(), name()));
+  }
+
+  public boolean isComposite() {
+    return kind() == Entry.Kind.TYPE && rel().definition() instanceof Definition.Composite;
+  }
+
+  public Routine routine() {
+    return ((Definition.Callable) rel().definition()).routine();
   }
 
   public StoredObject.ForeignKey foreignKey() {
@@ -181,13 +201,21 @@ public final class Item {
   }
 
   /**
-   * The oids of the relations that the defaults and checks of a table, a partition or a domain
-   * name.
+   * The oids of the relations and routines that its defaults and checks name, and of the entries
+   * that define a routine's types.
    */
   public Stream<Long> namedRelations() {
-    return decoded() instanceof Rel rel
-        ? rel.expressions().flatMap(tree -> tree.named(TypeKind.REGCLASS)).distinct()
-        : Stream.empty();
+    if (!(decoded() instanceof Rel rel)) {
+      return Stream.empty();
+    }
+    Stream<Long> types =
+        rel.definition() instanceof Definition.Callable(Routine routine)
+            ? routine
+                .types()
+                .filter(oid -> oid >= ObjectIds.FIRST_STORED)
+                .map(ObjectIds::relationOf)
+            : Stream.empty();
+    return Stream.concat(rel.expressions().flatMap(StoredTree::namedEntries), types).distinct();
   }
 
   /** Stands for the foreign keys from or to a table. It is no entry's id. */

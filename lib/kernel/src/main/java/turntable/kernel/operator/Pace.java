@@ -79,7 +79,9 @@ public enum Pace {
 
   public static boolean hasEffect(ScalarFunction function, int arguments) {
     return function.runsEveryTime()
-        && (arguments > 0 || function.volatility() == ScalarFunction.Volatility.SESSION);
+        && (arguments > 0
+            || function.body() instanceof ScalarFunction.ProxyBody
+            || function.volatility() == ScalarFunction.Volatility.SESSION);
   }
 
   /** Whether a subquery has an effect for each row. No {@link Tape} could take that back. */

@@ -132,13 +132,14 @@ public final class Binder {
   }
 
   /** Whether a type's name finds it without its schema. */
-  public static boolean isVisible(NamedType.Declared type, Namespace namespace) {
+  @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
+  public static boolean isVisible(NamedType type, Namespace namespace) {
     try {
       return resolveType(
                       new TypeName(new QualifiedName(null, type.name(), 0), List.of(), null, false),
                       namespace)
                   .named()
-              instanceof NamedType.Declared found
+              instanceof NamedType found
           && found.entryId() == type.entryId();
     } catch (SqlException _) {
       return false;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -33,6 +34,7 @@ import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.NamedType;
+import turntable.sql.type.RowShape;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -52,6 +54,7 @@ final class Binding {
   private final Map<Expr, List<Column>> recordFields = new HashMap<>();
 
   private final Map<NamedType.Row, List<Column>> rowFields = new HashMap<>();
+  private final IdentityHashMap<Expr, Expr> untypedFields = new IdentityHashMap<>(0);
   private Volatility volatility = Volatility.IMMUTABLE;
   private @Nullable LockingSubquery lockingSubquery;
   private Query.@Nullable With stepsWith;
@@ -296,6 +299,32 @@ final class Binding {
 
   private static boolean isVolatileCall(Expr expr) {
     return expr instanceof Expr.Call call && call.function().volatility() == Volatility.VOLATILE;
+  }
+
+  /** Types a field of ROW(...) as text, until a cast of the row asks for another type. */
+  Expr asField(Expr value) {
+    if (!(value instanceof Expr.Parameter parameter && Coercions.isUntyped(value))) {
+      Expr typed = Coercions.typed(this, value);
+      untypedFields.put(typed, value);
+      return typed;
+    }
+    parameters.textUnlessInferred(parameter.index());
+    Expr typed = new Expr.Parameter(parameter.index(), SqlType.TEXT);
+    untypedFields.put(typed, value);
+    return typed;
+  }
+
+  /** Undoes {@link #asField}. */
+  Expr asWritten(Expr field) {
+    return untypedFields.getOrDefault(field, field);
+  }
+
+  void noteFields(Expr record, RowShape shape) {
+    recordFields.put(
+        record,
+        IntStream.range(0, shape.size())
+            .mapToObj(i -> column(shape.names().get(i), shape.types().get(i)))
+            .toList());
   }
 
   /** Builds a record, and remembers its fields. */

@@ -7,14 +7,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.parse.RoutineForms;
 import turntable.sql.plan.Expr;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.Expression.Literal;
@@ -32,6 +35,13 @@ final class CallBinder {
   private CallBinder() {}
 
   static Expr bind(FunctionCall call, Scope scope) {
+    if (RoutineForms.SCHEMA.equals(call.name().schema())) {
+      return FormBinder.bind(call, scope);
+    }
+    RoutineCalls.Bound routine = RoutineCalls.find(call, scope);
+    if (routine != null) {
+      return RoutineCalls.value(routine, scope);
+    }
     String name = name(call);
     if (WindowBinder.isWindowFunction(name)) {
       return WindowBinder.function(name, call, scope);
@@ -52,6 +62,10 @@ final class CallBinder {
 
   /** {@code value.name} where there is no such field means {@code name(value)}, if that exists. */
   static @Nullable Expr asField(String name, Expression value, Scope scope) {
+    Namespace names = scope.binding().slots().namespace();
+    if (names.searchPath().stream().anyMatch(schema -> !names.routines(schema, name).isEmpty())) {
+      throw SqlException.unsupported("calling a stored function as if it were a field");
+    }
     if (Functions.kind(FunctionNames.inLibrary(name)) == null && !Types.exists(name)) {
       return null;
     }
@@ -117,6 +131,14 @@ final class CallBinder {
     if (!exists && arguments.size() == 1 && isDeclaredType(call.name(), binding)) {
       throw SqlException.unsupported("a cast to an enum or a domain that is written as a function");
     }
+    if (name.equals("format_type")
+        && !arguments.isEmpty()
+        && arguments.getFirst() instanceof Expr.Constant(Long oid, var _)
+        && oid >= ObjectIds.FIRST_STORED) {
+      arguments =
+          Stream.concat(Stream.of(typeId(oid.toString(), binding)), arguments.stream().skip(1))
+              .toList();
+    }
     return scalar(binding, name, withoutGuesses(name, arguments, binding));
   }
 
@@ -127,12 +149,13 @@ final class CallBinder {
   }
 
   /** The id is read as text, which takes the statement to where the type's name is known. */
+  private static Expr typeId(String oid, Binding binding) {
+    return Coercions.exact(
+        binding, new Expr.Constant(oid, SqlType.UNKNOWN), SqlType.of(TypeKind.REGTYPE));
+  }
+
   private static Expr namedTypeOf(Expr value, Binding binding) {
-    Expr id =
-        Coercions.exact(
-            binding,
-            new Expr.Constant(Integer.toUnsignedString(Types.oid(value.type())), SqlType.UNKNOWN),
-            SqlType.of(TypeKind.REGTYPE));
+    Expr id = typeId(Integer.toUnsignedString(Types.oid(value.type())), binding);
     return value instanceof Expr.Constant
         ? id
         : new Expr.Case(List.of(new Expr.When(new Expr.IsNull(value), id)), id, id.type());

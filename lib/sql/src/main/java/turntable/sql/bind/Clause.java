@@ -18,6 +18,7 @@ enum Clause {
   LIMIT("LIMIT"),
   OFFSET("OFFSET"),
   VALUES("VALUES"),
+  CALL("CALL arguments"),
   UPDATE("UPDATE"),
   RETURNING("RETURNING"),
   MERGE_WHEN("MERGE WHEN conditions"),

@@ -86,8 +86,9 @@ final class Coercions {
   /** Converts an argument, which may keep its own modifier. */
   static Expr argument(Binding binding, Expr value, SqlType type) {
     return (value.type().isVector() ? value.type() : value.type().unmodified())
-            .plain()
-            .equals(type.plain())
+                .plain()
+                .equals(type.plain())
+            && !(type.named() instanceof NamedType.Row)
         ? value
         : exact(binding, value, type);
   }
@@ -145,6 +146,13 @@ final class Coercions {
                   type.plain(),
                   context);
       return base == null ? null : binding.call(DomainCast.to(type), List.of(base));
+    }
+    if (type.named() instanceof NamedType.Row && !value.type().equals(type)) {
+      return value.type().named() instanceof NamedType.Row row
+              && row.entryId() == type.named().entryId()
+              && value.type().array() == type.array()
+          ? RowCasts.relabelled(binding, value, type)
+          : RowCasts.attempt(binding, value, type, context);
     }
     Literals.noteConversion(value, type);
     Expr source =

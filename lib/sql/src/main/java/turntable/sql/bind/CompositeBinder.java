@@ -211,8 +211,7 @@ final class CompositeBinder {
     List<Field> fields = new ArrayList<>();
     for (Expression written : row.fields()) {
       for (Field field : SelectList.expand(written, scope)) {
-        fields.add(
-            new Field("f" + (fields.size() + 1), Coercions.typed(scope.binding(), field.value())));
+        fields.add(new Field("f" + (fields.size() + 1), scope.binding().asField(field.value())));
       }
     }
     return scope.binding().row(fields, SqlType.of(TypeKind.RECORD));

@@ -1,6 +1,5 @@
 package turntable.sql.bind;
 
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.Casts;
@@ -8,10 +7,7 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.plan.Expr;
 import turntable.sql.schema.Namespace;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.QualifiedName;
-import turntable.sql.syntax.TypeName;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -52,13 +48,7 @@ public final class Constants {
   }
 
   public static SqlType typeOf(Expression.Constant constant, Namespace namespace) {
-    SqlType builtIn = Types.ofOid((int) constant.type());
-    long id = ObjectIds.relationOf(constant.type());
-    return builtIn != null
-        ? builtIn
-        : TypeNames.resolve(
-            new TypeName(QualifiedName.ofId(id, false), List.of(), null, id != constant.type()),
-            namespace);
+    return RoutineTypes.resolve(constant.type(), namespace);
   }
 
   /** A string that any session reads as it, given its type. */

@@ -47,6 +47,7 @@ import turntable.sql.syntax.Expression.Star;
 import turntable.sql.syntax.Expression.Subquery;
 import turntable.sql.syntax.Expression.Subscript;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.Numerics;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -86,10 +87,12 @@ final class ExpressionBinder {
         Literals.noteValue(literal, value);
         yield value;
       }
-      case ColumnName name -> scope.column(name);
+      case ColumnName name -> VariableUses.columnOrVariable(name, scope);
       case ColumnId id -> scope.column(id);
       case FieldId field -> CompositeBinder.field(field, scope);
       case Expression.Constant constant -> Constants.bind(constant, scope.binding());
+      case Placeholder variable when VariableUses.areSought() ->
+          VariableUses.byNumber(variable, scope);
       case Placeholder(var number, var position) -> {
         if (scope.clause().isStored()) {
           throw Parameters.undefined(number, position);
@@ -127,7 +130,9 @@ final class ExpressionBinder {
       case FunctionCall call -> CallBinder.bind(call, scope);
       case Default _ ->
           throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
-      case NamedArgument _ -> throw SqlException.unsupported("a named argument of this function");
+      case NamedArgument argument ->
+          throw SqlException.unsupported(
+              (argument.isVariadic() ? "a VARIADIC" : "a named") + " argument of this function");
     };
   }
 
@@ -209,10 +214,7 @@ final class ExpressionBinder {
         binding, Functions.operator(symbol, Coercions.types(operands)), operands);
   }
 
-  /**
-   * PostgreSQL dumps a whole row as {@code name.*::relation}, which is the only use of a row type's
-   * name here.
-   */
+  /** PostgreSQL dumps a whole row as {@code name.*::relation}. */
   private static @Nullable Range castToOwnType(Cast cast, Scope scope) {
     Range range =
         cast.operand() instanceof Star && !cast.type().array()
@@ -235,7 +237,8 @@ final class ExpressionBinder {
     SqlType type = TypeNames.resolve(cast.type(), scope.binding(), scope.clause().isStored());
     Expr operand =
         type.array() && cast.operand() instanceof ArrayOf array
-            ? CompositeBinder.array(array, type.plain(), scope)
+            ? CompositeBinder.array(
+                array, type.named() instanceof NamedType.Row ? type : type.plain(), scope)
             : scope.bind(cast.operand());
     try {
       return Coercions.convert(scope.binding(), operand, type, Casts.Context.EXPLICIT);

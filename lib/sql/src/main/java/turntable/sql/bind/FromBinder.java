@@ -176,7 +176,8 @@ final class FromBinder {
             false,
             scope);
       }
-      case Definition.Type _ -> throw MissingRelations.error(table.name());
+      case Definition.Type _, Definition.Composite _, Definition.Callable _ ->
+          throw MissingRelations.error(table.name());
       case Definition.Sequence _ -> {
         Plan state = state(relation.id(), binding);
         yield rows(

@@ -101,7 +101,7 @@ final class InsertBinder {
     if (source == null
         || (values != null
             && values.size() == 1
-            && values.getFirst().stream().noneMatch(InsertBinder::returnsSet))) {
+            && values.getFirst().stream().noneMatch(value -> returnsSet(value, binding)))) {
       return binding.project(
           FromBinder.ONE_ROW,
           target.changes(
@@ -124,9 +124,10 @@ final class InsertBinder {
     return changes(target, assigned, indexes, rows.overriding());
   }
 
-  private static boolean returnsSet(Expression value) {
+  private static boolean returnsSet(Expression value, Binding binding) {
     return value instanceof Expression.FunctionCall call
-        && Functions.kind(CallBinder.name(call)) == Functions.Kind.TABLE;
+        && (Functions.kind(CallBinder.name(call)) == Functions.Kind.TABLE
+            || RoutineCalls.mayReturnSet(call, binding));
   }
 
   /** A single row of VALUES may call a set-returning function, as a select list may. */

@@ -16,6 +16,7 @@ import turntable.sql.type.Types;
  */
 final class Parameters {
   private final List<SqlType> types;
+  private final List<Integer> textByDefault = new ArrayList<>(0);
   private int usedUntyped = -1;
 
   Parameters(List<SqlType> declared) {
@@ -30,7 +31,10 @@ final class Parameters {
       types.add(SqlType.UNKNOWN);
     }
     SqlType type = types.get(number - 1);
-    return Coercions.exact(binding, new Expr.Parameter(number - 1, type.plain()), type);
+    Expr value = new Expr.Parameter(number - 1, type.plain());
+    return type.named() instanceof NamedType.Row
+        ? RowCasts.relabelled(binding, value, type)
+        : Coercions.exact(binding, value, type);
   }
 
   static SqlException undefined(int number, int position) {
@@ -38,8 +42,7 @@ final class Parameters {
         .at(position);
   }
 
-  Expr infer(int index, SqlType wanted) {
-    SqlType type = wanted.named() instanceof NamedType.Row ? wanted.plain() : wanted;
+  Expr infer(int index, SqlType type) {
     SqlType known = types.set(index, type);
     if (!known.equals(SqlType.UNKNOWN) && !known.equals(type)) {
       throw new SqlException(
@@ -63,7 +66,14 @@ final class Parameters {
     usedUntyped = index;
   }
 
+  void textUnlessInferred(int index) {
+    textByDefault.add(index);
+  }
+
   List<SqlType> resolved() {
+    textByDefault.stream()
+        .filter(i -> types.get(i).equals(SqlType.UNKNOWN))
+        .forEach(i -> types.set(i, SqlType.TEXT));
     if (usedUntyped >= 0 && !types.get(usedUntyped).equals(SqlType.UNKNOWN)) {
       throw undetermined(SqlState.AMBIGUOUS_PARAMETER, usedUntyped);
     }

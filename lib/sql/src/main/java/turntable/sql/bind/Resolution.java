@@ -55,6 +55,12 @@ final class Resolution {
     changes.put(written, _ -> id);
   }
 
+  void routine(QualifiedName written, Relation routine) {
+    columnsOf(routine.id());
+    // Its name is only the label of its column.
+    changes.put(written, _ -> new QualifiedName("", written.name(), 0, false, routine.id()));
+  }
+
   void wholeRow(Expression written, Range range) {
     ColumnId id = whole(range);
     if (written instanceof Expression.Cast cast) {

@@ -18,6 +18,7 @@ import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.Environment;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -204,6 +205,10 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
   /** A built-in type gets its schema, so that no later type can hide it. */
   private TypeName byId(TypeName name) {
     SqlType type = JsonPaths.isType(name) ? SqlType.JSONPATH : TypeNames.resolve(name, namespace);
+    if (type.named() instanceof NamedType.Row) {
+      throw SqlException.unsupported(
+          "naming a composite or row type in a view, a default or a check");
+    }
     return type.named() != null
         ? TypeName.of(type)
         : new TypeName(

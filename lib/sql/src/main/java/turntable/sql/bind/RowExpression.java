@@ -14,9 +14,11 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.PlanningTime;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.Environment;
@@ -90,6 +92,9 @@ public record RowExpression(
   }
 
   private static boolean isImmutable(ScalarFunction function) {
+    if (function.body() instanceof RoutineCall call) {
+      return call.routine().traits().volatility() == Routine.Volatility.IMMUTABLE;
+    }
     return PlanningTime.computes(function) || function.name().equals(DomainCast.NAME);
   }
 

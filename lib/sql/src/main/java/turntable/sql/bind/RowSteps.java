@@ -122,6 +122,7 @@ public record RowSteps(
     return statement.program() instanceof Program.Write<Plan> write
         && write.command().locksOnly()
         && (statement.sources().stream().filter(it -> it.role() == Source.Role.TARGET).count() > 1
+            || Pieces.areNeeded(statement)
             || locksMoreThanItGives(write.changes()));
   }
 

@@ -81,6 +81,7 @@ record Scope(
     boolean same = Spelling.same(written, bound);
     if (same) {
       binding.slots().note(found -> found.same(written, bound));
+      VariableUses.noteSame(written, bound);
     }
     return same;
   }
@@ -190,6 +191,17 @@ record Scope(
     String shown = parts.size() == 1 ? '"' + name + '"' : parts.get(parts.size() - 2) + "." + name;
     throw new SqlException(SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist")
         .at(position);
+  }
+
+  /** Whether a name means a column or a whole row here. */
+  boolean has(Expression.ColumnName name) {
+    List<String> parts = name.parts();
+    if (parts.size() == 1) {
+      return visible(parts.getFirst(), name.position()) != null
+          || findRange(parts, name.position()) != null;
+    }
+    Range range = findRange(parts.subList(0, parts.size() - 1), name.position());
+    return range != null && range.find(parts.getLast(), name.position()) != null;
   }
 
   /** The range whose whole row the expression names, if it does. */

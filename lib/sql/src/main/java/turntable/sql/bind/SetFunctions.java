@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,10 +38,15 @@ final class SetFunctions {
    * rows.
    */
   static Expr inSelectList(FunctionCall call, Scope scope) {
+    return inSelectList(
+        () -> scan(CallBinder.name(call), arguments(call, scope), scope.binding()), scope);
+  }
+
+  static Expr inSelectList(Supplier<Plan.FunctionScan> call, Scope scope) {
     if (scope.clause() != Clause.SELECT && scope.clause() != Clause.GROUP_BY) {
       throw scope.clause().forbids("set-returning functions", SqlState.FEATURE_NOT_SUPPORTED, 0);
     }
-    Plan.FunctionScan made = scan(CallBinder.name(call), arguments(call, scope), scope.binding());
+    Plan.FunctionScan made = call.get();
 
     List<Plan.FunctionScan> scans = scope.block().setFunctions;
     Plan.FunctionScan scan =
@@ -108,7 +114,10 @@ final class SetFunctions {
   }
 
   static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
-    TableFunction function = Functions.table(name, Coercions.types(arguments));
+    return scan(Functions.table(name, Coercions.types(arguments)), arguments, binding);
+  }
+
+  static Plan.FunctionScan scan(TableFunction function, List<Expr> arguments, Binding binding) {
     List<Column> output =
         IntStream.range(0, function.columnNames().size())
             .mapToObj(
@@ -123,7 +132,14 @@ final class SetFunctions {
     List<Plan> sources = new ArrayList<>();
     boolean records = !item.definitions().isEmpty() || JsonRecords.isOne(item.calls().getFirst());
     if (records) {
-      sources.add(JsonRecords.rows(item, scope.in(Clause.FROM_FUNCTION)));
+      RoutineCalls.Bound routine =
+          item.calls().size() == 1 && item.calls().getFirst() instanceof FunctionCall call
+              ? RoutineCalls.find(call, scope.in(Clause.FROM_FUNCTION))
+              : null;
+      sources.add(
+          routine != null
+              ? RoutineCalls.rows(routine, "", item.definitions(), binding)
+              : JsonRecords.rows(item, scope.in(Clause.FROM_FUNCTION)));
     } else {
       item.calls().forEach(call -> sources.addAll(sources(call, scope.in(Clause.FROM_FUNCTION))));
     }
@@ -202,6 +218,11 @@ final class SetFunctions {
 
   private static List<Plan> sources(Expression expression, Scope scope) {
     Binding binding = scope.binding();
+    RoutineCalls.Bound routine =
+        expression instanceof FunctionCall stored ? RoutineCalls.find(stored, scope) : null;
+    if (routine != null) {
+      return List.of(RoutineCalls.rows(routine, SelectList.label(expression), List.of(), binding));
+    }
     if (!(expression instanceof FunctionCall call)
         || Functions.kind(CallBinder.name(call)) != Functions.Kind.TABLE) {
       return List.of(

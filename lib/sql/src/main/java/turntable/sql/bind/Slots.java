@@ -77,6 +77,10 @@ final class Slots {
       Relation relation =
           name.id() != 0 ? namespace.find(name.id()) : namespace.find(schema, name.name());
       if (relation != null && !(relation.definition() instanceof Definition.Type)) {
+        if (relation.definition() instanceof Definition.Composite) {
+          throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, '"' + relation.name() + "\" is a composite type");
+        }
         dependOn(relation);
         return relation;
       }
@@ -108,7 +112,11 @@ final class Slots {
       return null;
     }
     Relation read = dependencies.get(row.entryId());
-    return read != null ? read : namespace.find(row.entryId());
+    Relation named = read != null ? read : namespace.find(row.entryId());
+    if (read == null && named != null) {
+      dependOn(named);
+    }
+    return named;
   }
 
   void dependOn(Relation relation) {
@@ -117,6 +125,11 @@ final class Slots {
       // A refresh has a materialized view's query under the id of its rows, which it may also read.
       dependencies.put(~relation.id(), former);
     }
+  }
+
+  /** A stored tree has no positions, and names its routines by id. */
+  boolean mayBeRoutine(QualifiedName function) {
+    return !inView() && (function.position() != 0 || resolution != null);
   }
 
   void report(Resolution found) {
@@ -134,6 +147,11 @@ final class Slots {
     long own = inDefault || namespace.isAlias(relation) ? Use.UNNAMED : 0;
     uses.add(
         new Use(relation.id(), openViews.isEmpty() ? own : openViews.getLast().id(), privilege));
+  }
+
+  /** It is the caller who needs the right, even inside a view. */
+  void needToCall(Relation routine, boolean named) {
+    uses.add(new Use(routine.id(), named ? 0 : Use.UNNAMED, Privilege.EXECUTE));
   }
 
   /** Binds a column's stored default. */

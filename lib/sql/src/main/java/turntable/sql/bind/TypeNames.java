@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -28,6 +30,7 @@ final class TypeNames {
 
   /** Naming a declared type takes a right on its schema, unless a stored tree does so. */
   static void dependOn(SqlType type, Binding binding, boolean stored) {
+    var _ = binding.slots().relationOf(type);
     if (type.named() instanceof NamedType.Declared declared) {
       Relation entry =
           new Relation(
@@ -52,10 +55,9 @@ final class TypeNames {
   }
 
   private static SqlType find(TypeName name, Namespace namespace) {
-    if (name.name().id() != 0
-        && namespace.find(name.name().id())
-            instanceof Relation(_, _, _, Definition.Type(SqlType type), long _)) {
-      return type;
+    Relation byId = name.name().id() == 0 ? null : namespace.find(name.name().id());
+    if (byId != null) {
+      return byId.definition() instanceof Definition.Type(SqlType type) ? type : rowType(byId);
     }
     String stated = name.name().schema();
     String word = name.name().name();
@@ -75,7 +77,7 @@ final class TypeNames {
         return declared;
       }
       if (namespace.hasRowType(schema, word)) {
-        throw SqlException.unsupported("naming the row type of \"" + name.name() + '"');
+        return rowType(requireNonNull(namespace.find(schema, word)));
       }
     }
     if ("information_schema".equals(stated)) {
@@ -98,6 +100,13 @@ final class TypeNames {
                 instanceof Relation(_, _, _, Definition.Type(SqlType element), long _)
         ? element.asArray()
         : null;
+  }
+
+  static SqlType rowType(Relation relation) {
+    if (relation.rowTypeId() == 0) {
+      throw SqlException.unsupported("naming the row type of \"" + relation.name() + '"');
+    }
+    return relation.rowType();
   }
 
   private static SqlType builtIn(TypeName name) {

@@ -156,7 +156,10 @@ final class WriteTarget {
       case Definition.View _ ->
           throw SqlException.unsupported(
               "locking rows, together with others, through view \"" + relation.name() + '"');
-      case Definition.Sequence _, Definition.Type _ ->
+      case Definition.Sequence _,
+          Definition.Type _,
+          Definition.Composite _,
+          Definition.Callable _ ->
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"" + relation.name() + '"');
       case Definition.SystemView _ ->

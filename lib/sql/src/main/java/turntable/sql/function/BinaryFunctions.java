@@ -15,6 +15,8 @@ import turntable.sql.SqlState;
 import turntable.sql.memory.Effort;
 import turntable.sql.type.Bytes;
 import turntable.sql.type.Texts;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.Types;
 
 /** Bytea functions, encodings and digests. */
 final class BinaryFunctions {
@@ -23,6 +25,13 @@ final class BinaryFunctions {
   private BinaryFunctions() {}
 
   static void register(Registry r) {
+    for (String type :
+        List.of("int2", "int4", "int8", "float8", "uuid", "timestamp", "timestamptz")) {
+      TypeCodec codec = Types.codec(Types.named(type, List.of()));
+      r.add(
+          type + (type.matches(".*\\d") ? "" : "_") + "send(" + type + "): bytea",
+          a -> codec.toBinary(a.get(0)));
+    }
     r.add("||(bytea, bytea): bytea", a -> concat(List.of(a.bytes(0), a.bytes(1))));
     r.add("length or octet_length(bytea): int4", a -> (long) a.bytes(0).length);
     r.add("bit_length(bytea): int4", a -> 8L * a.bytes(0).length);

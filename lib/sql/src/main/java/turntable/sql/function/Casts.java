@@ -14,6 +14,7 @@ import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Environment;
 import turntable.sql.type.LocalClock;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -147,6 +148,11 @@ public final class Casts {
     if (from.kind() == TypeKind.ENUM
         && to.kind() == TypeKind.ENUM
         && !from.plain().equals(to.plain())) {
+      return null;
+    }
+    if (from.named() instanceof NamedType.Row one
+        && to.named() instanceof NamedType.Row other
+        && one.entryId() != other.entryId()) {
       return null;
     }
     if (from.array() == to.array()) {

@@ -45,7 +45,7 @@ final class CatalogFunctions {
         a -> a.isNull(0) ? null : formatType(a.int8(0), (Long) a.nullable(1), a.environment()));
 
     r.add(
-        "pg_function_is_visible or pg_collation_is_visible or pg_operator_is_visible or pg_opclass_is_visible or pg_opfamily_is_visible or pg_conversion_is_visible or pg_statistics_obj_is_visible or pg_ts_config_is_visible or pg_ts_dict_is_visible or pg_ts_parser_is_visible or pg_ts_template_is_visible(oid): bool",
+        "pg_collation_is_visible or pg_operator_is_visible or pg_opclass_is_visible or pg_opfamily_is_visible or pg_conversion_is_visible or pg_statistics_obj_is_visible or pg_ts_config_is_visible or pg_ts_dict_is_visible or pg_ts_parser_is_visible or pg_ts_template_is_visible(oid): bool",
         _ -> true);
     r.add("pg_relation_is_publishable(regclass): bool", _ -> false);
     r.add("pg_is_in_recovery(): bool", _ -> false);

@@ -127,6 +127,14 @@ public final class Functions {
     return REGISTRY.named(name).values().stream().findFirst().map(Registry::kind).orElse(null);
   }
 
+  static Set<Signature> signatures(String name) {
+    return REGISTRY.named(name).keySet();
+  }
+
+  public static boolean takesNoArguments(String name) {
+    return signatures(name).stream().anyMatch(each -> each.takes(0));
+  }
+
   /** The names of all functions and operators. */
   public static Set<String> names() {
     return REGISTRY.names();
@@ -399,8 +407,7 @@ public final class Functions {
         ambiguous);
   }
 
-  private static SqlException unresolvedFunction(
-      String name, List<SqlType> arguments, boolean ambiguous) {
+  static SqlException unresolvedFunction(String name, List<SqlType> arguments, boolean ambiguous) {
     String call =
         arguments.stream()
             .map(CommonTypes::name)

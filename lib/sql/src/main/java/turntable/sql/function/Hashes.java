@@ -20,6 +20,7 @@ final class Hashes {
 
   static void register(Registry r) {
     r.add("hashtext(text): int4", a -> hash(a.text(0).getBytes(UTF_8)));
+    r.add("hashtextextended(text, int8): int8", a -> hash(a.text(0).getBytes(UTF_8), a.int8(1)));
     r.add("hashint2(int2): int4", a -> hash(a.int4(0)));
     r.add("hashint4(int4): int4", a -> hash(a.int4(0)));
     // A value that fits four bytes hashes as it does there.
@@ -34,7 +35,16 @@ final class Hashes {
   }
 
   private static long hash(byte[] bytes) {
+    return (int) hash(bytes, 0);
+  }
+
+  private static long hash(byte[] bytes, long seed) {
     int[] state = {SEED + bytes.length, SEED + bytes.length, SEED + bytes.length};
+    if (seed != 0) {
+      state[0] += (int) (seed >> Integer.SIZE);
+      state[1] += (int) seed;
+      mix(state);
+    }
     int whole = bytes.length / BLOCK;
     ByteBuffer words =
         ByteBuffer.wrap(Arrays.copyOf(bytes, (whole + 1) * BLOCK)).order(ByteOrder.LITTLE_ENDIAN);
@@ -42,11 +52,7 @@ final class Hashes {
       for (int i = 0; i < 3; i++) {
         state[i] += words.getInt();
       }
-      for (int i = 0; i < MIX.length; i++) {
-        int previous = state[(i + 2) % 3];
-        state[i % 3] = (state[i % 3] - previous) ^ Integer.rotateLeft(previous, MIX[i]);
-        state[(i + 2) % 3] += state[(i + 1) % 3];
-      }
+      mix(state);
     }
     state[0] += words.getInt();
     state[1] += words.getInt();
@@ -56,6 +62,14 @@ final class Hashes {
       state[(i + 2) % 3] =
           (state[(i + 2) % 3] ^ previous) - Integer.rotateLeft(previous, FINISH[i]);
     }
-    return state[2];
+    return ((long) state[1] << Integer.SIZE) | Integer.toUnsignedLong(state[2]);
+  }
+
+  private static void mix(int[] state) {
+    for (int i = 0; i < MIX.length; i++) {
+      int previous = state[(i + 2) % 3];
+      state[i % 3] = (state[i % 3] - previous) ^ Integer.rotateLeft(previous, MIX[i]);
+      state[(i + 2) % 3] += state[(i + 1) % 3];
+    }
   }
 }

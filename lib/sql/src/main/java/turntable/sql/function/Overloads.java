@@ -9,6 +9,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import turntable.sql.function.Signature.Fixed;
 import turntable.sql.function.Signature.Slot;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -102,7 +103,9 @@ final class Overloads {
   }
 
   private static boolean isExact(Slot slot, SqlType argument) {
-    return slot instanceof Fixed(SqlType type) && type.equals(argument.unmodified().plain());
+    return slot instanceof Fixed(SqlType type)
+        && (type.equals(argument.unmodified().plain())
+            || (type.named() instanceof NamedType.Row && type.equals(argument)));
   }
 
   private static boolean isPreferredIn(Slot slot, char category) {

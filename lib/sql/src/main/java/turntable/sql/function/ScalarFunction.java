@@ -31,7 +31,7 @@ public record ScalarFunction(
 
   /** Whether a call changes something: a sequence, a lock, a setting or another session. */
   public boolean hasEffect() {
-    return runsEveryTime() && SessionFunction.hasEffect(name);
+    return runsEveryTime() && (body instanceof ProxyBody || SessionFunction.hasEffect(name));
   }
 
   /** Whether no arguments make it fail. */
@@ -93,6 +93,9 @@ public record ScalarFunction(
   public interface Body {
     @Nullable Object apply(@Nullable Object[] arguments, Environment environment);
   }
+
+  /** A body that only a proxy can run, whatever statement it is in. */
+  public interface ProxyBody extends Body {}
 
   /** A strict body that may have a faster form when one argument, a Long, differs between rows. */
   public interface LongBody extends Body {

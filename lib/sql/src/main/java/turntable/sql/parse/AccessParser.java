@@ -14,6 +14,8 @@ import turntable.sql.syntax.AccessChange.DropRole;
 import turntable.sql.syntax.AccessChange.Grant;
 import turntable.sql.syntax.AccessChange.GrantRole;
 import turntable.sql.syntax.AccessChange.Scope;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.RoutineChange;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.Statement.Option;
 
@@ -107,6 +109,23 @@ final class AccessParser {
     in.refuse("a privilege on a column", "(");
     if (!in.accept("on")) {
       return new GrantRole(revoke, granted, grantees(in, revoke));
+    }
+    for (RoutineChange.Kind kind : RoutineChange.Kind.values()) {
+      String word = kind.name().toLowerCase(Locale.ROOT);
+      boolean all = in.accept("all", word + "s", "in", "schema");
+      if (all
+          || (!in.peek(1).is("to")
+              && !in.peek(1).is("from")
+              && in.peek(1).isLabel()
+              && in.accept(word))) {
+        List<QualifiedName> schemas = all ? in.list(Tokens::bareName) : List.of();
+        List<RoutineChange.Target> routines =
+            all ? List.of() : in.list(t -> RoutineParser.target(t, kind));
+        return new AccessChange.GrantOnRoutines(
+            new Grant(revoke, granted, Scope.ROUTINES, schemas, grantees(in, revoke)),
+            kind,
+            routines);
+      }
     }
     Scope scope = scope(in);
     boolean ofRelations = scope == Scope.TABLE || scope == Scope.SEQUENCE;

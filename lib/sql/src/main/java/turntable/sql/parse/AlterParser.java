@@ -50,6 +50,9 @@ final class AlterParser {
     if (in.accept("system")) {
       return setting(in, Statement.AlterSystem::new);
     }
+    if (RoutineParser.atKind(in)) {
+      return RoutineParser.alter(in);
+    }
     ObjectKind kind = SchemaParser.kind(in, "ALTER");
     if (kind == ObjectKind.TYPE || kind == ObjectKind.DOMAIN) {
       return UserTypeParser.alter(in, kind);

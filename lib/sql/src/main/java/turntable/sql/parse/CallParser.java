@@ -61,16 +61,18 @@ final class CallParser {
         in.accept("over") ? WindowParser.over(in) : null);
   }
 
-  /** The elements of a VARIADIC array that is written out become arguments. */
+  /** The steps of a VARIADIC JSON path that is written out become arguments. */
   private static List<Expression> arguments(Tokens in, QualifiedName function) {
     List<Expression> arguments = new ArrayList<>();
     do {
       if (in.accept("variadic")) {
-        if (!function.name().matches("jsonb?_extract_path(_text)?")
-            || !(expression(in) instanceof Expression.ArrayOf array)) {
-          throw in.unsupported("VARIADIC other than with an ARRAY of a JSON path");
+        Expression whole = argument(in);
+        if (function.name().matches("jsonb?_extract_path(_text)?")
+            && whole instanceof Expression.ArrayOf array) {
+          arguments.addAll(array.elements());
+        } else {
+          arguments.add(new NamedArgument("", whole, whole.position()));
         }
-        arguments.addAll(array.elements());
         break;
       }
       arguments.add(argument(in));

@@ -49,6 +49,7 @@ final class Lexer {
       case '(' -> punctuation("(");
       case ')' -> punctuation(")");
       case ',' -> punctuation(",");
+      case '.' -> punctuation(peek(1) == '.' ? ".." : ".");
       case ':' -> punctuation(peek(1) == ':' ? "::" : peek(1) == '=' ? ":=" : ":");
       default -> OPERATOR_CHARS.indexOf(c) >= 0 ? operator() : punctuation(String.valueOf(c));
     };

@@ -10,6 +10,7 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.RoutineChange;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.TypeName;
@@ -70,6 +71,16 @@ public final class Parser {
   /** Reads an expression whose names are to be found on a session's path. */
   public static Expression parseWrittenExpression(String text) {
     return whole(new Tokens(text), ExpressionParser::expression);
+  }
+
+  /** Reads a routine's name with its types, such as {@code f(int)}. */
+  public static RoutineChange.Target parseRoutineName(String text) {
+    RoutineChange.Target target =
+        whole(new Tokens(text), in -> RoutineParser.target(in, RoutineChange.Kind.ROUTINE));
+    if (target.parameters() == null) {
+      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "expected a left parenthesis");
+    }
+    return target;
   }
 
   public static TypeName parseTypeName(String text) {

@@ -46,6 +46,9 @@ final class SchemaParser {
 
   static SchemaChange create(Tokens in) {
     boolean orReplace = in.accept("or", "replace");
+    if (in.at("function") || in.at("procedure")) {
+      return RoutineParser.create(in, orReplace);
+    }
     boolean scoped = !in.acceptAny("global", "local").isEmpty();
     boolean temporary =
         !(scoped ? in.expectAny("temp", "temporary") : in.acceptAny("temp", "temporary")).isEmpty();
@@ -279,7 +282,10 @@ final class SchemaParser {
         restart);
   }
 
-  static Drop drop(Tokens in) {
+  static SchemaChange drop(Tokens in) {
+    if (RoutineParser.atKind(in)) {
+      return RoutineParser.drop(in);
+    }
     ObjectKind kind = kind(in, "DROP");
     boolean concurrently = kind == ObjectKind.INDEX && in.accept("concurrently");
     boolean ifExists = ifExists(in);
@@ -302,8 +308,11 @@ final class SchemaParser {
     return new Truncate(tables, restart, cascade(in));
   }
 
-  static Comment comment(Tokens in) {
+  static SchemaChange comment(Tokens in) {
     in.expect("on");
+    if (RoutineParser.atKind(in)) {
+      return RoutineParser.comment(in);
+    }
     if (!in.accept("column")) {
       ObjectKind kind = kind(in, "COMMENT ON");
       return new Comment(kind, name(kind, in), null, commentText(in));
@@ -325,7 +334,7 @@ final class SchemaParser {
     return new ColumnOf(in.qualified(parts, position), column);
   }
 
-  private static @Nullable String commentText(Tokens in) {
+  static @Nullable String commentText(Tokens in) {
     in.expect("is");
     return in.accept("null") ? null : in.string();
   }

@@ -267,13 +267,7 @@ final class SessionParser {
             ? ""
             : in.acceptAny(
                 "next", "prior", "first", "last", "absolute", "relative", "forward", "backward");
-    Direction direction =
-        switch (word) {
-          case "prior", "backward" -> Direction.BACKWARD;
-          case "first", "last", "absolute" -> Direction.ABSOLUTE;
-          case "relative" -> Direction.RELATIVE;
-          default -> Direction.FORWARD;
-        };
+
     long count =
         switch (word) {
           case "next", "prior", "first" -> 1;
@@ -283,6 +277,15 @@ final class SessionParser {
               in.accept("all") ? Long.MAX_VALUE : in.peek().isLabel() ? 1 : in.signedInteger();
         };
     in.acceptAny("from", "in");
-    return new Fetch(in.name(), direction, count, move);
+    return new Fetch(in.name(), direction(word), count, move);
+  }
+
+  static Direction direction(String word) {
+    return switch (word) {
+      case "prior", "backward" -> Direction.BACKWARD;
+      case "first", "last", "absolute" -> Direction.ABSOLUTE;
+      case "relative" -> Direction.RELATIVE;
+      default -> Direction.FORWARD;
+    };
   }
 }

@@ -8,7 +8,6 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
-import turntable.sql.syntax.Statement.CallProcedure;
 import turntable.sql.syntax.Statement.Close;
 import turntable.sql.syntax.Statement.Execute;
 import turntable.sql.syntax.Statement.Explain;
@@ -25,7 +24,7 @@ final class StatementParser {
   private static final Set<String> PLANNABLE =
       Keywords.words("select with values table ( insert update delete merge");
   private static final Set<String> UNSUPPORTED =
-      Keywords.words("checkpoint cluster do import listen load notify reassign reindex security");
+      Keywords.words("checkpoint cluster import listen load notify reassign reindex security");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
   private StatementParser() {}
@@ -60,8 +59,8 @@ final class StatementParser {
       case "copy" -> CopyParser.copy(in);
       case "explain" -> explain(in);
       case "vacuum", "analyze", "analyse" -> vacuum(in, !word.equals("vacuum"));
-      case "call" ->
-          new CallProcedure(in.qualifiedName(), in.accept("(", ")") ? List.of() : arguments(in));
+      case "call" -> RoutineParser.call(in);
+      case "do" -> RoutineParser.block(in);
       case "create" ->
           in.accept("database")
               ? DatabaseParser.create(in)

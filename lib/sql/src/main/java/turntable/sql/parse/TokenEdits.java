@@ -7,6 +7,15 @@ public final class TokenEdits {
   private TokenEdits() {}
 
   public static String replace(String text, Map<Integer, String> byPosition) {
+    return replace(text, byPosition, false);
+  }
+
+  /** As {@link #replace}, but a name goes together with the dotted parts that follow it. */
+  public static String replaceNames(String text, Map<Integer, String> byPosition) {
+    return replace(text, byPosition, true);
+  }
+
+  private static String replace(String text, Map<Integer, String> byPosition, boolean dotted) {
     StringBuilder edited = new StringBuilder();
     int copied = 0;
     for (Tokens in = new Tokens(text); !in.at(Token.Kind.END); ) {
@@ -14,6 +23,9 @@ public final class TokenEdits {
       String replacement = byPosition.get(token.position());
       if (replacement != null) {
         join(join(edited, text.substring(copied, token.start())), replacement);
+        while (dotted && token.isLabel() && in.accept(".")) {
+          token = in.next();
+        }
         copied = token.end();
       }
     }

@@ -1,20 +1,31 @@
 package turntable.sql.parse;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.type.NamedType;
 
-/** Enums and domains. Each entry point starts after the word TYPE or DOMAIN. */
+/** Enums, composite types and domains. Each entry point starts after the word TYPE or DOMAIN. */
 final class UserTypeParser {
   private UserTypeParser() {}
 
   static SchemaChange createType(Tokens in) {
     QualifiedName name = in.qualifiedName();
+    if (in.accept("as", "(")) {
+      List<FromItem.TypedColumn> fields =
+          in.at(")")
+              ? List.of()
+              : in.list(t -> new FromItem.TypedColumn(t.name(), TypeParser.type(t)));
+      in.refuse("a collation in a composite type", "collate");
+      in.expect(")");
+      return new SchemaChange.CreateComposite(name, fields);
+    }
     if (!in.accept("as", "enum")) {
-      throw in.unsupported("CREATE TYPE other than AS ENUM");
+      throw in.unsupported("CREATE TYPE other than for an enum or a composite type");
     }
     return new SchemaChange.CreateEnum(
         name, in.accept("(", ")") ? List.of() : in.parenthesizedList(Tokens::string));
@@ -44,6 +55,12 @@ final class UserTypeParser {
   }
 
   private static SchemaChange.Alteration alteration(Tokens in, SchemaChange.ObjectKind kind) {
+    SchemaChange.Alteration move = move(in);
+    return move != null ? move : kind == SchemaChange.ObjectKind.TYPE ? ofEnum(in) : ofDomain(in);
+  }
+
+  /** A new name, schema or owner; or else null. */
+  static SchemaChange.@Nullable Alteration move(Tokens in) {
     if (in.accept("rename", "to")) {
       return new SchemaChange.RenameTo(in.name());
     }
@@ -53,7 +70,7 @@ final class UserTypeParser {
     if (in.accept("owner", "to")) {
       return new SchemaChange.SetOwner(in.role());
     }
-    return kind == SchemaChange.ObjectKind.TYPE ? ofEnum(in) : ofDomain(in);
+    return null;
   }
 
   private static SchemaChange.Alteration ofEnum(Tokens in) {

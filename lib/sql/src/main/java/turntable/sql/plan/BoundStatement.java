@@ -3,6 +3,7 @@ package turntable.sql.plan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.schema.Access;
@@ -30,6 +31,18 @@ public record BoundStatement(
   public BoundStatement with(Program<Plan> changed, List<SqlType> itsParameters) {
     return new BoundStatement(
         changed, sources, relations, dependencies, itsParameters, results, volatility, uses);
+  }
+
+  public BoundStatement withSlot(Source source, Relation relation) {
+    return new BoundStatement(
+        program,
+        Stream.concat(sources.stream(), Stream.of(source)).toList(),
+        Stream.concat(relations.stream(), Stream.of(relation)).toList(),
+        dependencies,
+        parameters,
+        results,
+        volatility,
+        uses);
   }
 
   public BoundStatement asVolatile() {

@@ -167,9 +167,10 @@ public record SessionValues(BoundStatement statement, List<Expr> calls, List<Exp
             query -> replace(query, change));
   }
 
-  private static boolean isSessionCall(Expr expr) {
+  public static boolean isSessionCall(Expr expr) {
     return expr instanceof Expr.Call call
-        && (call.function().volatility() == ScalarFunction.Volatility.SESSION
+        && (call.function().body() instanceof ScalarFunction.ProxyBody
+            || call.function().volatility() == ScalarFunction.Volatility.SESSION
             || convertsName(call));
   }
 

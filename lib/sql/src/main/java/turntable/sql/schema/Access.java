@@ -21,7 +21,8 @@ public record Access(long owner, List<Grant> grants) {
     USAGE,
     CREATE,
     CONNECT,
-    TEMPORARY
+    TEMPORARY,
+    EXECUTE
   }
 
   public record Grant(long grantee, Privilege privilege) {}

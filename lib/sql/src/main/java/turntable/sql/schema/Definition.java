@@ -203,6 +203,12 @@ public sealed interface Definition {
   /** A view that the proxy computes. */
   record SystemView(List<TableColumn> columns) implements Definition {}
 
+  /** A function or a procedure, under its {@link Routine#slotName}. */
+  record Callable(Routine routine) implements Definition {}
+
+  /** A row type that has no table. */
+  record Composite(List<TableColumn> columns) implements Definition {}
+
   enum Identity {
     NONE,
     BY_DEFAULT,

@@ -1,5 +1,6 @@
 package turntable.sql.schema;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,15 @@ public interface Namespace {
   default @Nullable Relation findType(String schema, String name) {
     Relation found = find(schema, name);
     return found != null && found.definition() instanceof Definition.Type ? found : null;
+  }
+
+  /** The functions and procedures of this name in one schema. */
+  default List<Relation> routines(String schema, String name) {
+    List<Relation> found = new ArrayList<>(0);
+    for (Relation next; (next = find(schema, Routine.slotName(name, found.size()))) != null; ) {
+      found.add(next);
+    }
+    return found;
   }
 
   /** Whether the name is also that of a type of rows, unlike an index's or a sequence's. */

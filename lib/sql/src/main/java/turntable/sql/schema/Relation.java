@@ -14,9 +14,11 @@ public record Relation(long id, String schema, String name, Definition definitio
   /** It has the one table whose keys are locks, and belongs to no database. */
   public static final String ADVISORY_SCHEMA = "pg_advisory";
 
-  /** The id of the type of its rows, which only a table or a view has; else zero. */
+  /** The id of the type of its rows, if it has one; else zero. */
   public long rowTypeId() {
-    return definition instanceof Definition.Table || definition instanceof Definition.View
+    return definition instanceof Definition.Table
+            || definition instanceof Definition.View
+            || definition instanceof Definition.Composite
         ? ObjectIds.rowType(id)
         : 0;
   }

@@ -92,6 +92,7 @@ public sealed interface StoredObject {
                     .map(Definition.Check::expression));
         case Definition.Type(SqlType type) when type.named() instanceof NamedType.Domain domain ->
             Stream.ofNullable(domain.defaultExpression());
+        case Definition.Callable(Routine routine) -> routine.defaults();
         default -> defaults;
       };
     }

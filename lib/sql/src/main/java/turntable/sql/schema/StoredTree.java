@@ -96,6 +96,16 @@ public record StoredTree(byte[] bytes) {
         .filter(oid -> oid != 0);
   }
 
+  /** The ids of the routines that it calls. */
+  public Stream<Long> routines() {
+    return all(Expression.FunctionCall.class).map(call -> call.name().id()).filter(id -> id != 0);
+  }
+
+  /** The oids of the relations that its constants name, and the ids of its routines. */
+  public Stream<Long> namedEntries() {
+    return Stream.concat(named(TypeKind.REGCLASS), routines());
+  }
+
   /** The same over another table, whose columns have the same names. */
   public StoredTree moved(List<TableColumn> from, List<TableColumn> to) {
     Map<String, Integer> ids =

@@ -11,6 +11,7 @@ import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.bind.FunctionNames;
+import turntable.sql.bind.RoutineTypes;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
@@ -18,10 +19,13 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.TableFunction;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.plan.WindowCall;
+import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.show.Shown.Form;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.WindowSpec;
+import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
@@ -45,7 +49,36 @@ record CallPrinter(ExpressionPrinter expressions) {
 
   private record Signature(List<SqlType> parameters, SqlType result) {}
 
+  private Shown routine(Expression.FunctionCall call) {
+    Style style = expressions.style();
+    Relation entry = requireNonNull(style.namespace().find(call.name().id()));
+    Routine routine = Routine.of(entry);
+    if (style.infers()
+        && (routine.types().anyMatch(PseudoType::isPolymorphic)
+            || routine.parameters().stream()
+                .anyMatch(each -> each.mode() == Routine.Mode.VARIADIC))) {
+      throw Shown.unhandled();
+    }
+    List<Shown> arguments = new ArrayList<>();
+    for (Shown argument : expressions.show(call.arguments())) {
+      arguments.add(
+          style.infers()
+              ? style.convert(
+                  argument,
+                  RoutineTypes.resolve(
+                      routine.signature().get(arguments.size()), style.namespace()))
+              : argument);
+    }
+    return new Shown(
+        style.routineName(entry) + "(" + asWritten(arguments) + ")",
+        style.infers() ? RoutineTypes.resolve(routine.result(), style.namespace()) : SqlType.TEXT,
+        Form.CALL);
+  }
+
   Shown call(Expression.FunctionCall call) {
+    if (call.name().id() != 0) {
+      return routine(call);
+    }
     String name = call.name().name();
     boolean infers = expressions.style().infers();
     if (infers && (name.startsWith("jsonb_path_") || name.equals("overlaps"))) {

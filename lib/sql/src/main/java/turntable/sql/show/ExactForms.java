@@ -51,7 +51,8 @@ record ExactForms(ExpressionPrinter printer) {
                       test.all() ? "ALL" : "ANY",
                       text(test.array()));
           case Expression.NamedArgument argument ->
-              Identifiers.quote(argument.name()) + " => " + text(argument.value());
+              (argument.isVariadic() ? "VARIADIC " : Identifiers.quote(argument.name()) + " => ")
+                  + text(argument.value());
           // Only an older expression that could not be resolved has the last three.
           case Expression.ColumnName name -> dotted(name.parts());
           case Expression.Star star -> dotted(star.qualifier()) + ".*";

@@ -1,15 +1,20 @@
 package turntable.sql.show;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.BiFunction;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.Constants;
 import turntable.sql.function.Casts;
+import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.show.Shown.Form;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.TypeName;
@@ -160,7 +165,22 @@ public record Style(
     return Binder.resolveType(name, namespace);
   }
 
+  String routineName(Relation entry) {
+    String name = Routine.nameIn(entry.name());
+    return mode != Mode.PORTABLE
+            && Functions.kind(name) == null
+            && RoutineText.isVisible(entry, namespace)
+        ? Identifiers.quote(name)
+        : Identifiers.quote(entry.schema(), name);
+  }
+
   String typeName(SqlType type) {
+    if (type.named() instanceof NamedType.Row row
+        && (mode == Mode.PORTABLE || !Binder.isVisible(row, namespace))) {
+      return Identifiers.quote(requireNonNull(namespace.find(row.entryId())).schema())
+          + "."
+          + Types.displayName(type);
+    }
     if (type.named() instanceof NamedType.Declared declared) {
       return mode != Mode.PORTABLE && Binder.isVisible(declared, namespace)
           ? Types.displayName(type)

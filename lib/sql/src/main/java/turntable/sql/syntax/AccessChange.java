@@ -25,7 +25,8 @@ public sealed interface AccessChange extends Statement {
     SCHEMA,
     DATABASE,
     ALL_TABLES_IN_SCHEMA,
-    ALL_SEQUENCES_IN_SCHEMA
+    ALL_SEQUENCES_IN_SCHEMA,
+    ROUTINES
   }
 
   /**
@@ -38,6 +39,10 @@ public sealed interface AccessChange extends Statement {
       Scope scope,
       List<QualifiedName> objects,
       List<String> grantees)
+      implements AccessChange {}
+
+  /** On these routines, or else on all of that kind in the schemas that {@code grant} lists. */
+  record GrantOnRoutines(Grant grant, RoutineChange.Kind kind, List<RoutineChange.Target> routines)
       implements AccessChange {}
 
   record GrantRole(boolean revoke, List<String> roles, List<String> grantees)

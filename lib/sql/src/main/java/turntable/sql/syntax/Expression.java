@@ -210,8 +210,14 @@ public sealed interface Expression {
   /** Something that looks like a call but has typing rules of its own. */
   record SpecialForm(Form form, List<Expression> arguments, int position) implements Expression {}
 
-  /** An argument written as {@code name => value}. */
-  record NamedArgument(String name, Expression value, int position) implements Expression {}
+  /**
+   * An argument written as {@code name => value}, or with an empty name as {@code VARIADIC value}.
+   */
+  record NamedArgument(String name, Expression value, int position) implements Expression {
+    public boolean isVariadic() {
+      return name.isEmpty();
+    }
+  }
 
   /**
    * A call of a plain, aggregate, window or set-returning function.

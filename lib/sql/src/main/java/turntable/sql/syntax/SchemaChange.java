@@ -178,6 +178,11 @@ public sealed interface SchemaChange extends Statement {
       @Nullable ColumnOf owner)
       implements SchemaChange {}
 
+  record OfRoutines(RoutineChange change) implements SchemaChange {}
+
+  record CreateComposite(QualifiedName name, List<FromItem.TypedColumn> fields)
+      implements SchemaChange {}
+
   record CreateEnum(QualifiedName name, List<String> labels) implements SchemaChange {}
 
   /** {@code value} is the domain's value as a column, whose constraints are all checks. */

@@ -16,6 +16,7 @@ public sealed interface Statement
         Statement.Explain,
         Statement.Vacuum,
         Statement.CallProcedure,
+        Statement.Do,
         Statement.AlterSystem,
         Statement.LockTable,
         SchemaChange,
@@ -150,6 +151,10 @@ public sealed interface Statement
   /** {@code mode} is in lower case, such as {@code access share}. */
   record LockTable(List<QualifiedName> tables, String mode, boolean nowait) implements Statement {}
 
-  record CallProcedure(QualifiedName name, List<Sourced<Expression>> arguments)
+  /** {@code text} is all that follows the word CALL. */
+  record CallProcedure(QualifiedName name, List<Expression> arguments, String text)
       implements Statement {}
+
+  /** A block of PL/pgSQL. */
+  record Do(String body) implements Statement {}
 }

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
-/** Anonymous records, compared field by field with NULL last. */
-record RecordCodec() implements TypeCodec {
+/**
+ * Records, compared field by field with NULL last. Only those of a named type can be read as text.
+ */
+record RecordCodec(NamedType.@Nullable Row named) implements TypeCodec {
   @Override
   public int compare(Object left, Object right) {
     RowValue a = (RowValue) left;
@@ -74,7 +76,17 @@ record RecordCodec() implements TypeCodec {
 
   @Override
   public Object fromText(String text, Environment environment) {
-    throw SqlException.unsupported("input of anonymous composite types");
+    if (named == null) {
+      throw SqlException.unsupported("input of anonymous composite types");
+    }
+    RowShape shape = RowShape.of(named, environment);
+    List<@Nullable String> fields = RecordLiteral.split(text, shape.size());
+    @Nullable Object[] values = new Object[shape.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] =
+          environment.service(RowShape.Finder.class).read(fields.get(i), shape.types().get(i));
+    }
+    return shape.row(values);
   }
 
   @Override

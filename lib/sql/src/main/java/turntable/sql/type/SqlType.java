@@ -40,6 +40,9 @@ public record SqlType(
   /** A text that clients know as a jsonpath. Only a parameter has it. */
   public static final SqlType JSONPATH = new SqlType(TypeKind.TEXT, -3, false);
 
+  /** A text that clients know as the name of a cursor. */
+  public static final SqlType REFCURSOR = new SqlType(TypeKind.TEXT, -4, false);
+
   public SqlType(TypeKind kind, int typmod, boolean array) {
     this(kind, typmod, array, null);
   }

@@ -26,6 +26,7 @@ public final class Types {
   private static final int INT2VECTOR_OID = 22;
   private static final int OIDVECTOR_OID = 30;
   private static final int JSONPATH_OID = 4072;
+  private static final int REFCURSOR_OID = 1790;
 
   private record Facts(int oid, int arrayOid, int length, char category, String displayName) {}
 
@@ -78,7 +79,6 @@ public final class Types {
           "pg_mcv_list",
           "xid8",
           "aclitem",
-          "refcursor",
           "regcollation",
           "gtsvector",
           "regdictionary",
@@ -106,6 +106,9 @@ public final class Types {
     if (type.equals(SqlType.JSONPATH)) {
       return new JsonPathCodec();
     }
+    if (type.named() instanceof NamedType.Row row) {
+      return new RecordCodec(row);
+    }
     return type.hasModifier() || type.kind() == TypeKind.ENUM
         ? newCodec(type.plain())
         : PLAIN_CODECS.get(type.kind().ordinal());
@@ -126,6 +129,9 @@ public final class Types {
     }
     if (type.equals(SqlType.JSONPATH)) {
       return JSONPATH_OID;
+    }
+    if (type.equals(SqlType.REFCURSOR)) {
+      return REFCURSOR_OID;
     }
     return type.array() ? facts(type).arrayOid() : facts(type).oid();
   }
@@ -165,12 +171,15 @@ public final class Types {
     if (type.isVector()) {
       return name + "vector";
     }
+    if (type.equals(SqlType.REFCURSOR)) {
+      return "refcursor";
+    }
     return type.array() ? "_" + name : name;
   }
 
   /** The name as format_type gives it, such as {@code character varying(20)[]}. */
   public static String displayName(SqlType type) {
-    if (type.isVector()) {
+    if (type.isVector() || type.equals(SqlType.REFCURSOR)) {
       return catalogName(type);
     }
     if (type.array() && !type.isDomain()) {
@@ -343,7 +352,7 @@ public final class Types {
       case UUID -> new UuidCodec();
       case JSON, JSONB -> new JsonCodec(type.kind());
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> new ObjectIdCodec(type.kind());
-      case RECORD -> new RecordCodec();
+      case RECORD -> new RecordCodec(null);
       case TIMETZ -> new ZonedTimeCodec();
       case INET -> new InetCodec();
       case ENUM ->
@@ -355,7 +364,8 @@ public final class Types {
   }
 
   private static List<SqlType> listAll() {
-    List<SqlType> types = new ArrayList<>(List.of(SqlType.INT2VECTOR, SqlType.OIDVECTOR));
+    List<SqlType> types =
+        new ArrayList<>(List.of(SqlType.INT2VECTOR, SqlType.OIDVECTOR, SqlType.REFCURSOR));
     for (TypeKind kind : EnumSet.complementOf(EnumSet.of(TypeKind.ENUM))) {
       SqlType type = SqlType.of(kind);
       types.add(type);

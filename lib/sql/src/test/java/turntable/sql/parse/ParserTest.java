@@ -87,10 +87,10 @@ class ParserTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE FUNCTION f() RETURNS int AS 'SELECT 1' LANGUAGE sql",
+        "CREATE FUNCTION f() RETURNS int AS 'file', 'f' LANGUAGE c",
         "CREATE RULE r AS ON INSERT TO t DO NOTHING",
         "LISTEN c",
-        "DO $$ BEGIN END $$",
+        "CREATE TRIGGER g AFTER INSERT ON t EXECUTE FUNCTION f()",
         "CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)",
         "CREATE TABLE t (a int) PARTITION BY HASH (a)",
         "CREATE POLICY p ON t USING (true)",

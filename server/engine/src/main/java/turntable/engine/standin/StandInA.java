@@ -12,6 +12,7 @@ import turntable.engineapi.witness.Builds;
 import turntable.kernel.Planner;
 import turntable.kernel.Resources;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.Pieces;
 import turntable.sql.bind.RowSteps;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.parse.Parser;
@@ -56,6 +57,12 @@ public record StandInA(Resources resources) implements QueryEngine {
   }
 
   private static BoundStatement bind(StatementText.Postgres text) {
+    if (text.piece() instanceof StatementText.Piece(int own, int index)) {
+      StatementText.Postgres whole =
+          new StatementText.Postgres(
+              text.form(), text.searchPath(), text.names(), text.parameters().subList(0, own));
+      return Pieces.of(bindAsWritten(whole)).sent().get(index);
+    }
     SessionValues session = SessionValues.of(bindAsWritten(text));
     return session.asParameters(text.parameters().size() - session.parameterCount());
   }

@@ -4,6 +4,7 @@ import turntable.proxy.cursor.Portals;
 import turntable.proxy.execution.Executor;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.PreparedStatements;
+import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
 
 /** What one session's commands work with. */
@@ -12,4 +13,5 @@ record CommandContext(
     Planning planning,
     Executor executor,
     PreparedStatements statements,
-    Portals portals) {}
+    Portals portals,
+    RoutineRunner routines) {}

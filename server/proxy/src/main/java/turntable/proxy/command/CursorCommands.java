@@ -65,7 +65,7 @@ public final class CursorCommands {
   }
 
   private Answer declare(Statement.Declare declare, Prepared.Utility written, Call call) {
-    if (!declare.hold() && !session.transaction().inAnyBlock()) {
+    if (!declare.hold() && !session.transaction().inAnyBlock() && !context.routines().isInside()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "DECLARE CURSOR can only be used in transaction blocks");
@@ -78,7 +78,7 @@ public final class CursorCommands {
             query,
             written.text(),
             call.parameters(),
-            List.of(declare.binary()),
+            List.of(declare.binary() || context.routines().isInside()),
             session.cancellation());
     if (declare.binary()) {
       portal.declareBinary();

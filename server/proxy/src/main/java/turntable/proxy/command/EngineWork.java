@@ -121,6 +121,7 @@ public record EngineWork(Session session, Planning planning, Entries entries) {
                 ? RowByRow.stepsOf(whole, session, entries).all()
                 : Stream.of(whole);
     return parts
+        .flatMap(plan -> plan.callsRoutines() ? plan.pieces().sent().stream() : Stream.of(plan))
         .filter(plan -> plan.writes() || !plan.needsProxy())
         .map(CachedPlan::statement)
         .filter(statement -> statement.tableIds().length > 0)

@@ -13,7 +13,6 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -22,7 +21,7 @@ import turntable.sql.type.Types;
 final class ProcedureCall {
   private final Session session;
   private final Procedure procedure;
-  private final List<Sourced<Expression>> arguments;
+  private final List<Expression> arguments;
 
   ProcedureCall(Session session, Statement.CallProcedure call) {
     Procedure found =
@@ -56,7 +55,7 @@ final class ProcedureCall {
   List<SqlType> parameters(List<SqlType> declared) {
     List<SqlType> types = new ArrayList<>(declared);
     for (int i = 0; i < arguments.size(); i++) {
-      if (arguments.get(i).tree() instanceof Expression.Placeholder parameter) {
+      if (arguments.get(i) instanceof Expression.Placeholder parameter) {
         while (types.size() < parameter.number()) {
           types.add(SqlType.UNKNOWN);
         }
@@ -79,7 +78,7 @@ final class ProcedureCall {
     List<@Nullable Object> values = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {
       SqlType type = procedure.parameters().get(i);
-      if (arguments.get(i).tree() instanceof Expression.Placeholder parameter) {
+      if (arguments.get(i) instanceof Expression.Placeholder parameter) {
         Object value = call.parameters().get(parameter.number() - 1);
         values.add(
             value == null
@@ -89,7 +88,7 @@ final class ProcedureCall {
                         Types.codec(types.get(parameter.number() - 1)).toText(value, context),
                         context));
       } else {
-        values.add(context.evaluate(arguments.get(i).tree(), procedure.name(), type));
+        values.add(context.evaluate(arguments.get(i), procedure.name(), type));
       }
     }
     List<@Nullable Object[]> rows = procedure.body().call(values, context.session());

@@ -37,6 +37,7 @@ import turntable.proxy.plan.Scope;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planned.Recipe;
 import turntable.proxy.planning.Planning;
+import turntable.proxy.routine.BodyReader;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowReader;
 import turntable.proxy.rows.RowSource;
@@ -303,7 +304,7 @@ public final class SessionWorkspace implements Workspace {
 
   @Override
   public void requireNoCursorOn(Item table, String command) {
-    if (context.portals().anyReads(table.id())) {
+    if (context.portals().anyReads(table.id()) || session.nesting().isWriting(table.id())) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE,
           "cannot "
@@ -469,5 +470,10 @@ public final class SessionWorkspace implements Workspace {
             transaction.modes().repeatable()
                 ? transaction.view().onNewestRows(tables, statement)
                 : statement.get());
+  }
+
+  @Override
+  public void checkBody(Item routine) {
+    new BodyReader(session, planning).check(routine);
   }
 }

@@ -14,6 +14,8 @@ import turntable.proxy.plan.PlanCache;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Prepared;
+import turntable.proxy.routine.Commands;
+import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.UsableSchemas;
 import turntable.proxy.transaction.Place;
@@ -53,8 +55,11 @@ public final class Statements {
     this.planning = new Planning(session);
     this.early = new EarlyReads(session);
     this.executor = new Executor(session, planning, early, new ForeignKeys(session, planning));
+    RoutineRunner routines = new RoutineRunner(session, planning, executor, new ForRoutines());
+    session.nesting().runRoutinesWith(routines);
     this.context =
-        new CommandContext(session, planning, executor, named.statements(), named.portals());
+        new CommandContext(
+            session, planning, executor, named.statements(), named.portals(), routines);
     this.schema = new SchemaCommands(context);
   }
 
@@ -127,6 +132,8 @@ public final class Statements {
             case Statement.Show show -> SettingCommands.fields(show);
             case Statement.Explain _ -> Explanation.FIELDS;
             case Statement.Fetch fetch -> new CursorCommands(context).fields(fetch);
+            case Statement.CallProcedure call when RoutineCommands.isStored(call) ->
+                new RoutineCommands(context).fields(call, utility.parameters());
             case Statement.CallProcedure call -> new ProcedureCall(session, call).fields();
             case Statement.Execute execute ->
                 context.statements().find(execute.name()) instanceof Planned planned
@@ -211,6 +218,10 @@ public final class Statements {
     if (transaction.staged().newlyIndexed().isEmpty()) {
       session.clock().endTimeout();
     }
+    commitUnderTimeout();
+  }
+
+  private void commitUnderTimeout() {
     try {
       executor.runDeferred(true);
       for (Portal held : context.portals().toHold()) {
@@ -241,6 +252,9 @@ public final class Statements {
       case Statement.CopyTo copy ->
           Answer.done("COPY " + new CopyCommands(context, connection).unload(copy, call));
       case Statement.Explain explain -> new Explanation(context).explain(explain, types, call);
+      case Statement.Do block -> new RoutineCommands(context).run(block);
+      case Statement.CallProcedure procedure when RoutineCommands.isStored(procedure) ->
+          new RoutineCommands(context).run(procedure, types, call);
       case Statement.CallProcedure procedure ->
           new ProcedureCall(session, procedure).run(types, call);
       case Statement.Vacuum vacuum -> schema.vacuum(vacuum, call);
@@ -301,6 +315,9 @@ public final class Statements {
     if (inner != null && inner.tree() instanceof Statement.Plannable plannable) {
       return planning.plan(inner.text(), plannable, declared).parameters();
     }
+    if (tree instanceof Statement.CallProcedure call && RoutineCommands.isStored(call)) {
+      return new RoutineCommands(context).plan(call, declared).parameters();
+    }
     return tree instanceof Statement.CallProcedure call
         ? new ProcedureCall(session, call).parameters(declared)
         : declared;
@@ -322,5 +339,27 @@ public final class Statements {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
     }
     return statement;
+  }
+
+  private final class ForRoutines implements Commands {
+    @Override
+    public List<Sourced<Statement>> parse(String text) {
+      return Statements.this.parse(text);
+    }
+
+    @Override
+    public Answer run(Prepared.Utility statement, Call call) {
+      return execute((Prepared) statement, call);
+    }
+
+    @Override
+    public void commit() {
+      commitUnderTimeout();
+    }
+
+    @Override
+    public SqlException disclosed(SqlException error) {
+      return Errors.withoutHiddenValues(error, session);
+    }
   }
 }

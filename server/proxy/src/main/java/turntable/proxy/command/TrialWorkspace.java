@@ -11,6 +11,7 @@ import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.Workspace;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.plan.Names;
+import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.SessionView;
@@ -158,4 +159,9 @@ final class TrialWorkspace implements Workspace {
 
   @Override
   public void passChecks(Item key, Item partition, Item copy) {}
+
+  @Override
+  public void checkBody(Item routine) {
+    var _ = new RoutineCode(routine.name(), routine.routine());
+  }
 }

@@ -86,7 +86,8 @@ public record UtilityTrial(Session session, Entries entries) {
       case Statement.AlterSystem alter -> ClusterSettings.alter(alter, editor);
       case Statement.Vacuum vacuum -> Vacuums.check(vacuum, editor);
       case Statement.LockTable lock -> TableLocks.lock(lock, editor);
-      case Statement.CallProcedure call -> new ProcedureCall(session, call);
+      case Statement.CallProcedure call when !RoutineCommands.isStored(call) ->
+          new ProcedureCall(session, call);
       case Statement.Begin begin -> checkModes(begin.modes());
       case Statement.SetTransaction set -> checkModes(set.modes());
       case Statement.SetSetting set -> checkSetting(set.name(), set.values());
@@ -98,6 +99,8 @@ public record UtilityTrial(Session session, Entries entries) {
           when explain.statement().tree() instanceof Statement.Plannable tree ->
           new Planning(session).plan(explain.statement().text(), tree, List.of());
       case Statement.Plannable _,
+          Statement.CallProcedure _,
+          Statement.Do _,
           Statement.Explain _,
           Statement.TransactionControl _,
           Statement.SessionCommand _,

@@ -385,7 +385,7 @@ final class Alterations {
     }
   }
 
-  private void setOwner(Item item, Item owner) {
+  void setOwner(Item item, Item owner) {
     if (item.kind() == Entry.Kind.SEQUENCE && item.access().owner() != owner.id()) {
       requireUnowned(item, "change the owner of an owned sequence");
     }

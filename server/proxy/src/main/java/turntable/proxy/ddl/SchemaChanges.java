@@ -25,6 +25,7 @@ import turntable.proxy.ddl.table.Partitions;
 import turntable.proxy.ddl.table.Targets;
 import turntable.proxy.ddl.type.Domains;
 import turntable.proxy.ddl.type.Enums;
+import turntable.proxy.ddl.type.UserTypes;
 import turntable.proxy.ddl.view.Views;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
@@ -78,6 +79,11 @@ public final class SchemaChanges {
       case CreateSequence create -> {
         new StoredSequences(editor).create(create);
         yield "CREATE SEQUENCE";
+      }
+      case SchemaChange.OfRoutines(var routines) -> new RoutineChanges(editor).apply(routines);
+      case SchemaChange.CreateComposite create -> {
+        new UserTypes(editor).create(create);
+        yield "CREATE TYPE";
       }
       case SchemaChange.CreateEnum create -> {
         new Enums(editor).create(create);

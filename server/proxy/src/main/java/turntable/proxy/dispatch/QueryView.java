@@ -43,6 +43,15 @@ public final class QueryView implements Runner, AutoCloseable {
     this.picked = picked;
   }
 
+  /** The same view, to be closed apart. */
+  public QueryView copy() {
+    return new QueryView(links, transaction, scope);
+  }
+
+  public long position() {
+    return scope.snapshot().position();
+  }
+
   /** Runs a locking read on these of the view's rows, in place of those that it would find. */
   public Runner locking(List<@Nullable Object[]> rows, Request.Page page) {
     return new QueryView(links, transaction, scope, id, new PickedRows(rows, page, scope));
@@ -56,13 +65,13 @@ public final class QueryView implements Runner, AutoCloseable {
   @Override
   public Result run(Statement statement, Invocation invocation, ReadPoint point) {
     return picked == null
-        ? new Reading(links, statement, invocation, scope).run()
+        ? new Reading(links, statement, invocation, scope.routedBy(point)).run()
         : transaction.run(statement, invocation, point, picked);
   }
 
   @Override
   public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
-    return new Reading(links, statement, invocation, scope).sample();
+    return new Reading(links, statement, invocation, scope.routedBy(point)).sample();
   }
 
   @Override

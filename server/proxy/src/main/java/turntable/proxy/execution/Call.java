@@ -11,18 +11,20 @@ import turntable.proxy.wire.Replies.Field;
  *
  * @param formats as in a Bind message, true for binary; null in a simple query, which states none
  * @param firstRows how many rows the client asks for at first
+ * @param asValues whether the rows are for a routine, and are to come as values
  */
 public record Call(
     List<@Nullable Object> parameters,
     @Nullable List<Boolean> formats,
     Place place,
-    long firstRows) {
+    long firstRows,
+    boolean asValues) {
   public Call(List<@Nullable Object> parameters, @Nullable List<Boolean> formats, Place place) {
-    this(parameters, formats, place, Long.MAX_VALUE);
+    this(parameters, formats, place, Long.MAX_VALUE, false);
   }
 
   public Call taking(long rows) {
-    return new Call(parameters, formats, place, rows);
+    return new Call(parameters, formats, place, rows, asValues);
   }
 
   public List<Boolean> binary() {

@@ -3,10 +3,12 @@ package turntable.proxy.execution;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Caller;
 import turntable.metadata.Entries;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.EngineGuard;
 import turntable.proxy.dispatch.call.Invocation;
@@ -55,8 +57,22 @@ public final class EngineCalls {
         confirmed, confirmed.plan().statement(), invocation(List.of(), List.of(), null));
   }
 
+  /** For a part of a statement that cannot start again as a whole. */
+  Result dispatchPart(Confirmed part, Invocation invocation) {
+    try {
+      return dispatch(part, part.plan().statement(), invocation);
+    } catch (RerunException.TableMoved _) { // It is now known to need the other engine.
+      return dispatch(part, part.plan().statement(), invocation);
+    }
+  }
+
   /** The way from a session to an engine, which leads through the drift guard. */
   Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
+    if (confirmed.plan().callsRoutines()) {
+      return confirmed.plan().writes()
+          ? CallingWrite.run(session, this, confirmed, invocation, this::dispatchPart)
+          : PieceRun.read(session, this, confirmed, invocation);
+    }
     try {
       return session
           .services()
@@ -83,6 +99,16 @@ public final class EngineCalls {
 
   /** Runs an insert whose rows replace all that its table held. */
   Result replace(Confirmed confirmed, Invocation invocation) {
+    if (confirmed.plan().callsRoutines()) {
+      AtomicBoolean emptied = new AtomicBoolean();
+      return CallingWrite.run(
+          session,
+          this,
+          confirmed,
+          invocation,
+          (piece, rows) ->
+              emptied.getAndSet(true) ? dispatchPart(piece, rows) : replace(piece, rows));
+    }
     return session
         .services()
         .drift()
@@ -100,7 +126,8 @@ public final class EngineCalls {
         () -> RowSource.of(dispatch(confirmed, confirmed.plan().statement(), invocation));
     boolean cacheable =
         session.settings().values().resultCache()
-            && !(confirmed.runner() instanceof Transaction)
+            && !(confirmed.runner() instanceof Transaction
+                || confirmed.runner() instanceof QueryView)
             && ResultCache.suits(confirmed.plan());
     return cacheable
         ? session

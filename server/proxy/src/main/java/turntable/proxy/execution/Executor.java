@@ -14,6 +14,7 @@ import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.Reruns;
+import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planned;
@@ -67,6 +68,14 @@ public final class Executor {
       case OF_TRANSACTION -> runByKind(execution);
       case NEWEST -> transaction.work().pastSnapshot(() -> runByKind(execution));
     };
+  }
+
+  /** Runs a query of a stable function. */
+  Outcome run(Planned query, Call call, CallerSnapshot snapshot) {
+    return repeat(
+        Execution.of(query, call, new Execution.Whole()),
+        null,
+        (planned, confirmed) -> attemptWhole(planned, snapshot.applyTo(confirmed), call));
   }
 
   /** Runs it to its end, and returns how many rows it gave or changed. */
@@ -204,6 +213,7 @@ public final class Executor {
   private Outcome repeat(Execution execution, @Nullable ReadPoint taken, Attempt attempt) {
     PlanSource source = execution.source();
     Call call = execution.call();
+    long routines = session.nesting().calls();
     for (Reruns reruns = new Reruns(); ; taken = null) {
       Confirmed confirmed = null;
       try {
@@ -224,6 +234,10 @@ public final class Executor {
           return attemptAs(authority, attempt, statement, confirmed);
         }
       } catch (RerunException cause) {
+        if (session.nesting().calls() != routines) {
+          // What they have written, drawn or told the client would be done twice.
+          throw RetryBudget.refusal("could not serialize access: " + cause.getMessage());
+        }
         if (!isCuredByRerun(execution.kind(), cause, confirmed != null)) {
           throw cause;
         }
@@ -315,13 +329,19 @@ public final class Executor {
     if (byRow != null) {
       return byRow;
     }
-    List<@Nullable Object> arguments = engines.arguments(statement, confirmed, call.parameters());
+    // A routine's variables are not constants, so what no row needs of them does not fail.
+    List<@Nullable Object> arguments =
+        call.asValues() && !call.parameters().isEmpty()
+            ? engines.withSessionValues(plan, confirmed.entries(), call.parameters())
+            : engines.arguments(statement, confirmed, call.parameters());
     if (here) {
       return new Outcome.Rows(
           requireNonNull(fields),
-          new LocalQuery(session, engines, confirmed).open(arguments, fields));
+          new LocalQuery(session, engines, confirmed)
+              .open(arguments, call.asValues() ? null : fields));
     }
     Invocation invocation = engines.invocation(arguments, call.binary(), null);
+    invocation = call.asValues() ? invocation.forValues() : invocation;
     return plan.writes()
         ? Outcome.of(plan, fields, writes.run(confirmed, invocation, call.place()))
         : new Outcome.Rows(requireNonNull(fields), engines.read(confirmed, invocation));

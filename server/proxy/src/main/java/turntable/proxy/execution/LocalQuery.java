@@ -73,7 +73,12 @@ final class LocalQuery {
     return values(arguments, new NewestLabels(context, session.transaction().entries()));
   }
 
-  private ValueRows values(List<@Nullable Object> arguments, Environment environment) {
+  ValueRows values(List<@Nullable Object> arguments, Environment environment) {
+    if (confirmed.plan().callsRoutines()) {
+      PieceRun run = new PieceRun(session, engines, confirmed, arguments, environment);
+      return run.open(requireNonNull(confirmed.plan().pieces().bound().here().rows()), Map.of())
+          .thenClosing(run::close);
+    }
     if (confirmed.plan().needsProxy()) {
       EagerThreads.giveWay();
       AdvisoryLocks.requireEveryRowWanted(
@@ -87,26 +92,13 @@ final class LocalQuery {
             .plan()
             .local(session.services().kernel(), slot -> data.apply(slot).estimatedRows())
             .open(data, arguments, environment);
-    return new ValueRows(
-        () -> {
-          Batch batch = batches.next();
-          return batch == null
-              ? null
-              : IntStream.range(0, batch.size()).mapToObj(row -> Batches.row(batch, row)).toList();
-        },
-        batches::close);
+    return ValueRows.of(batches);
   }
 
-  RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
-    ValueRows values = values(arguments, context);
-    RowFormat format = new RowFormat(fields, context);
+  /** Without fields, the rows come as values. */
+  RowSource open(List<@Nullable Object> arguments, @Nullable List<Field> fields) {
     RowSource rows =
-        RowSource.of(
-            () -> {
-              List<@Nullable Object[]> lot = values.lots().get();
-              return lot == null ? null : format.encode(lot);
-            },
-            values::close);
+        values(arguments, context).encoded(fields == null ? null : new RowFormat(fields, context));
     // A statement whose table has been replaced can run again only before its first rows.
     return confirmed.plan().statement().tableIds().length > 0
             && confirmed.plan().bound().volatility() != ScalarFunction.Volatility.VOLATILE
@@ -135,16 +127,21 @@ final class LocalQuery {
     Relation relation = confirmed.plan().bound().relations().get(slot);
     return relation.definition() instanceof Definition.Table
         ? new StoredRows(relation, confirmed.plan().bound().sources().get(slot))
-        : session.services().system().open(relation, seenBy(relation));
+        : systemView(relation, session, context);
   }
 
   /**
    * The catalogs are tables like any other to a snapshot. Turntable's own views show the present.
    */
-  private SessionInfo seenBy(Relation view) {
+  static DataSource systemView(Relation view, Session session, Environment context) {
     Entries older =
         view.schema().equals("turntable") ? null : session.transaction().view().olderEntries();
-    return older == null ? context.session() : new SessionView(session, older);
+    return session
+        .services()
+        .system()
+        .open(
+            view,
+            older == null ? context.service(SessionInfo.class) : new SessionView(session, older));
   }
 
   private final class StoredRows implements DataSource {

@@ -8,14 +8,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
-import turntable.engineapi.Values;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result;
-import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.dispatch.retry.Cancellation;
-import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowSource;
@@ -45,10 +42,7 @@ final class OpenQuery implements AutoCloseable {
     this.view =
         confirmed.plan().statement().tableIds().length == 0
             ? null
-            : session
-                .transaction()
-                .work()
-                .viewFor(confirmed.plan().statement(), requireNonNull(confirmed.point()));
+            : CallerSnapshot.viewFor(confirmed, session.transaction());
     this.confirmed =
         view == null
             ? confirmed
@@ -78,7 +72,8 @@ final class OpenQuery implements AutoCloseable {
     }
     Invocation invocation = invocation(arguments, List.of()).forValues();
     // A locking read goes where its tables are, as a write does.
-    return values(dispatch(part, confirmed.plan().writes() ? invocation.unforced() : invocation));
+    return ValueRows.of(
+        dispatch(part, confirmed.plan().writes() ? invocation.unforced() : invocation));
   }
 
   /** Takes the step's table before any row is read. Throws if the snapshot is then too old. */
@@ -97,7 +92,7 @@ final class OpenQuery implements AutoCloseable {
 
   private List<@Nullable Object[]> lock(
       CachedPlan step, List<@Nullable Object[]> rows, Request.Page page, ReadPoint point) {
-    return values(
+    return ValueRows.of(
             dispatch(
                 new Confirmed(
                     step, requireNonNull(view).locking(rows, page), point, confirmed.entries()),
@@ -126,21 +121,7 @@ final class OpenQuery implements AutoCloseable {
   }
 
   private Result dispatch(Confirmed part, Invocation invocation) {
-    try {
-      return engines.dispatch(part, part.plan().statement(), invocation);
-    } catch (RerunException.TableMoved _) {
-      // It is now known to need the other engine.
-      return engines.dispatch(part, part.plan().statement(), invocation);
-    }
-  }
-
-  private static ValueRows values(Result result) {
-    return new ValueRows(
-        () -> {
-          Chunk chunk = result.next();
-          return chunk == null ? null : Values.decodeRows(chunk.dataRows());
-        },
-        result::close);
+    return engines.dispatchPart(part, invocation);
   }
 
   @Override

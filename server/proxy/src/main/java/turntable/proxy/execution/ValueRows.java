@@ -1,21 +1,81 @@
 package turntable.proxy.execution;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Values;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.proxy.dispatch.result.Result;
+import turntable.proxy.rows.RowFormat;
+import turntable.proxy.rows.RowSource;
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.WorkMemory;
 
 /** Rows as values, a lot at a time. {@code lots} gives null at the end. */
 record ValueRows(Supplier<@Nullable List<@Nullable Object[]>> lots, Runnable onClose)
     implements AutoCloseable {
   static final ValueRows NONE = new ValueRows(() -> null, () -> {});
 
+  /** For an invocation that asked for values. */
+  static ValueRows of(Result result) {
+    return new ValueRows(
+        () -> {
+          Result.Chunk chunk = result.next();
+          return chunk == null ? null : Values.decodeRows(chunk.dataRows());
+        },
+        result::close);
+  }
+
+  static ValueRows of(BatchStream batches) {
+    return new ValueRows(
+        () -> {
+          Batch batch = batches.next();
+          return batch == null
+              ? null
+              : IntStream.range(0, batch.size()).mapToObj(row -> Batches.row(batch, row)).toList();
+        },
+        batches::close);
+  }
+
+  ValueRows thenClosing(Runnable more) {
+    return new ValueRows(
+        lots,
+        () -> {
+          close();
+          more.run();
+        });
+  }
+
+  /** As a client gets them, or with no format as values. */
+  RowSource encoded(@Nullable RowFormat format) {
+    return RowSource.of(
+        () -> {
+          List<@Nullable Object[]> lot = lots.get();
+          return lot == null ? null : encode(lot, format);
+        },
+        this::close);
+  }
+
+  static Result.Chunk encode(List<@Nullable Object[]> lot, @Nullable RowFormat format) {
+    return format != null
+        ? format.encode(lot)
+        : new Result.Chunk(Values.encodeRows(lot.iterator(), Integer.MAX_VALUE), lot.size());
+  }
+
   /** Reads to the end, and closes it. */
   List<@Nullable Object[]> all() {
     List<@Nullable Object[]> rows = new ArrayList<>();
+    long bytes = 0;
     try {
       for (List<@Nullable Object[]> lot = lots.get(); lot != null; lot = lots.get()) {
         rows.addAll(lot);
+        bytes += lot.stream().mapToLong(row -> ValueSizes.of(Arrays.asList(row))).sum();
+        WorkMemory.expect(bytes);
       }
       return rows;
     } finally {

@@ -42,6 +42,7 @@ final class Writes {
 
   Result run(Confirmed confirmed, Invocation invocation, Place place) {
     if (!after.follow(confirmed.plan(), confirmed.entries())
+        && !confirmed.plan().callsRoutines()
         && !(confirmed.runner() instanceof Transaction && transaction.isAlone(place))) {
       return engines.dispatch(confirmed, confirmed.plan().statement(), invocation);
     }
@@ -73,6 +74,15 @@ final class Writes {
 
   /** Runs one write in the transaction, and queues what must follow it. */
   Result stage(Confirmed write, Invocation invocation, AfterWrites.Queue queue) {
+    if (write.plan().callsRoutines()) {
+      return CallingWrite.run(
+          session,
+          engines,
+          write,
+          invocation,
+          (piece, rows) ->
+              queue.watch(piece, rows, watched -> engines.dispatchPart(piece, watched)));
+    }
     Confirmed staged =
         new Confirmed(write.plan(), transaction.work(), write.point(), write.entries());
     return queue.watch(

@@ -1,7 +1,6 @@
 package turntable.proxy.plan;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -19,6 +18,7 @@ import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Pieces;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.plan.BoundStatement;
@@ -31,6 +31,7 @@ import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
 
@@ -43,6 +44,8 @@ public final class CachedPlan {
   private final boolean readsSystemView;
   private final boolean needsProxy;
   private final boolean hasEffects;
+  private final boolean callsRoutines;
+  private final boolean namesEntries;
   private final SessionValues sessionValues;
   private final List<Field> fields;
   private final ConstantErrors constantErrors;
@@ -58,6 +61,7 @@ public final class CachedPlan {
 
   private volatile @Nullable PreparedQuery local;
   private volatile @Nullable SteppedPlan stepped;
+  private volatile @Nullable PiecedPlan pieced;
 
   /** Takes what {@code form} was bound to, and the names that served. */
   public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
@@ -122,6 +126,9 @@ public final class CachedPlan {
     this.constantErrors = constantErrors;
     scope = names.scope();
     lookups = names.lookups();
+    callsRoutines = Pieces.areNeeded(written);
+    namesEntries =
+        lookups.stream().anyMatch(each -> each.found() != null || !Routine.isSlotName(each.name()));
     agreedWith = names.entries().stamp();
     fields =
         bound.results().stream()
@@ -137,6 +144,19 @@ public final class CachedPlan {
                     column.columnId(),
                     false))
             .toList();
+  }
+
+  /** For one of the pieces of another. */
+  CachedPlan(CachedPlan whole, int index, BoundStatement piece) {
+    statement = whole.statement.piece(index, piece);
+    scope = whole.scope;
+    lookups = whole.lookups;
+    agreedWith = whole.agreedWith;
+    constantErrors = whole.constantErrors;
+    readsSystemView = needsProxy = hasEffects = callsRoutines = false;
+    namesEntries = true;
+    sessionValues = new SessionValues(piece, List.of());
+    fields = List.of();
   }
 
   public static CachedPlan ofSteps(String text, WriteSteps bound, Names names) {
@@ -166,6 +186,19 @@ public final class CachedPlan {
     SteppedPlan plan = stepped;
     if (plan == null) {
       stepped = plan = bind.get();
+    }
+    return plan;
+  }
+
+  /** Whether it runs as its {@link #pieces}. */
+  public boolean callsRoutines() {
+    return callsRoutines;
+  }
+
+  public PiecedPlan pieces() {
+    PiecedPlan plan = pieced;
+    if (plan == null) {
+      pieced = plan = new PiecedPlan(this);
     }
     return plan;
   }
@@ -222,7 +255,7 @@ public final class CachedPlan {
         return false;
       }
     }
-    return target != null;
+    return target != null && !callsRoutines;
   }
 
   public boolean writes() {
@@ -245,17 +278,15 @@ public final class CachedPlan {
 
   /** Whether no change to the catalog could alter its answer. */
   public boolean selfContained() {
-    return lookups.isEmpty() && !needsProxy() && !writes();
+    return !namesEntries && !needsProxy() && !writes();
   }
 
   public boolean agreesWith(Entries entries) {
     if (entries.stamp().equals(agreedWith)) {
       return true;
     }
-    for (Names.Lookup lookup : lookups) {
-      if (!Objects.equals(scope.find(entries, lookup.schema(), lookup.name()), lookup.found())) {
-        return false;
-      }
+    if (!scope.findsAgain(lookups, entries)) {
+      return false;
     }
     agreedWith = entries.stamp();
     return true;

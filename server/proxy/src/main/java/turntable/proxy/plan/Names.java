@@ -84,9 +84,9 @@ public final class Names implements Namespace {
     if (item == null || item.entry().name().space() != Entry.Space.RELATION) {
       return null;
     }
-    Relation found = find(entries.schemaName(item), item.name());
+    Relation found = find(entries.schemaName(item), item.entry().name().name());
     // A definition may use a type of another session's temporary schema.
-    return item.kind() == Entry.Kind.TYPE
+    return item.kind() == Entry.Kind.TYPE || item.kind() == Entry.Kind.ROUTINE
         ? entries.asRelation(item)
         : found != null && found.id() == id ? found : null;
   }
@@ -153,6 +153,8 @@ public final class Names implements Namespace {
     for (SqlType type : types) {
       if (type.named() instanceof NamedType.Declared declared) {
         findType(declared.schema(), declared.name());
+      } else if (type.named() instanceof NamedType.Row row) {
+        find(row.entryId());
       }
     }
     return this;

@@ -12,6 +12,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.DefinitionSizes;
 import turntable.sql.type.SqlType;
@@ -54,6 +55,7 @@ public final class PlanCache {
   private final Cache<Key, Weighed> usedOnce;
 
   private final Templates templates;
+  private final Cache<RoutineCall, RoutineCode> routines;
   private final Interner<Program<Plan>> programs = Interner.newWeakInterner();
   private final Interner<List<Source>> sources = Interner.newWeakInterner();
   private final Interner<List<BoundStatement.ResultColumn>> results = Interner.newWeakInterner();
@@ -61,6 +63,13 @@ public final class PlanCache {
   public PlanCache(long maxBytes) {
     templates = new Templates(maxBytes / 8, TREE_BYTES_PER_CHARACTER);
     plans = cacheOf(maxBytes);
+    routines =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .softValues()
+            .maximumWeight(maxBytes / 2)
+            .weigher((RoutineCall call, RoutineCode _) -> bytesOfUnshared(call.routine().body()))
+            .build();
     usedOnce = cacheOf(maxBytes / 8);
   }
 
@@ -79,6 +88,10 @@ public final class PlanCache {
 
   public static boolean admits(String text) {
     return text.length() <= MAX_TEXT_LENGTH;
+  }
+
+  public RoutineCode codeOf(RoutineCall call) {
+    return routines.get(call, _ -> new RoutineCode(call.name(), call.routine()));
   }
 
   /** A plan that may be stale. */

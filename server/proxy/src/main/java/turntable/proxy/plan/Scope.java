@@ -2,6 +2,7 @@ package turntable.proxy.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -49,5 +50,14 @@ public record Scope(List<String> searchPath, @Nullable String tempSchema, long d
       return tempSchema == null ? null : entries.in(database).relation(tempSchema, name);
     }
     return schema.startsWith(TEMP_PREFIX) ? null : entries.in(database).relation(schema, name);
+  }
+
+  public boolean findsAgain(List<Names.Lookup> lookups, Entries entries) {
+    for (Names.Lookup lookup : lookups) {
+      if (!Objects.equals(find(entries, lookup.schema(), lookup.name()), lookup.found())) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -12,6 +12,7 @@ import turntable.sql.parse.Stencil;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.type.SqlType;
 
 /**
@@ -87,6 +88,12 @@ final class Templates {
     Template template = use == null ? null : templates.getIfPresent(use.key());
     if (use == null || template == null || !template.confirmed()) {
       return null;
+    }
+    for (Names.Lookup lookup : template.plan().lookups()) {
+      // A routine may since have taken the name of a built-in function.
+      if (Routine.isSlotName(lookup.name()) && names.find(lookup.schema(), lookup.name()) != null) {
+        return null;
+      }
     }
     return template.plan().on(statement.text(), on(use.tables(), template), names);
   }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.wire.Utf8;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.type.Environment;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
@@ -30,6 +31,10 @@ public record UnreadParameter(byte[] bytes, boolean binary) {
 
   public Object as(SqlType type, Environment environment) {
     TypeCodec codec = Types.codec(type);
+    if (binary && type.named() instanceof NamedType.Row) {
+      // Only its text is read by the type's own fields.
+      return codec.fromText(codec.toText(codec.fromBinary(bytes), environment), environment);
+    }
     return binary
         ? codec.fromBinary(bytes)
         : codec.fromText(Utf8.decode(bytes, 0, bytes.length), environment);

@@ -48,6 +48,7 @@ public final class Session implements AdvisoryLocks.Holder {
   private final TransactionState transaction;
   private final TemporarySchema temporary;
   private final StatementClock clock;
+  private final Nesting nesting = new Nesting();
 
   private final long startTime = now();
   private final InetSocketAddress peer;
@@ -152,6 +153,10 @@ public final class Session implements AdvisoryLocks.Holder {
 
   Introspection introspection() {
     return introspection;
+  }
+
+  public Nesting nesting() {
+    return nesting;
   }
 
   public DrawnValues drawn() {

@@ -50,18 +50,27 @@ public final class SessionRoles {
    * nor leave a setting behind for the session.
    */
   public <T> T asOwnerOf(Item object, Entries entries, Supplier<T> work) {
+    Settings.State before = settings.save();
+    try {
+      return asDefinerOf(object, entries, work);
+    } finally {
+      settings.restore(before);
+    }
+  }
+
+  /** As {@link #asOwnerOf}, but its settings last. */
+  public <T extends @Nullable Object> T asDefinerOf(
+      Item object, Entries entries, Supplier<T> work) {
     Item role = entries.byId(object.access().owner());
     if (role == null) {
       throw Rights.denied("the owner of " + object.noun() + " " + object.name() + " was dropped");
     }
     Item outer = owner;
-    Settings.State before = settings.save();
     owner = role;
     try {
       return work.get();
     } finally {
       owner = outer;
-      settings.restore(before);
     }
   }
 

@@ -14,21 +14,25 @@ import turntable.metadata.Entries;
 import turntable.net.EagerThreads;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
+import turntable.sql.bind.Assignments;
 import turntable.sql.bind.Binder;
 import turntable.sql.function.AdvisoryFunctions;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.Environment;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.RowShape;
 import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
 /** What functions and codecs see during one statement in the proxy. */
-public final class StatementContext implements Environment {
+public final class StatementContext implements Environment, RowShape.Finder {
   private final Session session;
   private final SessionView view;
   private final ZoneId zone;
@@ -92,6 +96,12 @@ public final class StatementContext implements Environment {
     if (type == AdvisoryFunctions.Locks.class) {
       return type.cast(session.transaction().advisory(session));
     }
+    if (type == RoutineCall.Runner.class) {
+      return type.cast(session.nesting());
+    }
+    if (type == RowShape.Finder.class) {
+      return type.cast(this);
+    }
     if (type == SessionSequences.class) {
       return type.cast(new StatementSequences(session, drawnLater));
     }
@@ -100,6 +110,16 @@ public final class StatementContext implements Environment {
             ? type.cast(view)
             : session.services().system().service(type, view);
     return service != null ? service : Environment.super.service(type);
+  }
+
+  @Override
+  public RowShape shapeOf(NamedType.Row type) {
+    return session.transaction().entries().shapeOf(type);
+  }
+
+  @Override
+  public @Nullable Object read(@Nullable String text, SqlType type) {
+    return Assignments.convert(text, SqlType.UNKNOWN, type, this);
   }
 
   /** An expression's value, converted as if assigned to a column. */

@@ -226,6 +226,13 @@ public final class Settings {
     }
   }
 
+  /** Gives one setting the value that it had, unless it has since been set for the session. */
+  public void undoLocal(String key, State before) {
+    if (Objects.equals(state.kept().find(key), before.kept().find(key))) {
+      put(key, before.current().isChanged(key) ? before.current().find(key) : null, true);
+    }
+  }
+
   public State save() {
     return state;
   }

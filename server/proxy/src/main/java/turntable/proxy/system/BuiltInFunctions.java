@@ -3,6 +3,7 @@ package turntable.proxy.system;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -24,11 +25,13 @@ final class BuiltInFunctions {
         : (named(name).size() > 1 ? "pg_catalog." : "") + Identifiers.quote(name);
   }
 
-  static long oidOf(QualifiedName name) {
-    List<BuiltIns.Row> found =
-        name.schema() == null || name.schema().equals("pg_catalog")
-            ? named(name.name())
-            : List.of();
+  /** {@code stored} has the ids of the stored routines that the name can mean. */
+  static long oidOf(QualifiedName name, Stream<Long> stored) {
+    List<Long> found =
+        Stream.concat(
+                exists(name) ? named(name.name()).stream().map(BuiltIns.Row::id) : Stream.empty(),
+                stored)
+            .toList();
     if (found.isEmpty()) {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION, "function \"" + name + "\" does not exist");
@@ -37,7 +40,11 @@ final class BuiltInFunctions {
       throw new SqlException(
           SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + name + "\"");
     }
-    return found.getFirst().id();
+    return found.getFirst();
+  }
+
+  static boolean exists(QualifiedName name) {
+    return "pg_catalog".equals(name.orIn("pg_catalog").schema()) && !named(name.name()).isEmpty();
   }
 
   static @Nullable String result(long oid) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.Types;
 
 /**
@@ -63,15 +64,27 @@ final class BuiltIns {
   private BuiltIns() {}
 
   static Contents<Row> contents(RelationInfo catalog) {
-    Contents<Row> contents = new Contents<>(Contents.PER_SCHEMA, _ -> rows(catalog.name()));
+    Contents<Row> contents =
+        new Contents<>(
+            Contents.PER_SCHEMA,
+            seek ->
+                catalog.id() == StoredRoutines.CATALOG
+                    ? functions(seek.directory())
+                    : rows(catalog.name()));
     for (TableColumn column : catalog.columns()) {
-      contents.with(column.name(), row -> value(row.find(column.name()), column));
+      contents.with(column.name(), row -> value(row, column));
     }
     return contents;
   }
 
-  private static @Nullable Object value(@Nullable String text, TableColumn column) {
-    if (column.name().endsWith("owner")) {
+  /** With the stored ones. */
+  static Stream<Row> functions(Directory directory) {
+    return Stream.concat(rows("pg_proc"), new StoredRoutines(directory).rows());
+  }
+
+  private static @Nullable Object value(Row row, TableColumn column) {
+    String text = row.find(column.name());
+    if (column.name().endsWith("owner") && row.id() < ObjectIds.FIRST_STORED) {
       return Directory.SYSTEM_ROLE;
     }
     return text == null ? null : Types.codec(column.type()).fromText(text, FixedZone.UTC);

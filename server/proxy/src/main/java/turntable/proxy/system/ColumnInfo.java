@@ -26,7 +26,7 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
   static Stream<ColumnInfo> attributes(RelationInfo relation) {
     return Stream.concat(
         Stream.of(SystemColumn.values())
-            .filter(_ -> relation.kind() != 'v' && relation.kind() != 'i')
+            .filter(_ -> "vic".indexOf(relation.kind()) < 0)
             .map(column -> new ColumnInfo(relation, column.column())),
         withDropped(relation));
   }

@@ -40,7 +40,9 @@ final class Dependencies {
   static void register(BiConsumer<String, Contents<?>> add) {
     add.accept(
         "pg_depend",
-        new Contents<>(Contents.PER_RELATION, Dependencies::rows)
+        new Contents<>(
+                Contents.PER_RELATION,
+                seek -> Stream.concat(rows(seek), ofRoutines(seek.directory())))
             .with("classid", Row::catalog)
             .key("objid", Seek.Key.ID, Row::id)
             .with("refclassid", Row::onCatalog)
@@ -101,8 +103,7 @@ final class Dependencies {
   private static Stream<Row> onTypes(RelationInfo user, Directory directory) {
     if (user.domain() instanceof NamedType.Domain domain) {
       return Stream.concat(
-          namedIn(domain.defaultExpression(), directory)
-              .map(named -> onColumn(ObjectIds.TYPE_CATALOG, user.id(), named, 0, 'n')),
+          onNamed(ObjectIds.TYPE_CATALOG, user.id(), domain.defaultExpression(), directory),
           domain.base().declared().stream()
               .limit(1)
               .map(base ->
@@ -188,15 +189,55 @@ final class Dependencies {
                         Stream.of('a', 'n')
                             .map(
                                 kind -> onColumn(CONSTRAINT_CATALOG, check.id(), table, id, kind))),
-                namedIn(check.check(), directory)
-                    .map(named -> onColumn(CONSTRAINT_CATALOG, check.id(), named, 0, 'n'))));
+                onNamed(CONSTRAINT_CATALOG, check.id(), check.check(), directory)));
   }
 
-  /** The relations that the constants of a default or a check name. */
-  private static Stream<RelationInfo> namedIn(@Nullable StoredTree stored, Directory directory) {
-    return (stored == null ? Stream.<Long>empty() : stored.named(TypeKind.REGCLASS))
-        .flatMap(oid -> Stream.ofNullable(directory.relation(oid)))
-        .filter(relation -> relation.item() != null);
+  /** For the relations and routines that a default or a check names. */
+  private static Stream<Row> onNamed(
+      long catalog, long id, @Nullable StoredTree stored, Directory directory) {
+    return stored == null
+        ? Stream.empty()
+        : Stream.concat(
+            stored
+                .named(TypeKind.REGCLASS)
+                .flatMap(oid -> Stream.ofNullable(directory.relation(oid)))
+                .filter(relation -> relation.item() != null)
+                .map(named -> onColumn(catalog, id, named, 0, 'n')),
+            stored
+                .routines()
+                .map(routine -> new Row(catalog, id, StoredRoutines.CATALOG, routine, 0, 'n')));
+  }
+
+  private static Stream<Row> ofRoutines(Directory directory) {
+    return new StoredRoutines(directory)
+        .all()
+        .flatMap(item ->
+            Stream.of(
+                Stream.of(
+                    new Row(
+                        StoredRoutines.CATALOG,
+                        item.id(),
+                        ObjectIds.NAMESPACE_CATALOG,
+                        item.parent(),
+                        0,
+                        'n')),
+                item.routine()
+                    .types()
+                    .distinct()
+                    .filter(type -> type >= ObjectIds.FIRST_STORED)
+                    .map(type ->
+                        new Row(
+                            StoredRoutines.CATALOG,
+                            item.id(),
+                            ObjectIds.TYPE_CATALOG,
+                            type,
+                            0,
+                            'n')),
+                item.routine()
+                    .defaults()
+                    .flatMap(
+                        value -> onNamed(StoredRoutines.CATALOG, item.id(), value, directory))))
+        .flatMap(rows -> rows);
   }
 
   private static Stream<Row> ofForeignKey(ConstraintInfo key, Directory directory) {
@@ -228,13 +269,12 @@ final class Dependencies {
                 column.relation(),
                 column.column().id(),
                 column.column().generated() ? 'i' : 'a')),
-        namedIn(requireNonNull(column.column().defaultExpression()), directory)
-            .map(named -> onColumn(DEFAULT_CATALOG, id, named, 0, 'n')));
+        onNamed(DEFAULT_CATALOG, id, column.column().defaultExpression(), directory));
   }
 
   private static Stream<Row> of(RelationInfo relation, Directory directory) {
     return switch (Objects.requireNonNullElse(relation.view(), relation.definition())) {
-      case Definition.Type _ -> Stream.empty();
+      case Definition.Type _, Definition.Composite _, Definition.Callable _ -> Stream.empty();
       case Definition.SystemView _ ->
           isOwn(relation.schema())
               ? Stream.of(member(ObjectIds.CLASS_CATALOG, relation.id()))
@@ -280,7 +320,12 @@ final class Dependencies {
       RelationInfo relation, Definition.Dependency named, Directory directory) {
     RelationInfo read = directory.relation(named.id());
     if (read == null) {
-      return Stream.empty();
+      return new StoredRoutines(directory)
+              .find(named.id())
+              .map(routine ->
+                  new Row(
+                      RULE_CATALOG, ruleOf(relation), StoredRoutines.CATALOG, routine.id(), 0, 'n'))
+              .stream();
     }
     Definition.Needs needs =
         Objects.requireNonNullElse(named.needs(), new Definition.Needs(List.of(), false));

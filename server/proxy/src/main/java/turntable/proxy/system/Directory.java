@@ -128,7 +128,10 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   /** The enums and domains, as relations of the kind t. */
   Stream<RelationInfo> types() {
-    return entries.ofKind(Entry.Kind.TYPE).filter(entries::isHere).map(item -> describe(item, 't'));
+    return entries
+        .ofKind(Entry.Kind.TYPE)
+        .filter(item -> entries.isHere(item) && !item.isComposite())
+        .map(item -> describe(item, 't'));
   }
 
   /** As {@link #holderOf}, but it may be an enum or a domain. */
@@ -165,7 +168,8 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
               case VIEW -> item.partition() == null ? 'v' : 'r';
               case SEQUENCE -> 'S';
               case INDEX -> 'i';
-              case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT, TYPE, DATABASE -> ' ';
+              case TYPE -> item.isComposite() ? 'c' : ' ';
+              case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT, ROUTINE, DATABASE -> ' ';
             };
     return item == null || kind == ' ' || item.isStandIn() || !entries.isHere(item)
         ? null

@@ -1,6 +1,7 @@
 package turntable.proxy.system;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,15 +25,16 @@ final class Grants {
           Privilege.REFERENCES,
           Privilege.TRIGGER,
           Privilege.USAGE,
-          Privilege.CREATE);
+          Privilege.CREATE,
+          Privilege.EXECUTE);
 
-  private static final String LETTERS = "arwdDxtUC";
+  private static final String LETTERS = "arwdDxtUCX";
 
   private Grants() {}
 
   /** The owner's rights, then those granted. {@code kind} is a relkind, or n for a schema. */
   static Stream<Grant> all(Access access, char kind) {
-    String owned = kind == 'n' ? "UC" : kind == 'S' ? "rwU" : "arwdDxt";
+    String owned = kind == 'f' ? "X" : kind == 'n' ? "UC" : kind == 'S' ? "rwU" : "arwdDxt";
     return Stream.concat(
             owned
                 .chars()
@@ -52,12 +54,17 @@ final class Grants {
     return switch (kind) {
       case "r", "n" -> items(Access.ownedBy(owner), kind.charAt(0), directory);
       case "s" -> items(Access.ownedBy(owner), 'S', directory);
+      case "f" ->
+          items(
+              new Access(owner, List.of(new Grant(Access.PUBLIC, Privilege.EXECUTE))),
+              'f',
+              directory);
       // No other kind of object has an access list here.
       default -> List.of();
     };
   }
 
-  private static List<String> items(Access access, char kind, Directory directory) {
+  static List<String> items(Access access, char kind, Directory directory) {
     Map<Long, List<Privilege>> byGrantee =
         all(access, kind)
             .collect(
@@ -79,6 +86,9 @@ final class Grants {
               .append(quoted(directory.roleName(Directory.ownerId(access))))
               .toString());
     });
+    if (kind == 'f') {
+      items.sort(Comparator.comparing(item -> !item.startsWith("=")));
+    }
     return items;
   }
 

@@ -69,6 +69,21 @@ record PrivilegeInquiry(Directory directory, Arguments arguments, int objectArgu
         : Boolean.valueOf(onItem(directory.tableOf(relation).item(), wanted, Privilege.SELECT));
   }
 
+  @Nullable Boolean onFunction() {
+    StoredRoutines stored = new StoredRoutines(directory);
+    Item routine =
+        object() instanceof String name
+            ? stored.withSignature(name)
+            : stored.find((Long) object()).orElse(null);
+    BuiltIns.Row builtIn = object() instanceof Long oid ? BuiltIns.find("pg_proc", oid) : null;
+    if (builtIn != null && builtIn.text("public").equals("f")) {
+      return rights().administrator();
+    }
+    return (routine == null && builtIn == null)
+        ? null
+        : Boolean.valueOf(onItem(routine, wanted("EXECUTE"), Privilege.EXECUTE));
+  }
+
   @Nullable Boolean onSchema() {
     SchemaInfo schema =
         object() instanceof String name

@@ -42,7 +42,10 @@ record RegisteredNames(Directory directory) implements ObjectNames {
           TypeInfo.find(oid, directory) instanceof TypeInfo type
               ? type.shortestName(directory)
               : BuiltIns.find("pg_type", oid) instanceof BuiltIns.Row row ? row.text("name") : null;
-      case REGPROC -> BuiltInFunctions.nameOf(oid);
+      case REGPROC -> {
+        StoredRoutines stored = new StoredRoutines(directory);
+        yield stored.find(oid).map(stored::shortestName).orElse(BuiltInFunctions.nameOf(oid));
+      }
       default -> null;
     };
   }
@@ -54,7 +57,11 @@ record RegisteredNames(Directory directory) implements ObjectNames {
       case REGTYPE ->
           typeId(Parser.parseTypeName(name, directory.session().namespace().database()));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
-      default -> BuiltInFunctions.oidOf(Parser.parseRelationName(name));
+      default -> {
+        QualifiedName function = Parser.parseRelationName(name);
+        yield BuiltInFunctions.oidOf(
+            function, new StoredRoutines(directory).named(function).map(Item::id));
+      }
     };
   }
 

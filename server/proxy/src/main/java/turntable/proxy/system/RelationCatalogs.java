@@ -46,7 +46,9 @@ final class RelationCatalogs {
     add.accept("pg_constraint", ForeignKeyCatalogs.withColumns(constraints()));
     add.accept(
         "pg_description",
-        new Contents<>(PER_RELATION, RelationCatalogs::comments)
+        new Contents<>(
+                PER_RELATION,
+                seek -> Stream.concat(comments(seek), routineComments(seek.directory())))
             .key("objoid", Seek.Key.ID, Comment::objectId)
             .with("classoid", Comment::catalogId)
             .with("objsubid", Comment::columnId)
@@ -285,6 +287,14 @@ final class RelationCatalogs {
     return seek.relations().flatMap(table -> ConstraintInfo.of(table, seek.directory()));
   }
 
+  private static Stream<Comment> routineComments(Directory directory) {
+    return new StoredRoutines(directory)
+        .all()
+        .flatMap(item ->
+            item.rel().comments().values().stream()
+                .map(text -> new Comment(item.id(), StoredRoutines.CATALOG, 0, text)));
+  }
+
   private static Stream<Comment> comments(Seek seek) {
     return Stream.concat(
         seek.schemasById()
@@ -296,8 +306,10 @@ final class RelationCatalogs {
                 r.comments().entrySet().stream()
                     .map(comment ->
                         new Comment(
-                            r.id(),
-                            r.kind() == 't' ? ObjectIds.TYPE_CATALOG : ObjectIds.CLASS_CATALOG,
+                            r.isType() && comment.getKey() == 0 ? r.typeId() : r.id(),
+                            r.isType() && comment.getKey() == 0
+                                ? ObjectIds.TYPE_CATALOG
+                                : ObjectIds.CLASS_CATALOG,
                             comment.getKey(),
                             comment.getValue()))));
   }

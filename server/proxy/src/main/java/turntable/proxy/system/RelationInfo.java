@@ -16,6 +16,7 @@ import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.Expression.ColumnId;
@@ -27,8 +28,8 @@ import turntable.sql.type.SqlType;
 /**
  * A row of pg_class.
  *
- * @param kind PostgreSQL's relkind: r, v, m, S or i; or t for an enum or a domain, which is not in
- *     pg_class
+ * @param kind PostgreSQL's relkind: r, v, m, S, c or i; or t for an enum or a domain, which is not
+ *     in pg_class
  * @param made its definition, unless that is the one in {@code defining}
  * @param defining decoded only when asked, since a list of all relations would keep each so
  * @param item null for a system relation
@@ -63,6 +64,14 @@ record RelationInfo(
 
   private StoredObject.@Nullable Rel stored() {
     return item != null && item.object() instanceof StoredObject.Rel rel ? rel : null;
+  }
+
+  boolean isType() {
+    return kind == 't' || kind == 'c';
+  }
+
+  long typeId() {
+    return kind == 't' ? id : ObjectIds.rowType(id);
   }
 
   boolean isStoredTable() {
@@ -143,7 +152,8 @@ record RelationInfo(
       case Definition.View view -> view.columns();
       case Definition.SystemView view -> view.columns();
       case Definition.Sequence _ -> SEQUENCE_COLUMNS;
-      case Definition.Type _ -> List.of();
+      case Definition.Composite type -> type.columns();
+      case Definition.Type _, Definition.Callable _ -> List.of();
     };
   }
 

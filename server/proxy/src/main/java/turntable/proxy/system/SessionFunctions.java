@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
+import turntable.metadata.Item;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.SqlException;
@@ -27,6 +28,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
   public @Nullable Object call(SessionFunction function, Arguments a) {
     SessionInfo session = directory.session();
     RegisteredNames names = new RegisteredNames(directory);
+    StoredRoutines stored = new StoredRoutines(directory);
     return switch (function) {
       case VERSION ->
           "PostgreSQL "
@@ -80,10 +82,28 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
               ? ViewText.of(view, a.count() > 1 && !Boolean.FALSE.equals(a.get(1)), directory)
               : null;
       case RULE_DEFINITION -> ruleDefinition(a.int8(0), a.count() > 1 && a.bool(1));
-      case FUNCTION_RESULT -> BuiltInFunctions.result(a.int8(0));
-      case FUNCTION_ARGUMENTS -> BuiltInFunctions.arguments(a.int8(0), true);
-      case FUNCTION_IDENTITY -> BuiltInFunctions.arguments(a.int8(0), false);
-      case FUNCTION_DEFINITION -> BuiltInFunctions.definition(a.int8(0));
+      case FUNCTION_RESULT ->
+          stored
+              .find(a.int8(0))
+              .map(item -> stored.text(item).result())
+              .orElse(BuiltInFunctions.result(a.int8(0)));
+      case FUNCTION_ARGUMENTS, FUNCTION_IDENTITY -> {
+        boolean defaults = function == SessionFunction.FUNCTION_ARGUMENTS;
+        yield stored
+            .find(a.int8(0))
+            .map(item -> stored.text(item).arguments(defaults))
+            .orElse(BuiltInFunctions.arguments(a.int8(0), defaults));
+      }
+      case FUNCTION_IS_VISIBLE ->
+          BuiltIns.find("pg_proc", a.int8(0)) != null
+              ? Boolean.TRUE
+              : stored.find(a.int8(0)).map(stored::isVisible).orElse(null);
+      case FUNCTION_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onFunction();
+      case FUNCTION_DEFINITION ->
+          stored
+              .find(a.int8(0))
+              .map(item -> stored.text(item).definition(stored.qualifiedName(item)))
+              .orElse(BuiltInFunctions.definition(a.int8(0)));
       case SERIAL_SEQUENCE ->
           serialSequence(RegisteredNames.column(names.relation(a.text(0)), a.text(1)));
       case OBJECT_DESCRIPTION -> description(a);
@@ -218,8 +238,14 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     if (directory.schema(a.int8(0)) instanceof SchemaInfo schema) {
       return a.textOr(1, "pg_namespace").equals("pg_namespace") ? schema.comment() : null;
     }
-    if (directory.definerOf(a.int8(0)) instanceof RelationInfo type && type.kind() == 't') {
-      return type.id() == a.int8(0) && a.textOr(1, "pg_type").equals("pg_type")
+    Optional<Item> routine = new StoredRoutines(directory).find(a.int8(0));
+    if (routine.isPresent()) {
+      return a.textOr(1, "pg_proc").equals("pg_proc")
+          ? routine.get().rel().comments().get(0)
+          : null;
+    }
+    if (directory.definerOf(a.int8(0)) instanceof RelationInfo type && type.isType()) {
+      return type.typeId() == a.int8(0) && a.textOr(1, "pg_type").equals("pg_type")
           ? type.comments().get(0)
           : null;
     }

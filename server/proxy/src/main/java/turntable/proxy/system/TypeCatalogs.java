@@ -170,7 +170,7 @@ final class TypeCatalogs {
   }
 
   private static long function(String name) {
-    return BuiltInFunctions.oidOf(new QualifiedName(null, name, 0));
+    return BuiltInFunctions.oidOf(new QualifiedName(null, name, 0), Stream.empty());
   }
 
   static boolean isByValue(SqlType type) {

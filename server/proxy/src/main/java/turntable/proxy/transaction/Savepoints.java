@@ -97,6 +97,13 @@ public final class Savepoints {
     transaction.work().releaseAfter(savepoints.getLast().work());
   }
 
+  /** Goes back to the last one and releases it, whether or not a block is open. */
+  public void abandon(String name) {
+    savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
+    undoToLast();
+    release(name);
+  }
+
   void undoToLast() {
     SortedMap<Integer, DeferredChecks> undone = timingBefore.tailMap(savepoints.size());
     DeferredChecks timing =

@@ -195,9 +195,9 @@ public final class Replies {
     begin(type);
     field('S', severity);
     field('V', severity);
-    field('C', error.state().code());
+    field('C', error.code());
     field('M', error.getMessage());
-    error.fields().forEach(this::field);
+    error.without('C').fields().forEach(this::field);
     out().writeByte(0);
     setLength();
   }

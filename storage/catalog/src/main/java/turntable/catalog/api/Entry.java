@@ -1,5 +1,7 @@
 package turntable.catalog.api;
 
+import turntable.net.codec.Since;
+
 /**
  * A named thing in the catalog. An entry of the kind TABLE also has a route, versions and contents,
  * all under its id.
@@ -21,7 +23,10 @@ public record Entry(Name name, long id, Kind kind, long definedAt, byte[] defini
     /** An enum or a domain. */
     TYPE,
     /** One besides the cluster's first, which has no entry. It is the parent of its schemas. */
-    DATABASE
+    DATABASE,
+    /** A function or a procedure. */
+    @Since(4)
+    ROUTINE
   }
 
   /**

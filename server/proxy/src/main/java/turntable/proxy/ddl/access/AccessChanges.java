@@ -24,6 +24,7 @@ public final class AccessChanges {
       case AccessChange.DropRole _ -> "DROP ROLE";
       case AccessChange.GrantRole grant -> grant.revoke() ? "REVOKE ROLE" : "GRANT ROLE";
       case AccessChange.Grant grant -> grant.revoke() ? "REVOKE" : "GRANT";
+      case AccessChange.GrantOnRoutines on -> on.grant().revoke() ? "REVOKE" : "GRANT";
     };
   }
 
@@ -32,6 +33,7 @@ public final class AccessChanges {
     return switch (change) {
       case AccessChange.Grant grant -> grant.revoke();
       case AccessChange.GrantRole grant -> grant.revoke();
+      case AccessChange.GrantOnRoutines on -> on.grant().revoke();
       case AccessChange.DropRole _ -> true;
       case AccessChange.AlterRole alter ->
           alter.options().stream().allMatch(AccessChanges::isShort);
@@ -54,6 +56,7 @@ public final class AccessChanges {
       case AccessChange.DropRole drop -> roles.drop(drop);
       case AccessChange.GrantRole grant -> roles.grant(grant);
       case AccessChange.Grant grant -> new Grants(editor).apply(grant);
+      case AccessChange.GrantOnRoutines grant -> new Grants(editor).apply(grant);
     }
   }
 }

@@ -16,6 +16,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.routine.RoutineTargets;
 import turntable.proxy.dispatch.commit.RoomExemption;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
@@ -39,13 +40,14 @@ public final class Grants {
   private static final Set<Privilege> ON_SCHEMAS = EnumSet.of(Privilege.USAGE, Privilege.CREATE);
   private static final Set<Privilege> ON_DATABASES =
       EnumSet.range(Privilege.CREATE, Privilege.TEMPORARY);
+  private static final Set<Privilege> ON_ROUTINES = EnumSet.of(Privilege.EXECUTE);
   private static final Set<Privilege> ON_RELATIONS =
       EnumSet.range(Privilege.SELECT, Privilege.USAGE);
   private static final Set<Privilege> ON_COLUMNS =
       EnumSet.of(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.REFERENCES);
 
   /** PostgreSQL's privileges on kinds of object that do not exist here. */
-  private static final Set<String> ON_OTHERS = Set.of("execute", "set");
+  private static final Set<String> ON_OTHERS = Set.of("set");
 
   private static final Map<String, Privilege> BY_WORD =
       Stream.of(Privilege.values())
@@ -74,8 +76,21 @@ public final class Grants {
   }
 
   void apply(AccessChange.Grant grant) {
-    List<Long> objects =
-        grant.objects().stream().flatMap(name -> objects(grant, name)).map(Item::id).toList();
+    apply(grant, grant.objects().stream().flatMap(name -> objects(grant, name)));
+  }
+
+  void apply(AccessChange.GrantOnRoutines on) {
+    apply(
+        on.grant(),
+        Stream.concat(
+            on.routines().stream().map(new RoutineTargets(editor)::get),
+            on.grant().objects().stream()
+                .flatMap(name -> objects(on.grant(), name))
+                .filter(item -> RoutineTargets.isOf(on.kind(), item))));
+  }
+
+  private void apply(AccessChange.Grant grant, Stream<Item> items) {
+    List<Long> objects = items.map(Item::id).toList();
     List<Long> grantees =
         grant.grantees().stream()
             .map(name -> name.equals("public") ? Access.PUBLIC : editor.role(name).id())
@@ -171,6 +186,7 @@ public final class Grants {
       case SEQUENCE -> Stream.of(Editor.ofKind(editor.relation(name), Entry.Kind.SEQUENCE));
       case SCHEMA -> Stream.of(editor.schema(name.name()));
       case DATABASE -> Stream.ofNullable(database(grant, name.name()));
+      case ROUTINES -> allIn(name);
       case ALL_TABLES_IN_SCHEMA ->
           allIn(name)
               .filter(item -> item.kind() == Entry.Kind.TABLE || item.kind() == Entry.Kind.VIEW);
@@ -182,7 +198,7 @@ public final class Grants {
   private boolean isOfSystem(AccessChange.Scope scope, QualifiedName name) {
     return switch (scope) {
       case TABLE, SEQUENCE -> editor.systemRelation(name) != null;
-      case SCHEMA, ALL_TABLES_IN_SCHEMA, ALL_SEQUENCES_IN_SCHEMA ->
+      case SCHEMA, ALL_TABLES_IN_SCHEMA, ROUTINES, ALL_SEQUENCES_IN_SCHEMA ->
           SystemCatalog.SCHEMAS.contains(name.name());
       case DATABASE -> false;
     };
@@ -223,6 +239,7 @@ public final class Grants {
     return switch (item.kind()) {
       case DATABASE, SETTING -> ON_DATABASES;
       case SCHEMA -> ON_SCHEMAS;
+      case ROUTINE -> ON_ROUTINES;
       case SEQUENCE -> ON_SEQUENCES;
       default -> ON_TABLES;
     };
@@ -251,6 +268,7 @@ public final class Grants {
       case TABLE, ALL_TABLES_IN_SCHEMA -> named(grant, ON_RELATIONS, "relation");
       case SEQUENCE, ALL_SEQUENCES_IN_SCHEMA -> named(grant, ON_SEQUENCES, "sequence");
       case SCHEMA -> named(grant, ON_SCHEMAS, "schema");
+      case ROUTINES -> named(grant, ON_ROUTINES, "function");
       case DATABASE -> named(grant, ON_DATABASES, "database");
     };
   }

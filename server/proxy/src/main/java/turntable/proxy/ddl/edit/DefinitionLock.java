@@ -128,7 +128,7 @@ public record DefinitionLock(long key, LockMode mode, long id, Entry.@Nullable N
             whole(old, LockMode.ACCESS_EXCLUSIVE);
           }
           rewritten |=
-              !rel.access().equals(old.access()) || (redefined && old.kind() == Entry.Kind.VIEW);
+              !rel.access().equals(old.access()) || (redefined && old.kind() != Entry.Kind.TYPE);
         }
         case StoredObject.Role role -> toReplace(old, role);
         case StoredObject.Index _ -> {
@@ -169,6 +169,7 @@ public record DefinitionLock(long key, LockMode mode, long id, Entry.@Nullable N
         case Definition.Type type ->
             ((NamedType.Declared) Objects.requireNonNull(type.type().named())).at("", "");
         case Definition.View view -> view.query();
+        case Definition.Callable routine -> routine;
         default -> null;
       };
     }

@@ -337,7 +337,8 @@ public final class Editor {
           case Definition.Table _ -> Entry.Kind.TABLE;
           case Definition.View _, Definition.SystemView _ -> Entry.Kind.VIEW;
           case Definition.Sequence _ -> Entry.Kind.SEQUENCE;
-          case Definition.Type _ -> Entry.Kind.TYPE;
+          case Definition.Type _, Definition.Composite _ -> Entry.Kind.TYPE;
+          case Definition.Callable _ -> Entry.Kind.ROUTINE;
         };
     return create(
         relationName(schemaId, name),
@@ -439,6 +440,9 @@ public final class Editor {
     Claims.withdraw(item, entries()).forEach(workspace::stage);
     Claims.settle(item, entries()).forEach(workspace::stage);
     workspace.stage(new EntryChange.Drop(item.id(), item.entry().definedAt()));
+    if (item.kind() == Entry.Kind.ROUTINE) {
+      new RoutineSlots(this).closeGap(item);
+    }
   }
 
   /** Makes the commit fail if another session changes the entry first. */

@@ -23,10 +23,13 @@ public final class UsedTypes {
 
   /** Returns the type, if a column can have it. */
   public static SqlType storable(String column, SqlType type) {
+    if (type.element().equals(SqlType.REFCURSOR)) {
+      throw SqlException.unsupported("a column of type refcursor");
+    }
     return switch (type.kind()) {
       case VOID, RECORD, UNKNOWN ->
           throw type.named() instanceof NamedType.Row
-              ? SqlException.unsupported("a column of a relation's row type")
+              ? SqlException.unsupported("a column of a composite or row type")
               : new SqlException(
                   SqlState.INVALID_TABLE_DEFINITION,
                   "column \"" + column + "\" has pseudo-type " + Types.displayName(type));

@@ -69,6 +69,9 @@ public interface Workspace {
   /** Takes effect at once, or at the commit for a table that is new in this transaction. */
   void flip(Item table, Engine to, boolean force);
 
+  /** Throws what PostgreSQL finds wrong with a new routine's body. */
+  void checkBody(Item routine);
+
   /** Binds under the statement's parameter types. */
   BoundStatement bind(Query query);
 

@@ -26,7 +26,6 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
-import turntable.sql.type.TypeKind;
 
 /**
  * All that a drop removes, by PostgreSQL's rules. It is worked out before anything changes. A part
@@ -180,7 +179,11 @@ final class DropSet {
       case SCHEMA ->
           need(
               entries.dependents(item.id()).filter(each -> each.kind() != Entry.Kind.INDEX), whole);
-      case TYPE -> visitType(whole);
+      case TYPE -> {
+        visitType(whole);
+        visitNamers(whole);
+      }
+      case ROUTINE -> visitNamers(whole);
       case INDEX -> visitIndex(whole);
       case TABLE, VIEW, SEQUENCE -> visitRelation(whole);
       case CONSTRAINT, DATABASE, ROLE, SETTING, RECORD -> {}
@@ -202,13 +205,11 @@ final class DropSet {
   private void visitNamers(Part.Whole whole) {
     visitViews(whole.item(), _ -> true, whole);
     for (Item user : entries.naming(whole.item()).toList()) {
-      if (user.kind() == Entry.Kind.TYPE) {
+      if (user.kind() == Entry.Kind.TYPE || user.kind() == Entry.Kind.ROUTINE) {
         needs(new Part.Whole(user), whole);
       } else {
         visitExpressions(
-            user,
-            tree -> tree.named(TypeKind.REGCLASS).anyMatch(oid -> oid == whole.item().oid()),
-            whole);
+            user, tree -> tree.namedEntries().anyMatch(oid -> oid == whole.item().oid()), whole);
       }
     }
   }
@@ -241,6 +242,9 @@ final class DropSet {
   private void visitType(Part.Whole whole) {
     TypeUsers types = new TypeUsers(editor);
     for (Item user : types.of(whole.item())) {
+      if (user.isComposite() && !has(user) && !has(editor.get(user.parent()))) {
+        throw SqlException.unsupported("dropping the type of a field of a composite type");
+      }
       if (user.partition() == null && (user.kind() != Entry.Kind.TABLE || user.isMaterialized())) {
         needs(new Part.Whole(user), whole);
         continue;

@@ -61,6 +61,10 @@ public final class Drops {
     remove(set, editor);
   }
 
+  public static void dropAll(List<Item> named, boolean cascade, Editor editor) {
+    drop(named.stream().<Part>map(Part.Whole::new).toList(), cascade, editor);
+  }
+
   /** For ALTER TABLE. */
   static void drop(List<Part> parts, boolean cascade, Editor editor) {
     DropSet set = new DropSet(parts, editor);
@@ -131,6 +135,7 @@ public final class Drops {
             Entry.Kind.VIEW,
             Entry.Kind.TABLE,
             Entry.Kind.SEQUENCE,
+            Entry.Kind.ROUTINE,
             Entry.Kind.TYPE,
             Entry.Kind.SCHEMA)
         .flatMap(kind -> set.entries(kind).stream())

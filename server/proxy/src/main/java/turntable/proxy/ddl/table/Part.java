@@ -5,6 +5,7 @@ import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.show.RoutineText;
 
 /** Something that can be dropped. Its entry is as it was before the drop. */
 sealed interface Part {
@@ -23,7 +24,14 @@ sealed interface Part {
 
   /** As messages name it. */
   default String describe(Editor editor) {
-    String entry = item().noun() + " " + item().name();
+    String entry =
+        item().noun()
+            + " "
+            + item().name()
+            + (item().kind() == Entry.Kind.ROUTINE
+                ? RoutineText.typeList(
+                    item().routine().signature(), ",", editor.workspace().names())
+                : "");
     return switch (this) {
       case Column(var _, var column) -> "column " + column.name() + " of " + entry;
       case Default(var _, var column) ->

@@ -20,6 +20,7 @@ public record TypeChange(NamedType.Declared older, NamedType.Declared newer) {
           case Definition.Table table -> of(table);
           case Definition.View view -> view.withColumns(of(view.columns()));
           case Definition.Type(SqlType type) -> new Definition.Type(type.with(newer));
+          case Definition.Composite type -> new Definition.Composite(of(type.columns()));
           case Definition other -> other;
         });
   }

@@ -2,6 +2,7 @@ package turntable.proxy.ddl.type;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -9,17 +10,21 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.edit.UsedTypes;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
-/** What enums and domains have in common: their names and their entries. */
+/** What enums, composite types and domains have in common: their names and their entries. */
 public final class UserTypes {
   private final Editor editor;
 
@@ -44,6 +49,30 @@ public final class UserTypes {
             Access.ownedBy(editor.rights().roleId()),
             Map.of(),
             List.of()));
+  }
+
+  public void create(SchemaChange.CreateComposite create) {
+    Item schema = editor.schemaFor(create.name(), false);
+    requireFree(schema, create.name().name());
+    List<Definition.TableColumn> fields = new ArrayList<>();
+    for (FromItem.TypedColumn field : create.fields()) {
+      if (fields.stream().anyMatch(other -> other.name().equals(field.name()))) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + field.name() + "\" specified more than once");
+      }
+      SqlType type =
+          UsedTypes.storable(
+              field.name(), Binder.resolveType(field.type(), editor.workspace().names()));
+      fields.add(
+          new Definition.TableColumn(
+              fields.size() + 1, field.name(), type, false, null, Definition.Identity.NONE, null));
+    }
+    editor.createRelation(
+        schema.id(),
+        create.name().name(),
+        new Definition.Composite(fields),
+        editor.rights().roleId(),
+        List.of());
   }
 
   private void requireFree(Item schema, String name) {
@@ -90,6 +119,10 @@ public final class UserTypes {
 
   public void place(Item type, Item schema, String name) {
     requireFree(schema, name);
+    if (type.isComposite()) {
+      editor.replace(type, Editor.relationName(schema.id(), name), type.rel());
+      return;
+    }
     new TypeUsers(editor).redefine(type, declared(type).at(schema.name(), name));
   }
 
@@ -99,7 +132,7 @@ public final class UserTypes {
         editor
             .entries()
             .dependents(old.id())
-            .filter(item -> item.kind() == Entry.Kind.TYPE)
+            .filter(item -> item.kind() == Entry.Kind.TYPE && !item.isComposite())
             .toList()) {
       Item current = editor.get(type.id());
       new TypeUsers(editor).redefine(current, declared(current).at(name, type.name()));
@@ -111,6 +144,9 @@ public final class UserTypes {
   }
 
   public void alter(Item type, SchemaChange.Alteration alteration) {
+    if (type.isComposite()) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, type.name() + " is not an enum");
+    }
     NamedType.Declared newer =
         switch (declared(type)) {
           case NamedType.Enumeration labels -> new Enums(editor).alter(labels, alteration);

@@ -61,6 +61,22 @@ public record Invocation(
     return with(forcedTo, cancellation, other, watched, asValues);
   }
 
+  public Invocation with(List<@Nullable Object> others) {
+    return new Invocation(
+        others,
+        binary,
+        zone,
+        transactionTime,
+        statementTime,
+        forced,
+        cancellation,
+        supplied,
+        draws,
+        guard,
+        watched,
+        asValues);
+  }
+
   public Invocation watching(WatchedKeys keys) {
     return with(forced, cancellation, guard, keys, asValues);
   }

@@ -36,9 +36,30 @@ public record Scope(
     this(point, snapshot, pinned, work, null);
   }
 
-  /** For reading a statement's tables later on, as they are now. */
+  /** For reading a statement's tables, or any others, later on as they are now. */
   public Scope fixedFor(Statement statement) {
-    return new Scope(point, snapshot, pinned, work, tables(statement, null, null));
+    List<Call.Table> tables = tables(statement, null, null);
+    for (StagedTable staged : work == null ? List.<StagedTable>of() : work.written()) {
+      if (tables.stream().noneMatch(table -> table.id() == staged.id())) {
+        Call.Table table = committed(staged.target().head());
+        tables.add(atSnapshot(staged.over(table, null), table, null));
+      }
+    }
+    return new Scope(point, snapshot, pinned, work, tables);
+  }
+
+  /** The same rows, by the routes of a later read point. */
+  public Scope routedBy(ReadPoint later) {
+    return new Scope(later, snapshot, pinned, work, fixed);
+  }
+
+  private Call.Table committed(TableHead head) {
+    TableHead seen = snapshot.tables().get(head.id());
+    long version =
+        head.definedAt() == 0
+            ? Call.Table.UNCOMMITTED
+            : seen != null ? seen.version() : Call.Table.AT_POSITION;
+    return new Call.Table(head.id(), version, snapshot.position(), 0, List.of());
   }
 
   public static boolean sameDefinitions(Statement statement, ReadPoint one, ReadPoint other) {
@@ -75,16 +96,15 @@ public record Scope(
     List<Call.Table> tables = new ArrayList<>(statement.tableIds().length);
     for (long id : statement.tableIds()) {
       if (fixed != null) {
-        fixed.stream().filter(table -> table.id() == id).forEach(tables::add);
+        tables.add(
+            fixed.stream()
+                .filter(table -> table.id() == id)
+                .findFirst()
+                .orElseGet(() -> committed(head(id))));
         continue;
       }
       TableHead head = head(id);
-      TableHead seen = snapshot.tables().get(id);
-      long version =
-          head.definedAt() == 0
-              ? Call.Table.UNCOMMITTED
-              : seen != null ? seen.version() : Call.Table.AT_POSITION;
-      Call.Table table = new Call.Table(id, version, snapshot.position(), 0, List.of());
+      Call.Table table = committed(head);
       StagedTable staged = work == null ? null : work.table(id);
       if (staged != null) {
         staged.update(head, point.position());

@@ -1,6 +1,10 @@
 package turntable.proxy.dispatch.fleet;
 
 import java.util.Iterator;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Values;
@@ -28,6 +32,15 @@ public final class Supplies {
 
   private EngineProtocol.Supply read(int bytes) {
     return new EngineProtocol.Supply(Values.encodeRows(rows, bytes), rows.hasNext());
+  }
+
+  /** All the rows, for a statement that the proxy runs. */
+  public Iterator<@Nullable Object[]> asValues() {
+    return Stream.concat(
+            Values.decodeRows(first.rows()).stream(),
+            StreamSupport.stream(
+                Spliterators.spliteratorUnknownSize(rows, Spliterator.ORDERED), false))
+        .iterator();
   }
 
   public synchronized EngineProtocol.Supply first() {

@@ -34,6 +34,7 @@ public final class Statement {
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
+  private StatementText.@Nullable Piece piece;
   private volatile @Nullable PlanHash planHash;
   private volatile byte @Nullable [] slots;
 
@@ -86,6 +87,14 @@ public final class Statement {
         "INSERT INTO " + table.name() + " " + query,
         searchPath,
         bound);
+  }
+
+  /** One of its {@code Pieces}. */
+  public Statement piece(int index, BoundStatement part) {
+    Statement statement = new Statement(form, text, searchPath, part);
+    statement.piece = new StatementText.Piece(bound.parameters().size(), index);
+    statement.partitions = partitions;
+    return statement;
   }
 
   public String text() {
@@ -190,6 +199,7 @@ public final class Statement {
   }
 
   StatementText postgresText() {
-    return new StatementText.Postgres(form, searchPath, bound.dependencies(), bound.parameters());
+    return new StatementText.Postgres(
+        form, searchPath, bound.dependencies(), bound.parameters(), piece);
   }
 }

@@ -1,0 +1,93 @@
+package turntable.sql.plan;
+
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.function.TableFunction;
+import turntable.sql.schema.Routine;
+import turntable.sql.type.Environment;
+import turntable.sql.type.RowShape;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
+/**
+ * The body of a call of a stored routine. That of one which returns a set gives a list of its
+ * values.
+ *
+ * @param types those of all its parameters, in this call
+ * @param result the type of one value or row
+ * @param fields those of its result, if that is a record of no named type and they are known
+ */
+public record RoutineCall(
+    long id,
+    String name,
+    Routine routine,
+    List<SqlType> types,
+    SqlType result,
+    @Nullable RowShape fields)
+    implements ScalarFunction.ProxyBody {
+  /** Runs routines. Only a proxy has this service. */
+  public interface Runner {
+    /** {@code arguments} are the values of its inputs. */
+    @Nullable Object call(RoutineCall call, @Nullable Object[] arguments, Environment caller);
+  }
+
+  public List<SqlType> inputTypes() {
+    return IntStream.range(0, types.size())
+        .filter(i -> routine.parameters().get(i).mode().isInput())
+        .mapToObj(types::get)
+        .toList();
+  }
+
+  public ScalarFunction function() {
+    return new ScalarFunction(
+        name + "#" + id,
+        inputTypes(),
+        routine.returnsSet() ? SqlType.of(TypeKind.RECORD).asArray() : result,
+        routine.isVolatile()
+            ? ScalarFunction.Volatility.VOLATILE
+            : ScalarFunction.Volatility.SESSION,
+        routine.traits().strict(),
+        ScalarFunction.Intrinsic.NONE,
+        this);
+  }
+
+  /**
+   * Turns the value of {@link #function} into rows, with a column for each of the fields if any.
+   */
+  public TableFunction rows(String column) {
+    return new TableFunction(
+        name + "#" + id,
+        List.of(function().result()),
+        fields == null ? List.of(column) : fields.names(),
+        fields == null ? List.of(result) : fields.types(),
+        new AsRows(routine.returnsSet(), fields));
+  }
+
+  private record AsRows(boolean set, @Nullable RowShape fields) implements TableFunction.Body {
+    @Override
+    public Iterator<@Nullable Object[]> rows(
+        @Nullable Object[] arguments, Environment environment) {
+      List<?> values =
+          !set
+              ? Collections.singletonList(arguments[0])
+              : arguments[0] instanceof List<?> all ? all : List.of();
+      return values.stream().map(this::row).iterator();
+    }
+
+    private @Nullable Object[] row(@Nullable Object value) {
+      return fields == null
+          ? new @Nullable Object[] {value}
+          : value instanceof RowValue row ? row.toArray() : new Object[fields.size()];
+    }
+  }
+
+  @Override
+  public @Nullable Object apply(@Nullable Object[] arguments, Environment environment) {
+    return environment.service(Runner.class).call(this, arguments, environment);
+  }
+}

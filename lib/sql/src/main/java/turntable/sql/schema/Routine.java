@@ -1,0 +1,118 @@
+package turntable.sql.schema;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A function or a procedure. It names its types by oid, so that a change to one leaves it alone.
+ *
+ * @param result the type of one value or row; record if it has several outputs
+ * @param settings each as {@code name=value}
+ */
+public record Routine(
+    boolean procedure,
+    Language language,
+    List<Parameter> parameters,
+    long result,
+    boolean returnsSet,
+    Traits traits,
+    List<String> settings,
+    String body) {
+  private static final char BEFORE_SLOT = '\0';
+
+  public enum Language {
+    SQL,
+    PLPGSQL
+  }
+
+  public enum Volatility {
+    IMMUTABLE,
+    STABLE,
+    VOLATILE
+  }
+
+  /** The last four only guide PostgreSQL's planner, and are kept for the catalogs. */
+  public record Traits(
+      Volatility volatility,
+      boolean strict,
+      boolean securityDefiner,
+      boolean leakproof,
+      String parallel,
+      double cost,
+      double rows) {
+    public static Traits usual(boolean returnsSet) {
+      return new Traits(
+          Volatility.VOLATILE, false, false, false, "unsafe", 100, returnsSet ? 1000 : 0);
+    }
+  }
+
+  public enum Mode {
+    IN,
+    OUT,
+    INOUT,
+    VARIADIC,
+    TABLE;
+
+    public boolean isInput() {
+      return this != OUT && this != TABLE;
+    }
+
+    public boolean isOutput() {
+      return this != IN && this != VARIADIC;
+    }
+  }
+
+  /** {@code name} is empty if it has none. */
+  public record Parameter(String name, Mode mode, long type, @Nullable StoredTree defaultValue) {}
+
+  /**
+   * The name of an entry among its schema's relations. The routines of one name fill the slots from
+   * zero up, so they are found, and a plan learns of a new one, by plain look-ups of names.
+   */
+  public static String slotName(String name, int slot) {
+    return name + BEFORE_SLOT + slot;
+  }
+
+  public static Routine of(Relation entry) {
+    return ((Definition.Callable) entry.definition()).routine();
+  }
+
+  public static boolean isSlotName(String name) {
+    return name.indexOf(BEFORE_SLOT) > 0;
+  }
+
+  public static String nameIn(String slotName) {
+    return slotName.substring(0, slotName.indexOf(BEFORE_SLOT));
+  }
+
+  public List<Parameter> inputs() {
+    return parameters.stream().filter(each -> each.mode().isInput()).toList();
+  }
+
+  public List<Parameter> outputs() {
+    return parameters.stream().filter(each -> each.mode().isOutput()).toList();
+  }
+
+  /** What tells it from the others of its name. */
+  public List<Long> signature() {
+    return inputs().stream().map(Parameter::type).toList();
+  }
+
+  public Stream<Long> types() {
+    return Stream.concat(parameters.stream().map(Parameter::type), Stream.of(result));
+  }
+
+  public Stream<StoredTree> defaults() {
+    return parameters.stream().flatMap(each -> Stream.ofNullable(each.defaultValue()));
+  }
+
+  public boolean isVolatile() {
+    return traits.volatility() == Volatility.VOLATILE;
+  }
+
+  public Routine with(Traits newTraits, List<String> newSettings) {
+    return new Routine(
+        procedure, language, parameters, result, returnsSet, newTraits, newSettings, body);
+  }
+}

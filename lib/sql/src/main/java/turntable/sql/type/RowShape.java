@@ -1,0 +1,43 @@
+package turntable.sql.type;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.schema.Definition;
+
+/** The names and types of a record's fields. */
+public record RowShape(List<String> names, List<SqlType> types) {
+  /** The fields that a row type now has. Only a proxy has this service. */
+  public interface Finder {
+    RowShape shapeOf(NamedType.Row type);
+
+    /** A field's value, which must pass the checks of its domain. */
+    @Nullable Object read(@Nullable String text, SqlType type);
+  }
+
+  public static RowShape of(NamedType.Row type, Environment environment) {
+    return environment.service(Finder.class).shapeOf(type);
+  }
+
+  public static RowShape of(List<Definition.TableColumn> columns) {
+    return new RowShape(
+        columns.stream().map(Definition.TableColumn::name).toList(),
+        columns.stream().map(Definition.TableColumn::type).toList());
+  }
+
+  public static RowShape of(RowValue row) {
+    return new RowShape(row.names(), row.types());
+  }
+
+  public int size() {
+    return names.size();
+  }
+
+  public RowValue row(@Nullable Object[] values) {
+    List<SqlType> plain = types.stream().map(SqlType::plain).toList();
+    return new RowValue(
+        names,
+        plain,
+        plain.equals(types) ? List.of() : types.stream().map(RowValue.TypeIds::of).toList(),
+        values);
+  }
+}

@@ -1,0 +1,70 @@
+package turntable.proxy.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.proxy.dispatch.QueryView;
+import turntable.proxy.planning.Planning.Confirmed;
+import turntable.proxy.transaction.Conflicts;
+import turntable.proxy.transaction.TransactionState;
+import turntable.sql.type.Environment;
+
+/**
+ * The rows as a statement saw them when it began. All its pieces read those, and so do the stable
+ * functions that it calls, whatever its volatile ones write meanwhile. It must be closed.
+ */
+public final class CallerSnapshot implements AutoCloseable {
+  /** The environment of the statement's expressions. */
+  public record Around(Environment base, CallerSnapshot snapshot)
+      implements Environment.Forwarding {}
+
+  private final TransactionState transaction;
+  private @Nullable QueryView view;
+
+  /** It is taken by the first statement that needs it. */
+  public CallerSnapshot(TransactionState transaction) {
+    this.transaction = transaction;
+  }
+
+  /** A view of the statement's own snapshot, or of the one that it was given. */
+  static QueryView viewFor(Confirmed statement, TransactionState transaction) {
+    return statement.runner() instanceof QueryView given
+        ? given.copy()
+        : transaction
+            .work()
+            .viewFor(statement.plan().statement(), requireNonNull(statement.point()));
+  }
+
+  public boolean isTaken() {
+    return view != null;
+  }
+
+  /** The same read, on this snapshot. */
+  Confirmed applyTo(Confirmed read) {
+    ReadPoint point = read.point();
+    if (point == null) {
+      return read;
+    }
+    if (view == null) {
+      view = viewFor(read, transaction);
+    } else if (!transaction.modes().repeatable()) {
+      for (long id : read.plan().statement().tableIds()) {
+        TableHead head = point.tables().get(id);
+        if (head != null && head.definedAt() > view.position()) {
+          throw Conflicts.definitionChanged();
+        }
+      }
+    }
+    return new Confirmed(read.plan(), view, point, read.entries());
+  }
+
+  @Override
+  public void close() {
+    if (view != null) {
+      view.close();
+      view = null;
+    }
+  }
+}

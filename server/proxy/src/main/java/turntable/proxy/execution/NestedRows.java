@@ -1,0 +1,129 @@
+package turntable.proxy.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Values;
+import turntable.proxy.dispatch.result.Result.Chunk;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.planning.Planned;
+import turntable.proxy.planning.Planning.Confirmed;
+import turntable.proxy.rows.RowFormat;
+import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementContext;
+import turntable.proxy.transaction.Place;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.bind.RowSteps;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.WorkMemory;
+import turntable.sql.type.Environment;
+import turntable.sql.type.RowShape;
+import turntable.sql.type.TypeKind;
+
+/**
+ * The whole result of a statement inside a routine.
+ *
+ * @param shape null if it returns no rows
+ * @param count how many rows it gave or changed
+ * @param bytes about what the rows take
+ */
+public record NestedRows(
+    @Nullable RowShape shape, List<@Nullable Object[]> rows, long count, long bytes) {
+  /**
+   * Runs a query or a write, and keeps its first rows.
+   *
+   * @param snapshot null for one of the statement's own
+   */
+  public static NestedRows of(
+      Planned statement,
+      List<@Nullable Object> arguments,
+      long most,
+      @Nullable CallerSnapshot snapshot,
+      Session session,
+      Executor executor) {
+    CachedPlan plan = requireNonNull(statement.plan());
+    // Locks and effects must end with the last row that is wanted.
+    boolean stops =
+        most != Long.MAX_VALUE
+            && statement.isQuery()
+            && (plan.writes()
+                ? !plan.statement().isKeyedWrite()
+                : plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE)
+            && plan.fields().stream().noneMatch(field -> field.type().kind() == TypeKind.RECORD);
+    boolean asValues = !stops && plan.steps().isEmpty() && !RowSteps.areNeeded(plan.bound());
+    Call call =
+        new Call(arguments, List.of(true), Place.FOLLOWED, stops ? most : Long.MAX_VALUE, asValues);
+    // With that begun, no answer comes from the result cache.
+    session.transaction().work();
+    Outcome outcome =
+        snapshot == null
+            ? executor.run(Execution.of(statement, call, new Execution.Whole()))
+            : executor.run(statement, call, snapshot);
+    try (Answer answer = outcome.answer()) {
+      NestedRows rows = of(answer, asValues, most, session);
+      return outcome instanceof Outcome.Changed write
+          ? new NestedRows(rows.shape, rows.rows, write.result().count(), rows.bytes)
+          : rows;
+    }
+  }
+
+  /** Runs a query that reads no table, and so needs no read point. */
+  public static NestedRows here(
+      CachedPlan plan,
+      List<@Nullable Object> arguments,
+      long most,
+      Environment environment,
+      Session session,
+      Executor executor) {
+
+    Confirmed confirmed =
+        new Confirmed(plan, session.transaction().work(), null, session.transaction().entries());
+    try (ValueRows rows =
+        new LocalQuery(session, executor.engines(), confirmed).values(arguments, environment)) {
+      return first(most, plan.fields(), rows.lots());
+    }
+  }
+
+  public static NestedRows of(Answer answer, boolean asValues, long most, Session session) {
+    List<Field> fields = answer.fields();
+    if (fields == null) {
+      return new NestedRows(null, List.of(), 0, 0);
+    }
+    return first(
+        most,
+        fields,
+        () -> {
+          Chunk chunk = answer.rows().read(asValues ? Long.MAX_VALUE : most);
+          return chunk == null
+              ? null
+              : asValues
+                  ? Values.decodeRows(chunk.dataRows())
+                  : new RowFormat(fields, new StatementContext(session)).decode(chunk);
+        });
+  }
+
+  private static NestedRows first(
+      long most, List<Field> fields, Supplier<@Nullable List<@Nullable Object[]>> lots) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    long bytes = 0;
+    for (List<@Nullable Object[]> lot; rows.size() < most && (lot = lots.get()) != null; ) {
+      for (@Nullable Object[] row :
+          lot.subList(0, (int) Math.min(lot.size(), most - rows.size()))) {
+        rows.add(row);
+        bytes += ValueSizes.of(Arrays.asList(row));
+      }
+      WorkMemory.expect(bytes);
+    }
+    return new NestedRows(shapeOf(fields), rows, rows.size(), bytes);
+  }
+
+  public static RowShape shapeOf(List<Field> fields) {
+    return new RowShape(
+        fields.stream().map(Field::name).toList(), fields.stream().map(Field::type).toList());
+  }
+}

@@ -1,0 +1,185 @@
+package turntable.proxy.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.kernel.DataSource;
+import turntable.kernel.MemorySource;
+import turntable.kernel.Resources;
+import turntable.kernel.Restriction;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.proxy.dispatch.QueryView;
+import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.result.HeldResult;
+import turntable.proxy.dispatch.result.Result;
+import turntable.proxy.plan.PiecedPlan;
+import turntable.proxy.planning.Planning.Confirmed;
+import turntable.proxy.rows.RowFormat;
+import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementContext;
+import turntable.sql.bind.Pieces;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Folding;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Source;
+import turntable.sql.type.Environment;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
+
+/**
+ * One run of the queries that a statement's {@link Pieces} leave to the proxy. It must be closed.
+ */
+final class PieceRun implements AutoCloseable {
+  private final Session session;
+  private final EngineCalls engines;
+  private final PiecedPlan plan;
+  private final CallerSnapshot own;
+  private final Confirmed confirmed;
+  private final Environment environment;
+  private final List<@Nullable Object> arguments;
+
+  /** The zone, the times and the cancellation that the statement began with. */
+  private final Invocation begun;
+
+  PieceRun(
+      Session session,
+      EngineCalls engines,
+      Confirmed statement,
+      List<@Nullable Object> given,
+      Environment base) {
+    this.session = session;
+    this.engines = engines;
+    this.plan = statement.plan().pieces();
+    this.own = new CallerSnapshot(session.transaction());
+    this.confirmed = own.applyTo(statement);
+    this.environment =
+        base instanceof CallerSnapshot.Around ? base : new CallerSnapshot.Around(base, own);
+    this.arguments = new ArrayList<>(given);
+    this.begun = engines.invocation(List.of(), List.of(), null).forValues();
+    try {
+      plan.bound()
+          .steady()
+          .forEach(value -> arguments.add(Folding.evaluate(value, given, environment)));
+    } catch (RuntimeException failure) {
+      own.close();
+      throw failure;
+    }
+  }
+
+  /** The whole answer of a query. */
+  static Result read(Session session, EngineCalls engines, Confirmed query, Invocation invocation) {
+    try (PieceRun run =
+        new PieceRun(
+            session,
+            engines,
+            query,
+            invocation.parameters(),
+            new StatementContext(session, query.entries()))) {
+      List<@Nullable Object[]> rows =
+          run.open(requireNonNull(run.plan.bound().here().rows()), Map.of()).all();
+      return run.answer(rows, rows.size(), invocation);
+    }
+  }
+
+  QueryView view() {
+    return (QueryView) confirmed.runner();
+  }
+
+  Result answer(List<@Nullable Object[]> rows, long count, Invocation invocation) {
+    RowFormat format =
+        invocation.asValues()
+            ? null
+            : new RowFormat(
+                Call.inFormats(confirmed.plan().fields(), invocation.binary()), environment);
+    return new HeldResult(
+        rows.isEmpty() ? List.of() : List.of(ValueRows.encode(rows, format)), count, Engine.A);
+  }
+
+  /** {@code given} has the rows of the slots that are neither pieces nor system views. */
+  ValueRows open(Plan query, Map<Source.Role, DataSource> given) {
+    Map<Integer, DataSource> opened = new HashMap<>();
+    IntFunction<DataSource> data = slot -> opened.computeIfAbsent(slot, _ -> source(slot, given));
+    ValueRows rows =
+        ValueRows.of(
+            plan.prepared(
+                    query, session.services().kernel(), slot -> data.apply(slot).estimatedRows())
+                .open(data, arguments, environment));
+    // A session is for one thread.
+    return new ValueRows(
+        () -> Resources.withoutHelpers(() -> Optional.ofNullable(rows.lots().get())).orElse(null),
+        rows::close);
+  }
+
+  /** For a piece that takes these rows of changes, which break this check. */
+  Invocation invocation(List<RowValue> rows, @Nullable String brokenCheck) {
+    List<@Nullable Object> all = new ArrayList<>(arguments);
+    all.add(rows);
+    all.add(brokenCheck);
+    Invocation invocation = begun.with(all);
+    // A write reads where its tables are.
+    return confirmed.plan().writes() ? invocation.unforced() : invocation;
+  }
+
+  private DataSource source(int slot, Map<Source.Role, DataSource> given) {
+    BoundStatement whole = confirmed.plan().bound();
+    if (slot >= whole.sources().size()) {
+      Confirmed piece =
+          new Confirmed(
+              plan.sent().get(slot - whole.sources().size()),
+              confirmed.runner(),
+              confirmed.point(),
+              confirmed.entries());
+      long rows =
+          LongStream.of(piece.plan().statement().tableIds())
+              .mapToObj(requireNonNull(piece.point()).tables()::get)
+              .mapToLong(head -> head == null ? Batches.ROWS : head.rows())
+              .sum();
+      return new Lots(
+          plan.bound().sources().get(slot).types(),
+          rows,
+          () -> ValueRows.of(engines.dispatchPart(piece, invocation(List.of(), null))));
+    }
+    Source.Role role = whole.sources().get(slot).role();
+    return role == Source.Role.SYSTEM
+        ? LocalQuery.systemView(whole.relations().get(slot), session, environment)
+        : given.getOrDefault(role, new MemorySource(List.of()));
+  }
+
+  /** Rows that come as values. */
+  record Lots(List<SqlType> types, long estimatedRows, Supplier<ValueRows> open)
+      implements DataSource {
+    @Override
+    public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
+      ValueRows rows = open.get();
+      return List.of(
+          new BatchStream() {
+            @Override
+            public @Nullable Batch next() {
+              List<@Nullable Object[]> lot = rows.lots().get();
+              return lot == null ? null : Batches.select(Batches.of(types, lot), fields);
+            }
+
+            @Override
+            public void close() {
+              rows.close();
+            }
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    own.close();
+  }
+}

@@ -1,0 +1,47 @@
+package turntable.proxy.plan;
+
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import turntable.kernel.IndexOffer;
+import turntable.kernel.Planner;
+import turntable.kernel.PreparedQuery;
+import turntable.kernel.Resources;
+import turntable.sql.bind.Pieces;
+import turntable.sql.plan.Plan;
+
+/** The plans of a statement's {@link Pieces}. Safe for several threads. */
+public final class PiecedPlan {
+  private final Pieces pieces;
+  private final List<CachedPlan> sent;
+  private final Map<Plan, PreparedQuery> prepared =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+
+  PiecedPlan(CachedPlan whole) {
+    pieces = Pieces.of(whole.bound());
+    sent =
+        IntStream.range(0, pieces.sent().size())
+            .mapToObj(i -> new CachedPlan(whole, i, pieces.sent().get(i)))
+            .toList();
+  }
+
+  public Pieces bound() {
+    return pieces;
+  }
+
+  public List<CachedPlan> sent() {
+    return sent;
+  }
+
+  /** One of the queries that stay in the proxy. No routine runs before its row is asked for. */
+  public PreparedQuery prepared(Plan query, Resources resources, IntToLongFunction estimatedRows) {
+    return prepared.computeIfAbsent(
+        query,
+        _ ->
+            Planner.prepare(
+                query, pieces.sources(), estimatedRows, _ -> IndexOffer.NONE, true, resources));
+  }
+}

@@ -1,0 +1,74 @@
+package turntable.proxy.routine;
+
+import java.util.List;
+import turntable.metadata.Item;
+import turntable.proxy.execution.NestedRows;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.RoutineCode;
+import turntable.proxy.planning.Planning;
+import turntable.proxy.session.Session;
+import turntable.sql.SqlException;
+import turntable.sql.bind.RoutineTypes;
+import turntable.sql.plan.RoutineCall;
+import turntable.sql.syntax.Nodes;
+import turntable.sql.syntax.Procedural;
+import turntable.sql.syntax.RoutineChange;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.PseudoType;
+import turntable.sql.type.RowShape;
+import turntable.sql.type.TypeKind;
+
+/** Reads routines' bodies without running them. */
+public record BodyReader(Session session, Planning planning) {
+  /**
+   * For a new routine: its syntax and its variables' types, or in SQL all its names and its result.
+   */
+  public void check(Item item) {
+    try {
+      RoutineCode code = new RoutineCode(item.name(), item.routine());
+      if (item.routine().types().noneMatch(PseudoType::isPolymorphic)) {
+        check(callOf(item), code);
+      }
+    } catch (SqlException error) {
+      throw error.without('P');
+    }
+  }
+
+  private void check(RoutineCall call, RoutineCode code) {
+    Frame frame = frameOf(call, code);
+    Procedural.Body body = code.body();
+    if (body != null) {
+      for (Procedural.Declaration declaration :
+          Nodes.all(Procedural.Declaration.class, body).toList()) {
+        if (declaration instanceof Procedural.Variable variable
+            && !(variable.type() instanceof RoutineChange.SameAs)) {
+          frame.declare(variable);
+        }
+      }
+      return;
+    }
+    RowShape last = null;
+    for (Procedural.Sql statement : code.statements()) {
+      RoutineCode.Meaning meaning = new Meanings(session, planning, code, frame).of(statement);
+      CachedPlan plan = meaning.tree() instanceof Statement.Plannable ? meaning.plan() : null;
+      last = plan == null || plan.fields().isEmpty() ? null : NestedRows.shapeOf(plan.fields());
+    }
+    if (call.result().kind() != TypeKind.VOID) {
+      new Results(call, frame).addConverted(last, List.of());
+    }
+  }
+
+  private RoutineCall callOf(Item item) {
+    Names names = session.names(session.transaction().entries(), List.of());
+    return RoutineTypes.call(
+        item.id(),
+        item.name(),
+        item.routine(),
+        oid -> PseudoType.of(oid) != null ? Value.RECORD : RoutineTypes.resolve(oid, names));
+  }
+
+  private Frame frameOf(RoutineCall call, RoutineCode code) {
+    return new Frame(session, call, code, new Object[call.types().size()], 0);
+  }
+}

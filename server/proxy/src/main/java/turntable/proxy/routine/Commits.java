@@ -1,0 +1,74 @@
+package turntable.proxy.routine;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.retry.Effect;
+import turntable.proxy.session.Session;
+import turntable.proxy.transaction.TransactionModes;
+import turntable.proxy.transaction.TransactionState;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
+
+/** COMMIT and ROLLBACK inside a client's CALL or DO, and what its client may then be told. */
+final class Commits {
+
+  private final TransactionState transaction;
+  private final Commands commands;
+
+  /** Whether the statement in hand has saved anything. */
+  private boolean saved;
+
+  Commits(Session session, Commands commands) {
+
+    this.transaction = session.transaction();
+    this.commands = commands;
+  }
+
+  /**
+   * A refusal tells a client to send its statement again, so it must not follow a commit. The
+   * procedure's own errors stay as they are.
+   */
+  <T extends @Nullable Object> T around(Supplier<T> statement) {
+    saved = false;
+    try {
+      T result = statement.get();
+      if (saved) {
+        end(true, false);
+        Effect.noteMade();
+      }
+      return result;
+    } catch (RuntimeException failure) {
+      RuntimeException cause =
+          failure instanceof Effort.Stopped stopped ? stopped.reason() : failure;
+      if (saved
+          && !(cause instanceof SqlException error
+              && !error.state().code().equals(SqlState.SERIALIZATION_FAILURE.code()))) {
+        Effect.notePossible();
+      }
+      throw failure;
+    }
+  }
+
+  void end(boolean commit, boolean chain) {
+    TransactionModes modes = transaction.modes();
+    String isolation = modes.isolation();
+    boolean readOnly = modes.readOnly();
+    if (commit) {
+      Effect effect = new Effect();
+      try {
+        effect.during(commands::commit);
+      } finally {
+        saved |= effect.isMade();
+      }
+    } else {
+      transaction.rollback();
+    }
+    transaction.touch(Session.now());
+    transaction.countStatement();
+    if (chain) {
+      modes.setIsolation(isolation);
+      modes.setReadOnly(readOnly);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package turntable.proxy.routine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import turntable.proxy.execution.NestedRows;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.syntax.Procedural;
+import turntable.sql.type.RowShape;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/** What PL/pgSQL's loops go round for. */
+record Loops(Frame frame, SqlRunner sql, Cursors cursors) {
+  /** Sets the loop's variables for its next turn, if there is one. */
+  interface Turn {
+    boolean next();
+  }
+
+  /** Call it inside the loop's own block. */
+  Turn start(Procedural.Turns turns) {
+    return switch (turns) {
+      case Procedural.While(var condition) -> () -> condition == null || sql.holds(condition);
+      case Procedural.Count count -> count(count);
+      case Procedural.EachRow each ->
+          overRows(each.targets(), sql.run(each.query(), SqlRunner.ALL));
+      case Procedural.EachFetched each -> {
+        NestedRows rows = sql.run(cursors.queryOf(each.cursor()), SqlRunner.ALL);
+        frame.declare(each.variable(), Value.RECORD, false);
+        yield overRows(List.of(List.of(each.variable())), rows);
+      }
+      case Procedural.EachElement each -> overElements(each);
+    };
+  }
+
+  private Turn count(Procedural.Count count) {
+    long first = integer(count.first(), "lower bound");
+    long last = integer(count.last(), "upper bound");
+    long step = count.step() == null ? 1 : integer(count.step(), "BY value");
+    if (step <= 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+    }
+    Variable variable = frame.declare(count.variable(), SqlType.INT4, false);
+    return over(
+        (count.reverse()
+                ? LongStream.iterate(first, n -> n >= last, n -> n - step)
+                : LongStream.iterate(first, n -> n <= last, n -> n + step))
+            .iterator(),
+        n -> variable.value = n);
+  }
+
+  private long integer(Procedural.Sql value, String what) {
+    if (sql.value(value, SqlType.INT4) instanceof Long number) {
+      return number;
+    }
+    throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, what + " of FOR loop cannot be null");
+  }
+
+  /** All are read first, so neither the body's writes nor its commits change them. */
+  private Turn overRows(List<List<String>> targets, NestedRows rows) {
+    RowShape shape = rows.shape();
+    if (shape == null) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_DEFINITION, "cannot open this statement as cursor");
+    }
+    // They are counted until the loop's block ends.
+    frame.declare("the rows of the loop", Value.RECORD, false).bytes = rows.bytes();
+    frame.hold(rows.bytes());
+    if (rows.rows().isEmpty()) {
+      frame.assign(targets, shape, null);
+    }
+    return over(rows.rows().iterator(), row -> frame.assign(targets, shape, row));
+  }
+
+  private Turn overElements(Procedural.EachElement each) {
+    Value array = sql.value(each.array());
+    if (array.value() == null) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null");
+    }
+    if (!array.type().array()) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "FOREACH expression must yield an array, not type " + Types.displayName(array.type()));
+    }
+    int dimensions = 0;
+    for (Object part = array.value();
+        part instanceof List<?> list && !(part instanceof RowValue) && !list.isEmpty();
+        part = list.getFirst()) {
+      dimensions++;
+    }
+    if (each.slice() > dimensions) {
+      throw new SqlException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR,
+          "slice dimension (%d) is out of the valid range 0..%d"
+              .formatted(each.slice(), dimensions));
+    }
+    boolean slices = each.slice() > 0;
+    if (requireNonNull(frame.find(each.targets().getFirst())).type().array() != slices
+        && each.targets().size() == 1) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          slices
+              ? "FOREACH ... SLICE loop variable must be of an array type"
+              : "FOREACH loop variable must not be of an array type");
+    }
+    Stream<?> parts = dimensions == 0 ? Stream.empty() : Stream.of(array.value());
+    for (int i = each.slice(); i < dimensions; i++) {
+      parts = parts.flatMap(part -> ((List<?>) part).stream());
+    }
+    SqlType type = slices ? array.type() : array.type().element();
+    return over(
+        parts.map(part -> new Value(part, type)).iterator(),
+        element -> {
+          if (each.targets().size() == 1) {
+            frame.assign(each.targets().getFirst(), element);
+          } else if (element.value() instanceof RowValue row) {
+            frame.assign(each.targets(), frame.shapeOf(type, row), row.toArray());
+          } else if (element.value() == null) {
+            each.targets().forEach(target -> frame.assign(target, Value.NULL));
+          } else {
+            throw new SqlException(
+                SqlState.DATATYPE_MISMATCH, "cannot assign non-composite value to a row variable");
+          }
+        });
+  }
+
+  private static <T> Turn over(Iterator<T> values, Consumer<T> assign) {
+    return () -> {
+      boolean more = values.hasNext();
+      if (more) {
+        assign.accept(values.next());
+      }
+      return more;
+    };
+  }
+}

@@ -1,0 +1,111 @@
+package turntable.proxy.routine;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.net.EagerThreads;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.RoutineCode;
+import turntable.proxy.plan.RoutineCode.Meaning;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.planning.Planning;
+import turntable.proxy.session.Session;
+import turntable.sql.SqlException;
+import turntable.sql.bind.VariableUses;
+import turntable.sql.bind.Variables;
+import turntable.sql.parse.Parser;
+import turntable.sql.parse.RoutineForms;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.syntax.Procedural;
+import turntable.sql.syntax.Statement;
+
+/**
+ * Finds what the statements of one body mean, given its variables and the tables as they now are.
+ */
+record Meanings(Session session, Planning planning, RoutineCode code, Variables variables) {
+  Meaning of(Procedural.Sql sql) {
+    Scope scope = session.scope();
+    Meaning known = code.find(sql, scope);
+    if (known != null && holds(known, scope)) {
+      return known;
+    }
+    EagerThreads.giveWay();
+    Meaning meaning;
+    Entries entries = session.transaction().entries();
+    try {
+      meaning = workOut(sql.text(), entries);
+    } catch (SqlException error) {
+      // This proxy may have yet to hear of a table.
+      Entries confirmed = session.transaction().view().confirmedEntries();
+      if (confirmed.equals(entries)) {
+        throw error;
+      }
+      meaning = workOut(sql.text(), confirmed);
+    }
+    code.put(sql, scope, meaning);
+    return meaning;
+  }
+
+  private boolean holds(Meaning meaning, Scope scope) {
+    for (Map.Entry<List<String>, Variables.Found> premise :
+        meaning.rewritten().premises().entrySet()) {
+      try {
+        if (!premise.getValue().equals(variables.find(premise.getKey()))) {
+          return false;
+        }
+      } catch (SqlException _) {
+        // A record has other fields now.
+        return false;
+      }
+    }
+    Entries entries = session.transaction().entries();
+    return meaning.plan() != null
+        ? meaning.plan().agreesWith(entries)
+        : scope.findsAgain(meaning.lookups(), entries);
+  }
+
+  /** The tree is that of the text as written only for a CALL, whose plan is that of a query. */
+  private Meaning workOut(String written, Entries entries) {
+    Statement tree = parse(written);
+    String text = asQuery(tree, written);
+    Names names = session.names(entries, List.of());
+    VariableUses.Rewritten rewritten = VariableUses.rewrite(text, variables, names);
+    Statement parsed = parse(rewritten.text());
+    return new Meaning(
+        rewritten,
+        text.equals(written) ? parsed : tree,
+        names.lookups(),
+        parsed instanceof Statement.Plannable query
+            ? planning.plan(rewritten.text(), query, rewritten.types()).plan()
+            : null);
+  }
+
+  private Statement parse(String text) {
+    return Parser.parse(text, session.database().name()).getFirst().tree();
+  }
+
+  static String asQuery(Statement tree, String text) {
+    return tree instanceof Statement.CallProcedure call && !"turntable".equals(call.name().schema())
+        ? RoutineForms.procedureCall(call.text())
+        : text;
+  }
+
+  /** The one value of a query that has nothing else; or null. */
+  static @Nullable Expr onlyValue(CachedPlan plan) {
+    return plan.bound().program()
+                instanceof
+                Program.Read<Plan>(Plan.Project(Plan.Values(var rows, var columns), var items))
+            && rows.size() == 1
+            && columns.isEmpty()
+            && items.size() == 1
+            && plan.bound().sources().isEmpty()
+            && !Exprs.any(items.getFirst().value(), node -> Exprs.subquery(node) != null)
+        ? items.getFirst().value()
+        : null;
+  }
+}

@@ -1,0 +1,241 @@
+package turntable.proxy.routine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.dispatch.retry.RerunException;
+import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.execution.CallerSnapshot;
+import turntable.proxy.execution.Executor;
+import turntable.proxy.execution.NestedRows;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.RoutineCode;
+import turntable.proxy.planning.Planning;
+import turntable.proxy.session.Session;
+import turntable.proxy.session.SessionSettings;
+import turntable.proxy.settings.Settings;
+import turntable.proxy.transaction.Conflicts;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.RoutineTypes;
+import turntable.sql.parse.RoutineForms;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Folding;
+import turntable.sql.plan.RoutineCall;
+import turntable.sql.schema.Routine;
+import turntable.sql.syntax.Procedural;
+import turntable.sql.type.Environment;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
+/**
+ * Runs one session's calls: each with its role, its settings and its snapshot, to a limited depth.
+ */
+public final class RoutineRunner implements RoutineCall.Runner {
+  /** More than PostgreSQL's default stack has room for, in PL/pgSQL. */
+  private static final int MAX_DEPTH = 1_000;
+
+  /** The stack is tested at every so many levels, for several times what those can take. */
+  private static final int LEVELS_PER_TEST = 8;
+
+  private static final int SPARE_FRAMES = 16_000;
+  private static final String BLOCK = "inline_code_block";
+
+  final Session session;
+  final Planning planning;
+  final Executor executor;
+  final Commands commands;
+  final Commits commits;
+  private final Deque<Frame> frames = new ArrayDeque<>(0);
+  private long unnamedCursors;
+
+  public RoutineRunner(Session session, Planning planning, Executor executor, Commands commands) {
+    this.session = session;
+    this.planning = planning;
+    this.executor = executor;
+    this.commands = commands;
+    this.commits = new Commits(session, commands);
+  }
+
+  /** Whether a routine is running. */
+  public boolean isInside() {
+    return !frames.isEmpty();
+  }
+
+  String newCursorName() {
+    return "<unnamed portal " + ++unnamedCursors + ">";
+  }
+
+  @Override
+  public @Nullable Object call(RoutineCall call, @Nullable Object[] arguments, Environment caller) {
+    RoutineCode code = session.services().plans().codeOf(call);
+    if (call.routine().isVolatile()) {
+      return run(call, code, arguments, null, false);
+    }
+    try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
+      return run(
+          call,
+          code,
+          arguments,
+          caller instanceof CallerSnapshot.Around around ? around.snapshot() : own,
+          false);
+    }
+  }
+
+  /** Runs a CALL or a DO. It is told whether it may end transactions, as a client's own may. */
+  public <T extends @Nullable Object> T asStatement(Function<Boolean, T> statement) {
+    return isInside() || session.transaction().inAnyBlock()
+        ? statement.apply(false)
+        : commits.around(() -> statement.apply(true));
+  }
+
+  public void runBlock(String body, boolean mayCommit) {
+    RoutineCall block = blockOf(body);
+    var _ = run(block, new RoutineCode(BLOCK, block.routine()), new Object[0], null, mayCommit);
+  }
+
+  static RoutineCall blockOf(String body) {
+    Routine.Traits traits = Routine.Traits.usual(false);
+    return new RoutineCall(
+        0,
+        BLOCK,
+        new Routine(
+            false,
+            Routine.Language.PLPGSQL,
+            List.of(),
+            RoutineTypes.VOID,
+            false,
+            traits,
+            List.of(),
+            body),
+        List.of(),
+        SqlType.of(TypeKind.VOID),
+        null);
+  }
+
+  /** Takes the plan of {@link RoutineForms#procedureCall}. */
+  public static Expr.Call procedureIn(CachedPlan plan) {
+    return (Expr.Call) requireNonNull(Meanings.onlyValue(plan));
+  }
+
+  public static @Nullable Object[] argumentsOf(
+      Expr.Call call, List<@Nullable Object> parameters, Environment environment) {
+    return call.arguments().stream()
+        .map(argument -> Folding.evaluate(argument, parameters, environment))
+        .toArray();
+  }
+
+  /** Returns its outputs, if it has any. */
+  public @Nullable RowValue callProcedure(
+      Expr.Call procedure, @Nullable Object[] arguments, boolean mayCommit) {
+    RoutineCall call = (RoutineCall) procedure.function().body();
+    return run(call, session.services().plans().codeOf(call), arguments, null, mayCommit)
+            instanceof RowValue outputs
+        ? outputs
+        : null;
+  }
+
+  private @Nullable Object run(
+      RoutineCall call,
+      RoutineCode code,
+      @Nullable Object[] arguments,
+      @Nullable CallerSnapshot snapshot,
+      boolean mayCommit) {
+    requireStack();
+    Routine routine = call.routine();
+    Frame frame =
+        new Frame(session, call, code, arguments, frames.isEmpty() ? 0 : frames.getFirst().bytes());
+    SqlRunner sql = new SqlRunner(this, code, frame, snapshot);
+    Procedural.Body body = code.body();
+    boolean plain = !routine.traits().securityDefiner() && routine.settings().isEmpty();
+    Supplier<@Nullable Object> work =
+        () ->
+            body == null
+                ? runStatements(call, code, frame, sql)
+                : new Interpreter(this, call, frame, sql, mayCommit && plain).run(body);
+    frames.push(frame);
+    try {
+      return plain ? work.get() : asDefiner(call, () -> withSettings(routine.settings(), work));
+    } catch (RerunException rerun) {
+      // No statement around it can start again.
+      throw RetryBudget.refusal("could not serialize access: " + rerun.getMessage());
+    } finally {
+      frames.pop();
+    }
+  }
+
+  private @Nullable Object runStatements(
+      RoutineCall call, RoutineCode code, Frame frame, SqlRunner sql) {
+    Results results = new Results(call, frame);
+    boolean returns = call.result().kind() != TypeKind.VOID;
+    NestedRows last = new NestedRows(null, List.of(), 0, 0);
+    int number = 0;
+    try {
+      for (Procedural.Sql statement : code.statements()) {
+        session.checkCancelled();
+        boolean onlyFirst =
+            ++number == code.statements().size() && returns && !call.routine().returnsSet();
+        last = sql.run(sql.prepare(statement), onlyFirst ? 1 : SqlRunner.ALL);
+      }
+      if (returns) {
+        results.addConverted(last.shape(), last.rows());
+      }
+      return results.value();
+    } catch (SqlException error) {
+      throw Raising.inContext(error, "SQL function \"" + call.name() + "\" statement " + number);
+    }
+  }
+
+  private @Nullable Object asDefiner(RoutineCall call, Supplier<@Nullable Object> work) {
+    if (!call.routine().traits().securityDefiner()) {
+      return work.get();
+    }
+    Entries entries = session.transaction().entries();
+    Item routine = entries.byId(call.id());
+    if (routine == null) {
+      throw Conflicts.definitionChanged();
+    }
+    return session.roles().asDefinerOf(routine, entries, work);
+  }
+
+  /** A plain SET inside the routine outlasts it, as in PostgreSQL. */
+  private @Nullable Object withSettings(List<String> clauses, Supplier<@Nullable Object> work) {
+    Settings settings = session.settings();
+    Settings.State before = settings.save();
+    List<String[]> pairs = clauses.stream().map(clause -> clause.split("=", 2)).toList();
+    try {
+      pairs.forEach(pair -> new SessionSettings(session).set(pair[0], pair[1], true));
+      return work.get();
+    } finally {
+      pairs.forEach(pair -> settings.undoLocal(Settings.keyOf(pair[0]), before));
+    }
+  }
+
+  /**
+   * An overflow amid a statement could leave its transaction half changed, so it is met here first.
+   */
+  private void requireStack() {
+    try {
+      if (frames.size() < MAX_DEPTH
+          && (frames.size() % LEVELS_PER_TEST != LEVELS_PER_TEST - 1
+              || descend(SPARE_FRAMES) > 0)) {
+        return;
+      }
+    } catch (StackOverflowError _) {
+      // Reported below.
+    }
+    throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+  }
+
+  private static int descend(int frames) {
+    return frames == 0 ? 0 : descend(frames - 1) + 1;
+  }
+}

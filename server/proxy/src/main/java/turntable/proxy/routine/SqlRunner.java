@@ -1,0 +1,265 @@
+package turntable.proxy.routine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.execution.Answer;
+import turntable.proxy.execution.Call;
+import turntable.proxy.execution.CallerSnapshot;
+import turntable.proxy.execution.NestedRows;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.RoutineCode;
+import turntable.proxy.plan.RoutineCode.Meaning;
+import turntable.proxy.planning.Planned;
+import turntable.proxy.planning.Prepared;
+import turntable.proxy.session.Session;
+import turntable.proxy.transaction.Place;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.VariableUses;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Folding;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
+import turntable.sql.syntax.Procedural;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.Environment;
+import turntable.sql.type.RowShape;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
+
+/** Runs the SQL of one call of a routine. An expression that reads no table makes no round trip. */
+final class SqlRunner {
+  static final long ALL = Long.MAX_VALUE;
+
+  /** A statement that is ready to run. Only a query, a write or a CALL has a plan. */
+  record Ready(
+      String text,
+      Statement tree,
+      List<SqlType> types,
+      List<@Nullable Object> arguments,
+      @Nullable CachedPlan plan) {}
+
+  private final RoutineRunner routines;
+  private final Session session;
+  private final Frame frame;
+  private final Meanings meanings;
+
+  /** Null in a volatile routine, each of whose statements has its own. */
+  private final @Nullable CallerSnapshot snapshot;
+
+  SqlRunner(
+      RoutineRunner routines, RoutineCode code, Frame frame, @Nullable CallerSnapshot snapshot) {
+    this.routines = routines;
+    this.session = routines.session;
+    this.frame = frame;
+    this.meanings = new Meanings(session, routines.planning, code, frame);
+    this.snapshot = snapshot;
+  }
+
+  Ready prepare(Procedural.Sql sql) {
+    Meaning meaning = meanings.of(sql);
+    VariableUses.Rewritten rewritten = meaning.rewritten();
+    List<@Nullable Object> arguments = new ArrayList<>(rewritten.parameters().size());
+    rewritten.parameters().forEach(name -> arguments.add(frame.valueOf(name)));
+    return new Ready(
+        rewritten.text(), meaning.tree(), rewritten.types(), arguments, meaning.plan());
+  }
+
+  /** Each statement of a string is planned only when its turn comes. */
+  List<Supplier<Ready>> prepare(Procedural.Source source) {
+    if (!source.dynamic()) {
+      return List.of(() -> prepare(source.sql()));
+    }
+    String script = value(source.sql()).text(frame.environment());
+    if (script == null) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
+    }
+    List<Value> using = source.using().stream().map(this::value).toList();
+    List<SqlType> types = using.stream().map(Value::type).toList();
+    List<@Nullable Object> arguments = using.stream().<@Nullable Object>map(Value::value).toList();
+    return routines.commands.parse(script).stream()
+        .<Supplier<Ready>>map(each ->
+            () -> {
+              String text = Meanings.asQuery(each.tree(), each.text());
+              CachedPlan plan =
+                  each.tree() instanceof Statement.Plannable tree
+                      ? routines.planning.planToRun(text, tree, types).plan()
+                      : text.equals(each.text())
+                          ? null
+                          : routines.planning.plan(Planned.Recipe.of(text, types)).plan();
+              if (plan != null && plan.parameters().size() > types.size()) {
+                throw new SqlException(
+                    SqlState.UNDEFINED_PARAMETER,
+                    "there is no parameter $" + plan.parameters().size());
+              }
+              return new Ready(text, each.tree(), types, arguments, plan);
+            })
+        .toList();
+  }
+
+  Value value(Procedural.Sql sql) {
+    Ready query = prepare(sql);
+    CachedPlan plan = query.plan();
+    Expr simple = plan == null ? null : Meanings.onlyValue(plan);
+    if (plan != null && simple != null) {
+      return new Value(
+          here(plan, environment -> Folding.evaluate(simple, query.arguments(), environment)),
+          simple.type());
+    }
+    NestedRows rows = run(query, 2);
+    RowShape shape = rows.shape();
+    if (shape == null || shape.size() != 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "query returned " + (shape == null ? 0 : shape.size()) + " columns");
+    }
+    if (rows.count() > 1) {
+      throw new SqlException(SqlState.CARDINALITY_VIOLATION, "query returned more than one row");
+    }
+    return new Value(
+        rows.rows().isEmpty() ? null : rows.rows().getFirst()[0], shape.types().getFirst());
+  }
+
+  @Nullable Object value(Procedural.Sql sql, SqlType type) {
+    Value value = value(sql);
+    return value.type().equals(type) ? value.value() : value.as(type, frame.environment());
+  }
+
+  boolean holds(Procedural.Sql condition) {
+    return Boolean.TRUE.equals(value(condition, SqlType.BOOL));
+  }
+
+  /** The result is that of the last statement, with at most so many of its rows. */
+  NestedRows run(Procedural.Source source, long most) {
+    NestedRows rows = new NestedRows(null, List.of(), 0, 0);
+    for (Supplier<Ready> statement : prepare(source)) {
+      rows = run(statement.get(), most);
+    }
+    return rows;
+  }
+
+  NestedRows run(Ready statement, long most) {
+    CachedPlan plan = statement.plan();
+    if (statement.tree() instanceof Statement.CallProcedure && plan != null) {
+      return call(statement, false);
+    }
+    if (plan == null) {
+      requireVolatile("a utility statement");
+      return command(statement, most);
+    }
+    long[] tables = plan.statement().tableIds();
+    if (tables.length == 0) {
+      return here(
+          plan,
+          environment ->
+              NestedRows.here(
+                  plan, statement.arguments(), most, environment, session, routines.executor));
+    }
+    if (plan.bound().program() instanceof Program.Write<Plan> write) {
+      requireVolatile(write.command().locksOnly() ? "SELECT FOR UPDATE" : write.command().name());
+    }
+    RetryBudget.current().goOnToNext();
+    if (snapshot == null || !snapshot.isTaken()) {
+      Entries entries = session.transaction().entries();
+      session
+          .nesting()
+          .beforeStatementOn(
+              id ->
+                  LongStream.of(tables).anyMatch(own -> own == id)
+                      || snapshot != null
+                      || plan.callsRoutines()
+                      || (plan.writes() && entries.hasForeignKeys(id)),
+              plan.writes());
+    }
+    return NestedRows.of(
+        routines.planning.plan(Planned.Recipe.of(statement.text(), statement.types())),
+        statement.arguments(),
+        most,
+        snapshot,
+        session,
+        routines.executor);
+  }
+
+  /** Runs a statement that has no plan, such as a schema change. */
+  NestedRows command(Ready statement, long most) {
+    if (statement.tree() instanceof Statement.CopyFrom
+        || statement.tree() instanceof Statement.CopyTo) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot COPY to/from client in a function or a procedure");
+    }
+    if (statement.tree() instanceof Statement.TransactionControl
+        && !(statement.tree() instanceof Statement.SetTransaction)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "unsupported transaction command in a function or a procedure");
+    }
+    RetryBudget.current().goOnToNext();
+    session.nesting().beforeStatementOn(_ -> true, false);
+    try (Answer answer =
+        routines.commands.run(
+            new Prepared.Utility(statement.text(), statement.tree(), statement.types()),
+            new Call(statement.arguments(), List.of(true), Place.FOLLOWED))) {
+      NestedRows rows = NestedRows.of(answer, false, most, session);
+      String tag = answer.tag(rows.count());
+      String last = tag.substring(tag.lastIndexOf(' ') + 1);
+      return new NestedRows(
+          rows.shape(),
+          rows.rows(),
+          last.matches("\\d+") ? Long.parseLong(last) : rows.count(),
+          rows.bytes());
+    }
+  }
+
+  /** Runs a CALL. Its one row, if it has any, holds the procedure's outputs. */
+  NestedRows call(Ready statement, boolean mayCommit) {
+    requireVolatile("CALL");
+    CachedPlan plan = requireNonNull(statement.plan());
+    Expr.Call call = RoutineRunner.procedureIn(plan);
+    RowValue outputs =
+        routines.callProcedure(
+            call,
+            here(
+                plan,
+                environment -> RoutineRunner.argumentsOf(call, statement.arguments(), environment)),
+            mayCommit);
+    return outputs == null
+        ? new NestedRows(null, List.of(), 0, 0)
+        : new NestedRows(
+            ((RoutineCall) call.function().body()).fields(),
+            Collections.singletonList(outputs.toArray()),
+            1,
+            0);
+  }
+
+  private <T extends @Nullable Object> T here(CachedPlan plan, Function<Environment, T> work) {
+    if (!plan.bound().uses().isEmpty()) {
+      session.roles().rights(session.transaction().entries()).requireAll(plan.bound().uses());
+    }
+    if (!plan.callsRoutines()) {
+      return work.apply(frame.environment());
+    }
+    try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
+      return work.apply(
+          new CallerSnapshot.Around(frame.environment(), snapshot != null ? snapshot : own));
+    }
+  }
+
+  private void requireVolatile(String command) {
+    if (snapshot != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, command + " is not allowed in a non-volatile function");
+    }
+  }
+}
