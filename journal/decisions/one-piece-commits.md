@@ -32,24 +32,6 @@ The model cancels through the log, which costs a commit. Having the fee row's wr
 By default a rejected attempt falls back to the client's order. `-DSECOND_TRY` lets it try the fast way twice, with one flip or crash: all 66 million states hold.
 Two tries with two upsets ran out of 12 GB after about 140 million states, with no violation so far.
 
-## Readers keep their locks in the proxy
-
-`testing/model/readers.pml`. A reader notes its lock locally and then takes its read point. `ACCESS EXCLUSIVE` logs *wanted*, asks each proxy, and logs *granted*.
-With two of each and any two upsets, all 122,000 states hold.
-
-| Rule | Taken out by | What Spin then finds |
-| --- | --- | --- |
-| The lock is noted before the read point | `NO_NOTING_FIRST` | `ACCESS EXCLUSIVE` passes a reader |
-| *Wanted* is logged before proxies are asked | `NO_WANTING_FIRST` | The same |
-| A reader that sees *wanted* takes its note back | `NO_STANDING_BACK` | A deadlock |
-| Each statement looks for a grant since the first | `NO_CHECK_BEFORE_ANSWER` | A reader whose proxy was silent sees the change |
-| So does a commit that writes | `NO_CONDITION` | A lost update |
-| That commit passes a mere *wanted* | `NO_PASSING_WANTED` | `40001` with no fault |
-| The grant, and the commit, each require their own *wanted* | `NO_OWN_MARK_AT_GRANT`, `NO_OWN_MARK_AT_COMMIT` | After a crash, two holders |
-| A flip hands the lock over | `NO_HAND_OVER` | The new writer clears a live mark: `40001` with no fault |
-
-Crashes add one duty: someone must clear a *wanted* whose holder has lost its lock, or readers wait for ever. The model gives that to the table's writer.
-
 ## Not modelled
 
-Guards that fail, foreign keys, and savepoints. So the mistake of a savepoint that frees a parent whose second lock was skipped has no model yet.
+Guards that fail, foreign keys, and savepoints.

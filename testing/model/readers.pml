@@ -1,124 +1,157 @@
 /*
- * A design that is not built yet: readers keep their table locks in their proxies.
- * See journal/decisions/one-piece-commits.md.
+ * Readers keep their table locks in their proxies (proxy.dispatch.lock.Readers). See journal/decisions/readers-locks.md.
  *
- * Two readers, each at its own proxy, read a table's value, read it again, and commit the value plus one. Two others take
- * ACCESS EXCLUSIVE and add one. The table may flip, its writer may crash, and any proxy may be taken for dead.
+ * A reader reads a table's value twice, and then commits a booking under it. Readers do not affect each other. Two others take
+ * ACCESS EXCLUSIVE, count the bookings, and change the value or give up. The table may flip, its writer may crash, and any
+ * proxy may be taken for dead. The locks at the writer are those of locks.pml, so one that is lost commits nothing.
  * Define a NO_... name to take one rule out.
  */
-#define READERS 2
 #define UPSETS 2
 #define NOBODY 9
+#define OWN_MARK marked[_pid - 1]
+#define ANY_MARK (marked[0] || marked[1])
 
-/* The catalog: who wants the table alone, whether that was granted, how many grants there were, and what their holders changed. */
-byte wanted = NOBODY, grants, changes;
-bool granted;
+/* The catalog. A change also stands for the record that its commit leaves. */
+bool marked[2];
+byte changes, bookings;
 
-/* The table's writer, where those who want it alone queue. */
+/* The table's writer. */
 byte holder = NOBODY;
+bool atWriter;
 
-/* The proxies. A lock is noted before it is known to be held. */
-bool noted[READERS];
+/* The reader's proxy. `asked` says that it has been told of a mark since it last read the catalog. */
+bool here, asked, silent;
 
 byte reading;
 bool failed;
 
-active [READERS] proctype reader() {
-  byte since, read;
-  do
-  ::
-#ifndef NO_NOTING_FIRST
-    noted[_pid] = true;
+inline book() {
+  assert(changes == read); /* no booking under an old value */
+  bookings++
+}
+
+active proctype reader() {
+  byte read;
+  bool sawMark;
+  atomic { read = changes; sawMark = ANY_MARK; asked = false } /* the read point */
+#ifdef NO_HEEDING_MARKS
+  sawMark = false;
 #endif
-    if
-    :: atomic { wanted == NOBODY -> since = grants; read = changes; reading++ }; break /* the read point */
-    :: wanted != NOBODY ->
-#ifndef NO_STANDING_BACK
-      noted[_pid] = false;
+  if
+#ifdef NO_REMEMBERING
+  :: atomic { !sawMark -> here = true; reading++ }
+#else
+  :: atomic { !sawMark && !asked -> here = true; reading++ }
 #endif
-      wanted == NOBODY
-    fi
-  od;
-  noted[_pid] = true;
+  :: atomic { !ANY_MARK -> here = true; reading++ }; /* another session has brought newer entries */
+#ifndef NO_NEW_READ_POINT
+    read = changes
+#endif
+  :: atomic { holder == NOBODY -> atWriter = true; reading++ }; read = changes
+  fi;
   atomic { /* another statement */
     if
 #ifndef NO_CHECK_BEFORE_ANSWER
-    :: grants != since -> assert(failed); goto over
+    :: changes != read -> assert(failed); goto over
 #else
     :: false
 #endif
     :: else -> assert(changes == read)
     fi
   }
-  atomic { /* a commit that writes */
+  atomic { /* the commit, with conditions in place of a lock */
     if
-#if defined(NO_CONDITION)
-    :: false
-#elif defined(NO_PASSING_WANTED)
-    :: grants != since || wanted != NOBODY -> assert(failed)
+#if defined(NO_CONDITION_ON_MARKS)
+    :: here && changes == read -> book(); goto over
+#elif defined(NO_CONDITION_ON_COMMITS)
+    :: here && !ANY_MARK -> book(); goto over
 #else
-    :: grants != since -> assert(failed) /* no 40001 without a fault */
+    :: here && !ANY_MARK && changes == read -> book(); goto over
 #endif
-    :: else -> assert(changes == read && !granted) /* no lost update, on either side */
+    :: else
+    fi
+  }
+  atomic { /* the commit, under a lock that the writer grants anew */
+    if
+#ifndef NO_SECOND_ATTEMPT
+    :: holder == NOBODY && changes == read -> book()
+#else
+    :: false
+#endif
+    :: else -> assert(failed) /* no 40001 without a fault */
     fi
   }
 over:
-  atomic { reading--; noted[_pid] = false }
+  atomic { reading--; here = false; atWriter = false }
 }
 
-inline ask(proxy) {
-  !noted[proxy] || failed
+inline ask() {
+  if
+  :: d_step {
+      asked = true;
+      atWriter = atWriter || (here && holder == NOBODY);
+      here = false
+    }
+  :: silent
+  fi
 }
 
 active [2] proctype exclusive() {
-  byte read;
-  atomic { holder == NOBODY -> holder = _pid }
-#ifdef NO_WANTING_FIRST
-  ask(0); ask(1);
-#endif
-  atomic { wanted == NOBODY -> wanted = _pid }
-#ifndef NO_WANTING_FIRST
-  ask(0); ask(1);
+  byte counted;
+#ifdef NO_MARKING_FIRST
+  ask();
+  OWN_MARK = true;
+#else
+  OWN_MARK = true;
+  ask();
 #endif
   atomic {
-    if
-#ifndef NO_OWN_MARK_AT_GRANT
-    :: wanted != _pid -> assert(failed); goto over
-#else
-    :: false
-#endif
-    :: else ->
-      assert(reading == 0 || failed); /* it passes no reader */
-      granted = true; grants++; read = changes
-    fi
+    holder == NOBODY && !atWriter ->
+    holder = _pid;
+    assert(reading == 0 || failed); /* it passes no reader */
+    counted = bookings
   }
   atomic {
     if
-#ifndef NO_OWN_MARK_AT_COMMIT
-    :: wanted != _pid -> assert(failed)
+#ifdef NO_OWN_MARK_AT_COMMIT
+    :: holder == _pid ->
 #else
-    :: false
+    :: holder == _pid && OWN_MARK ->
 #endif
-    :: else -> assert(changes == read); changes++; wanted = NOBODY; granted = false
-    fi
+      if
+      :: assert(bookings == counted && (reading == 0 || failed)); changes++
+      :: skip /* ROLLBACK */
+      fi
+    :: else -> assert(failed)
+    fi;
+#ifdef NO_FREEING_FIRST
+    OWN_MARK = false
+#endif
   }
-over:
-  holder = (holder == _pid -> NOBODY : holder)
+  holder = (holder == _pid -> NOBODY : holder);
+  OWN_MARK = false
 }
 
-active proctype writer() {
-  byte upsets;
+inline loseLocks() {
+  holder = NOBODY; atWriter = false
+}
+
+active proctype fate() {
+  byte upsets, which;
 end:
   do
-  :: d_step { upsets < UPSETS -> upsets++; failed = true }                  /* a reader's proxy is silent */
-  :: d_step { upsets < UPSETS -> upsets++; failed = true; holder = NOBODY } /* a crash, or the holder's proxy is silent */
-  :: d_step { /* a flip */
+  :: atomic {
       upsets < UPSETS -> upsets++;
+      select (which : 0 .. 1);
+      if
+      :: failed = true; silent = true; atWriter = false /* a reader's proxy is silent */
+      :: failed = true; marked[which] = false                         /* a locker's is, and its mark is taken for stale */
+      :: failed = true; loseLocks()                                   /* the writer crashes */
 #ifdef NO_HAND_OVER
-      holder = NOBODY
+      :: loseLocks()                                                  /* a flip, which otherwise changes nothing */
 #endif
+      fi;
+      which = 0
     }
-  /* A mark without its lock may be a dead proxy's, and would keep readers out for ever. */
-  :: d_step { wanted != NOBODY && wanted != holder -> wanted = NOBODY; granted = false }
   od
 }

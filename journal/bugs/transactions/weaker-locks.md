@@ -11,7 +11,7 @@ In a block, `ANALYZE` has to hold them all. It does so as a reader would, so no 
 
 **Test.** `cases/lock-modes.txt`.
 
-**Open: a read by itself takes no lock.** That is by design, for three reasons.
+**A read by itself went on waiting for nothing,** until [readers kept their locks in the proxy](../../decisions/readers-locks.md). That was by design, for three reasons.
 
 - The released manual says that such a read never waits, and programs may rely on it: they read a table during its migration.
 - It would need five round trips for two, and the table's writer. It could use neither the result cache nor another node when that writer is frozen.
@@ -21,8 +21,7 @@ It was tried. With the lock that a read in a transaction takes, the read waited 
 A way that asks no one was considered and not built: a holder of `ACCESS EXCLUSIVE` would commit a mark that read points carry. Each schema change would then commit twice, a mark would outlive a proxy that dies,
 and reads would wait where the released manual says that they do not.
 
-A read that must wait can be put in a transaction block.
-The open case is in `cases/relation-locks.txt`.
+The marks were built after all. The case is in `cases/relation-locks.txt`.
 
 **A holder's `NOWAIT` passed those that wait for it,** where PostgreSQL 15 gives `55P03` unless the holder has that very mode. The writer now tests the queue. The proxy did not ask it for a mode
 that a stronger lock covers, so it notes each mode that a statement stands for (`ModesTaken`), and asks about any other. The referee of the interleavings has lost its excuse for this.

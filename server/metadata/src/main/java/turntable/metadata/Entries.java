@@ -61,6 +61,9 @@ public final class Entries {
   private final PMap<Entry.Kind, PSet<Long>> byKind;
   private final Object stamp = new Object();
 
+  /** Every read asks. Threads that race work out the same. */
+  private volatile @Nullable Boolean hasMarks;
+
   /** Set only in a copy that one thread has to itself. */
   private @Nullable Premises premises;
 
@@ -203,6 +206,33 @@ public final class Entries {
           SqlState.UNDEFINED_OBJECT, "type \"" + type.name() + "\" does not exist");
     }
     return RowShape.of(item.rel().definition().columns());
+  }
+
+  /** The records of those who want a relation to themselves. See {@link Entry#marksOf}. */
+  public Stream<Item> marks() {
+    return byName
+        .subMap(
+            new Entry.Name(Entry.Space.RECORD, Long.MIN_VALUE, ""),
+            new Entry.Name(Entry.Space.RECORD, 0, ""))
+        .values()
+        .stream();
+  }
+
+  public boolean hasMarks() {
+    if (hasMarks == null) {
+      hasMarks = firstRecordParentFrom(Long.MIN_VALUE) < 0;
+    }
+    return hasMarks;
+  }
+
+  public boolean isMarked(long relationId) {
+    long parent = Entry.marksOf(relationId);
+    return hasMarks() && firstRecordParentFrom(parent) == parent;
+  }
+
+  private long firstRecordParentFrom(long lowest) {
+    Entry.Name next = byName.ceilingKey(new Entry.Name(Entry.Space.RECORD, lowest, ""));
+    return next == null || next.space() != Entry.Space.RECORD ? 0 : next.parent();
   }
 
   /** The declared type, or the array of one, that has this id. */
@@ -350,6 +380,7 @@ public final class Entries {
           EntryChange.RequireUnaltered _,
           EntryChange.RequireName _,
           EntryChange.RequireFree _,
+          EntryChange.RequireTrusted _,
           EntryChange.RequireUnchangedUnder _,
           EntryChange.BeyondRoom _,
           EntryChange.Quiet _,
@@ -386,6 +417,7 @@ public final class Entries {
                 EntryChange.RequireUnaltered _,
                 EntryChange.RequireName _,
                 EntryChange.RequireFree _,
+                EntryChange.RequireTrusted _,
                 EntryChange.RequireUnchangedUnder _,
                 EntryChange.BeyondRoom _,
                 EntryChange.Quiet _,

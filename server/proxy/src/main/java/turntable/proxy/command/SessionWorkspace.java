@@ -234,6 +234,12 @@ public final class SessionWorkspace implements Workspace {
   }
 
   @Override
+  public void lockAll(List<Item> relations) {
+    transaction.locks().announce(relations, tableMode, entries, session.cancellation());
+    Workspace.super.lockAll(relations);
+  }
+
+  @Override
   public void lock(Item item, LockMode mode, boolean nowait) {
     if (item.kind() == Entry.Kind.VIEW && !RelationLocks.isShared(item, entries)) {
       return;

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -40,6 +41,7 @@ import turntable.proxy.dispatch.fleet.OpenWork;
 import turntable.proxy.dispatch.fleet.Positions;
 import turntable.proxy.dispatch.fleet.RecentTargets;
 import turntable.proxy.dispatch.lock.LockOwner;
+import turntable.proxy.dispatch.lock.Readers;
 import turntable.proxy.dispatch.lock.TableGrantedException;
 import turntable.proxy.dispatch.read.EarlyRead;
 import turntable.proxy.dispatch.read.KnownHeads;
@@ -78,6 +80,7 @@ public final class FleetDispatcher implements Dispatcher {
 
   private final Links links;
   private final SequenceAccess sequences;
+  private final Readers readers;
   private final KnownHeads known = new KnownHeads();
 
   public FleetDispatcher(
@@ -95,6 +98,7 @@ public final class FleetDispatcher implements Dispatcher {
             new Positions(catalog),
             new RecentTargets());
     this.sequences = new SequenceAccess(links);
+    this.readers = new Readers(links);
   }
 
   @Override
@@ -158,7 +162,7 @@ public final class FleetDispatcher implements Dispatcher {
       return how.apply(new Writing(links, statement, invocation, Scope.of(point), owner, budget))
           .result();
     } catch (TableGrantedException late) {
-      holder = new StagedTransaction(links, Transaction.Isolation.READ_COMMITTED, owner);
+      holder = new StagedTransaction(links, readers, Transaction.Isolation.READ_COMMITTED, owner);
       holder.keepOnly(late.granted, 0);
       throw new RerunException.TableWasLocked(holder);
     } finally {
@@ -170,7 +174,7 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public Transaction begin(Transaction.Isolation isolation) {
-    return new StagedTransaction(links, isolation);
+    return new StagedTransaction(links, readers, isolation);
   }
 
   @Override
@@ -286,12 +290,11 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public long[] lockedTables() {
-    return Stream.of(Engine.values())
-        .flatMap(engine -> askAll(engine, EngineProtocol.LOCKED_TABLES))
-        .flatMapToLong(Arrays::stream)
-        .distinct()
-        .sorted()
-        .toArray();
+    LongStream atWriters =
+        Stream.of(Engine.values())
+            .flatMap(engine -> askAll(engine, EngineProtocol.LOCKED_TABLES))
+            .flatMapToLong(Arrays::stream);
+    return LongStream.concat(atWriters, readers.relations()).distinct().sorted().toArray();
   }
 
   private Set<Long> withoutSnapshot(long[] owners) {

@@ -3,9 +3,11 @@ package turntable.proxy.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
@@ -16,6 +18,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.engineapi.witness.Sample;
+import turntable.metadata.Entries;
 import turntable.metadata.Premises;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
@@ -28,6 +31,8 @@ import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.lock.LockRequest;
 import turntable.proxy.dispatch.lock.Lockable;
+import turntable.proxy.dispatch.lock.Marks;
+import turntable.proxy.dispatch.lock.Readers;
 import turntable.proxy.dispatch.lock.TableGrantedException;
 import turntable.proxy.dispatch.read.Reading;
 import turntable.proxy.dispatch.result.Result;
@@ -56,21 +61,24 @@ import turntable.sql.syntax.Statement.Savepoint;
  */
 public final class StagedTransaction implements Transaction {
   private final Links links;
+  private final Readers readers;
   private boolean repeatable;
   private final LockOwner owner;
   private final StagedWork work = new StagedWork();
   private @Nullable ReadPoint pinned;
 
+  private @Nullable Marks marks;
   private boolean over;
 
   /** The step of the latest savepoint that may still be gone back to. */
   private int lastSavepoint;
 
-  StagedTransaction(Links links, Isolation isolation) {
-    this(links, isolation, new LockOwner(links));
+  StagedTransaction(Links links, Readers readers, Isolation isolation) {
+    this(links, readers, isolation, new LockOwner(links));
   }
 
-  StagedTransaction(Links links, Isolation isolation, LockOwner owner) {
+  StagedTransaction(Links links, Readers readers, Isolation isolation, LockOwner owner) {
+    this.readers = readers;
     this.links = links;
     this.repeatable = isolation == Isolation.REPEATABLE_READ;
     this.owner = owner;
@@ -286,6 +294,34 @@ public final class StagedTransaction implements Transaction {
       @Nullable ReadPoint known,
       Cancellation cancellation) {
     request(requestFor(what, mode, nowait, true), known, cancellation);
+    if (mode.onlyReads()) {
+      readers.noteLetIn(what.id());
+    }
+  }
+
+  @Override
+  public boolean lockHere(long relationId, ReadPoint point) {
+    TableHead table = point.tables().get(relationId);
+    return owner.keepHere(
+        relationId, table == null ? Long.MAX_VALUE : table.route().epoch(), readers);
+  }
+
+  @Override
+  public Set<Long> lockedOnlyHere() {
+    return owner.keptOnlyHere();
+  }
+
+  @Override
+  public void announceExclusive(List<Lockable> relations, Cancellation cancellation) {
+    if (marks == null) {
+      marks = readers.newMarks();
+    }
+    marks.announce(relations, cancellation);
+  }
+
+  @Override
+  public boolean isStillAnnounced(Entries committed) {
+    return marks == null || marks.areIntact(committed);
   }
 
   private LockRequest requestFor(Lockable what, LockMode mode, boolean nowait, boolean loose) {
@@ -364,6 +400,11 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public boolean isBlank() {
+    return work.isEmpty() && work.guard() == null;
+  }
+
+  @Override
   public boolean hasChanges() {
     return !work.changes().isEmpty() || !work.written().isEmpty();
   }
@@ -426,14 +467,19 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public long commit(Runnable lockReads, Runnable rebase) {
+  public long commit(ReadGuard reads, Runnable rebase) {
+
     try (RetryBudget budget = RetryBudget.resume()) {
       NamedLocks guard = work.guard();
       if (over || (work.isEmpty() && (guard == null || !guard.needTrace()))) {
         return 0;
       }
       new Folder(links, owner, work, budget).beforeCommit();
-      long position = commit(lockReads, rebase, budget);
+      if (marks != null) {
+        work.require(
+            Stream.concat(work.requirements().stream(), marks.requirements().stream()).toList());
+      }
+      long position = commit(reads, rebase, budget);
       if (guard != null) {
         guard.noteCommitted();
       }
@@ -441,16 +487,15 @@ public final class StagedTransaction implements Transaction {
     } catch (LockLostException lost) {
       throw lost.error();
     } finally {
-      over = true;
       rollback();
     }
   }
 
-  private long commit(Runnable lockReads, Runnable rebase, RetryBudget budget) {
+  private long commit(ReadGuard reads, Runnable rebase, RetryBudget budget) {
     Savepoint before = new Savepoint(owner.step());
-    while (true) {
+    for (boolean first = true; ; first = false) {
       try {
-        lockReads.run();
+        work.protectReadsBy(reads.protect(first));
         return new Committing(links, owner, work, budget).commit();
       } catch (ReadRedefinedException _) {
         undoAfter(before);
@@ -469,8 +514,13 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public void rollback() {
+
     over = true;
     work.releaseMemory();
     owner.abort();
+    if (marks != null) {
+      marks.end();
+      marks = null;
+    }
   }
 }

@@ -1,12 +1,14 @@
 package turntable.proxy.dispatch;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.LockMode;
+import turntable.metadata.Entries;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.Lockable;
@@ -65,6 +67,21 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
       @Nullable ReadPoint known,
       Cancellation cancellation);
 
+  /**
+   * Takes ACCESS SHARE as {@link #lockLoosely} does, but in this proxy. False if it cannot, as when
+   * another wants the relation to itself.
+   */
+  boolean lockHere(long relationId, ReadPoint point);
+
+  /** The relations that it has locked here, and that nobody has wanted since. */
+  Set<Long> lockedOnlyHere();
+
+  /** Must come before any request for ACCESS EXCLUSIVE on tables or views that others can read. */
+  void announceExclusive(List<Lockable> relations, Cancellation cancellation);
+
+  /** False if a failure has let readers into what it announced. */
+  boolean isStillAnnounced(Entries committed);
+
   /** Whether it has such a lock on a table or a view, and will not commit without it. */
   boolean holds(long id, LockMode mode);
 
@@ -91,6 +108,9 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
 
   /** The committed tables and views that it holds in ACCESS EXCLUSIVE mode, and does not drop. */
   List<Long> heldExclusively();
+
+  /** Whether it has staged nothing, and has no lock that its read points must confirm. */
+  boolean isBlank();
 
   /** Whether its commit would change any rows or entries. */
   boolean hasChanges();
@@ -126,16 +146,25 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
    * this throws. StalePlanException says that the catalog refused a staged EntryChange.
    */
   default long commit() {
-    return commit(() -> {}, () -> {});
+    return commit(_ -> List.of(), () -> {});
   }
 
   /**
    * As {@link #commit()}.
    *
-   * @param lockReads takes READ locks. It runs again if a table of those is redefined.
+   * @param reads is asked again before each further attempt
    * @param rebase runs if the catalog refuses a change. If it restages any, the commit goes on.
    */
-  long commit(Runnable lockReads, Runnable rebase);
+  long commit(ReadGuard reads, Runnable rebase);
+
+  /** Keeps a commit from applying if a reader's lock was lost to another. */
+  interface ReadGuard {
+    /**
+     * Takes READ locks, or returns conditions that stand for them. After the first attempt it must
+     * return none.
+     */
+    List<EntryChange> protect(boolean firstAttempt);
+  }
 
   /** Never fails, and does nothing once the transaction is over. */
   void rollback();

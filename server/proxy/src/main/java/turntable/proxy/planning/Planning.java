@@ -159,9 +159,11 @@ public final class Planning {
     if (tree instanceof Query query
         && query.locking().isEmpty()
         && !steps
-        && !transaction.sharesWork(Place.LAST)) {
+        && !transaction.sharesWork(Place.LAST)
+        && !transaction.entries().hasMarks()) {
       return false;
     }
+
     Entries entries = transaction.entries();
     Names names = session.names(entries, List.of());
     try {
@@ -236,7 +238,7 @@ public final class Planning {
     for (Reruns reruns = new Reruns(); ; taken = null) {
       Confirmed confirmed = agree(statement, place, meanwhile, taken);
       try {
-        if (!locksToRead(confirmed.plan(), place)
+        if (!locksToRead(confirmed, place)
             || !locks.takeFor(
                 confirmed.plan(),
                 confirmed.entries(),
@@ -254,11 +256,16 @@ public final class Planning {
   }
 
   /**
-   * A read that is a transaction by itself takes no lock, as it might have run before the locker
-   * came. That is not so if it has effects, which would come after the locker's.
+   * A read that is a transaction by itself need not hold off a later locker, as it might have ended
+   * before that came. That is not so if it has effects, which would come after the locker's.
    */
-  private boolean locksToRead(CachedPlan plan, Place place) {
-    return !plan.writes() && (plan.hasEffects() || transaction.sharesWork(place));
+  private boolean locksToRead(Confirmed confirmed, Place place) {
+    CachedPlan plan = confirmed.plan();
+    ReadPoint point = confirmed.point();
+    return !plan.writes()
+        && (plan.hasEffects()
+            || transaction.sharesWork(place)
+            || (point != null && locks.mustQueue(plan, point)));
   }
 
   private Confirmed agree(
@@ -277,7 +284,7 @@ public final class Planning {
       if (plan.selfContained() && !insistsOnEngine() && !runner.holdsLocks()) {
         return new Confirmed(plan, runner, null, transaction.entries());
       }
-      if (attempt == 0 && !(runner instanceof Transaction) && !locksToRead(plan, place)) {
+      if (attempt == 0 && !(runner instanceof Transaction)) {
         try {
           meanwhile.accept(plan);
         } catch (SqlException _) {

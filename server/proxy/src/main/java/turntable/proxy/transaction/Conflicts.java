@@ -13,7 +13,7 @@ public final class Conflicts {
             "could not serialize access due to a concurrent schema change or exclusive lock")
         .with(
             'D',
-            "After a failure, another transaction took ACCESS EXCLUSIVE on a relation that this one has read.");
+            "After a failure, another transaction was let into a relation that this one had locked.");
   }
 
   public static SqlException definitionChanged() {

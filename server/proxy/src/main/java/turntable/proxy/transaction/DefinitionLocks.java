@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.DefinitionLock;
 import turntable.proxy.dispatch.lock.Lockable;
 import turntable.proxy.dispatch.retry.Cancellation;
@@ -35,7 +37,7 @@ public final class DefinitionLocks {
   public @Nullable DefinitionLock tryAll(List<DefinitionLock> locks, Cancellation cancellation) {
     ReadPoint point = null;
     for (DefinitionLock lock : locks) {
-      Lockable key = lockable(lock);
+      Lockable key = prepare(lock, cancellation);
       if (point == null) {
         point = cluster.dispatcher().readPoint(new long[] {key.table().id()});
       }
@@ -53,11 +55,19 @@ public final class DefinitionLocks {
   }
 
   public void await(DefinitionLock lock, Cancellation cancellation) {
-    transaction.work().lockLoosely(lockable(lock), lock.mode(), false, null, cancellation);
+    transaction
+        .work()
+        .lockLoosely(prepare(lock, cancellation), lock.mode(), false, null, cancellation);
     held.add(lock);
   }
 
-  private Lockable lockable(DefinitionLock lock) {
+  /** The lock of a whole view or sequence is also the one that its readers take. */
+  private Lockable prepare(DefinitionLock lock, Cancellation cancellation) {
+    Entries committed = cluster.mirror().current();
+    Item whole = committed.byId(lock.key());
+    if (whole != null) {
+      transaction.locks().announce(List.of(whole), lock.mode(), committed, cancellation);
+    }
     return AdvisoryTable.keyOf(lock.key(), "", cluster);
   }
 

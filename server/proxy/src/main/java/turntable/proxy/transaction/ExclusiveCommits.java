@@ -8,6 +8,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.Premises;
 import turntable.proxy.dispatch.retry.RetryBudget;
 
 /**
@@ -17,9 +18,29 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 final class ExclusiveCommits {
   private ExclusiveCommits() {}
 
-  static boolean anyAfter(long position, long tableId, Entries committed) {
-    Item record = committed.byName(name(tableId));
-    return record != null && record.entry().definedAt() > position;
+  /** For a relation that was there at that position. A drop leaves no record. */
+  static boolean anyAfter(long position, long relationId, Entries committed) {
+    if (committed.definitionsAt() <= position) {
+      return false;
+    }
+    Item record = committed.byName(name(relationId));
+    return record == null
+        ? committed.byId(relationId) == null
+        : record.entry().definedAt() > position;
+  }
+
+  /** What refuses a commit if another has held the relation since these entries, or may now. */
+  static Stream<EntryChange> requireNoneSince(Entries committed, long relationId) {
+    Premises unchanged =
+        Premises.of(
+            committed,
+            noted -> {
+              var _ = noted.byId(relationId);
+              var _ = noted.byName(name(relationId));
+            });
+    return Stream.concat(
+        unchanged.conditions().stream(),
+        Stream.of(new EntryChange.RequireNoChildren(Entry.marksOf(relationId))));
   }
 
   /** What must be committed along with a transaction that has locked and staged these. */

@@ -2,15 +2,18 @@ package turntable.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
@@ -37,6 +40,9 @@ import turntable.sql.schema.Relation;
  * transaction has read, for the commit. A write that uses only its own table locks that as it runs.
  */
 public record RelationLocks(ClusterAccess cluster, TransactionState transaction) {
+  /** Keeps one entry of the log under a megabyte. */
+  private static final int MARKS_PER_COMMIT = 4_096;
+
   /** Whether other sessions can lock it. A partition is locked with its table. */
   public static boolean isShared(Item item, Entries entries) {
     return (item.kind() == Entry.Kind.TABLE
@@ -67,7 +73,24 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     return missing(plan, entries).isEmpty();
   }
 
-  /** Returns whether it took any, after which the statement needs a newer snapshot. */
+  /**
+   * Whether a read that is a transaction by itself must take its locks, as another may hold one of
+   * its relations exclusively at its read point. Otherwise it counts as having run just then.
+   */
+  public boolean mustQueue(CachedPlan plan, ReadPoint point) {
+    Entries committed = cluster.mirror().current();
+    if (!committed.hasMarks() && committed.definitionsAt() <= point.position()) {
+      return false;
+    }
+    return plan.lookups().stream()
+        .map(Names.Lookup::found)
+        .anyMatch(item ->
+            item != null
+                && (committed.isMarked(item.id())
+                    || ExclusiveCommits.anyAfter(point.position(), item.id(), committed)));
+  }
+
+  /** Returns whether the statement now needs a newer snapshot. */
   public boolean takeFor(
       CachedPlan plan,
       Entries entries,
@@ -75,14 +98,25 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
       Place place,
       Cancellation cancellation) {
     Map<Item, LockMode> missing = missing(plan, entries);
-    missing.forEach((item, mode) -> {
-      transaction.workForLocks(place);
-      take(item, entries, mode, false, point, cancellation);
-    });
-    return !missing.isEmpty();
+    if (missing.isEmpty()) {
+      return false;
+    }
+    // A write that has locks cannot commit at its writer.
+    boolean outdated = plan.writes() && transaction.workIfBegun() == null;
+    transaction.workForLocks(place);
+    for (Map.Entry<Item, LockMode> each : missing.entrySet()) {
+      outdated |= take(each.getKey(), entries, each.getValue(), false, point, cancellation);
+    }
+    if (!outdated && point != null) {
+      transaction.view().reads().noteReadAt(point);
+    }
+    return outdated;
   }
 
-  /** Returns whether the lock is new. {@code known} is a read point of the statement, or null. */
+  /**
+   * Returns whether the lock is new, and may not have been free at {@code known}. That is a read
+   * point of the statement, or null.
+   */
   public boolean take(
       Item item,
       Entries entries,
@@ -99,23 +133,47 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     }
     transaction.modesTaken().note(item.id(), mode);
     if (!mode.onlyReads()) {
+      announce(List.of(item), mode, entries, cancellation);
       return transaction.work().lock(lockable(item, entries), mode, nowait, cancellation);
     }
-    boolean shared =
-        item.kind() == Entry.Kind.SEQUENCE ? isLasting(item, entries) : isShared(item, entries);
-    if (!shared || transaction.hasTaken(item.id(), mode)) {
+    if (!hasReaders(item, entries) || transaction.hasTaken(item.id(), mode)) {
       return false;
     }
-    transaction
-        .work()
-        .lockLoosely(lockable(item, entries), LockMode.ACCESS_SHARE, nowait, known, cancellation);
+    Transaction work = transaction.work();
+    boolean outdated = true;
+    if (known != null && work.lockHere(item.id(), known)) {
+      outdated = ExclusiveCommits.anyAfter(known.position(), item.id(), cluster.mirror().current());
+    } else {
+      work.lockLoosely(lockable(item, entries), LockMode.ACCESS_SHARE, nowait, known, cancellation);
+    }
     transaction.view().reads().noteLocked(item.id());
-    return true;
+    return outdated;
+  }
+
+  /** Whether other sessions may have ACCESS SHARE on it, as its readers. */
+  private static boolean hasReaders(Item item, Entries entries) {
+    return item.kind() == Entry.Kind.SEQUENCE ? isLasting(item, entries) : isShared(item, entries);
+  }
+
+  /**
+   * Tells their readers of a lock that is about to be asked for, if it would be in their way. It
+   * costs the same for many relations as for one, and nothing the second time.
+   */
+  public void announce(
+      List<Item> items, LockMode mode, Entries entries, Cancellation cancellation) {
+    if (mode.blocks(LockMode.ACCESS_SHARE)) {
+      items.stream()
+          .filter(item -> hasReaders(item, entries))
+          .map(item -> lockable(item, entries))
+          .gather(Gatherers.windowFixed(MARKS_PER_COMMIT))
+          .forEach(some -> transaction.work().announceExclusive(some, cancellation));
+    }
   }
 
   /** For a lock that only makes others wait, and that no change relies on. */
   public void takeLoosely(
       Item item, Entries entries, LockMode mode, boolean nowait, Cancellation cancellation) {
+    announce(List.of(item), mode, entries, cancellation);
     transaction.work().lockLoosely(lockable(item, entries), mode, nowait, null, cancellation);
     transaction.modesTaken().note(item.id(), mode);
   }
@@ -194,17 +252,22 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
   }
 
   /**
-   * Refuses a commit whose reader's lock was lost and taken by another. Otherwise the commit holds
-   * the lock anew, in a way that the catalog checks, along with the epoch of its read.
+   * Refuses a commit whose reader's lock was lost and taken by another. Of a lock that nobody has
+   * wanted, the commit need only require that this is still so. Any other it holds anew, in a way
+   * that the catalog checks. Either way, the epoch of the read is checked too.
    */
-  void protectReads(Transaction work) {
+  List<EntryChange> protectReads(Transaction work, boolean firstAttempt) {
     RelationsRead reads = transaction.view().reads();
     Entries committed = cluster.mirror().current();
-    List<Long> open = reads.ids().stream().filter(id -> !work.holds(id, LockMode.READ)).toList();
+    Set<Long> unwanted = firstAttempt ? work.lockedOnlyHere() : Set.of();
+    List<Long> open =
+        reads.ids().stream()
+            .filter(id -> !unwanted.contains(id) && !work.holds(id, LockMode.READ))
+            .toList();
     for (Reruns reruns = new Reruns(); reads.areIntact(committed); ) {
       if (open.isEmpty()) {
         reads.epochs().forEach(work::relyOnEpoch);
-        return;
+        return conditionsFor(unwanted, committed, work);
       }
       try {
         lockForCommit(open, committed, work);
@@ -215,6 +278,20 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
       committed = RetryBudget.waitFor(cluster.mirror()::confirmed);
     }
     throw Conflicts.readOvertaken();
+  }
+
+  private List<EntryChange> conditionsFor(Set<Long> ids, Entries committed, Transaction work) {
+    List<EntryChange> conditions = new ArrayList<>();
+    for (long id : ids) {
+      if (!work.holds(id, LockMode.READ)) {
+        ExclusiveCommits.requireNoneSince(committed, id).forEach(conditions::add);
+        Long epoch = transaction.view().reads().epochs().get(id);
+        if (epoch != null) {
+          conditions.add(new EntryChange.RequireTrusted(id, epoch));
+        }
+      }
+    }
+    return conditions;
   }
 
   private void lockForCommit(List<Long> ids, Entries committed, Transaction work) {

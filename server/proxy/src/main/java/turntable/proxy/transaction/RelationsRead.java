@@ -82,9 +82,7 @@ public final class RelationsRead {
     long now = committed.definitionsAt();
     if (now > intactThrough) {
       for (Map.Entry<Long, Long> read : reads.entrySet()) {
-        if (now > read.getValue()
-            && (committed.byId(read.getKey()) == null
-                || ExclusiveCommits.anyAfter(read.getValue(), read.getKey(), committed))) {
+        if (ExclusiveCommits.anyAfter(read.getValue(), read.getKey(), committed)) {
           return false;
         }
       }

@@ -273,7 +273,9 @@ public final class TransactionState {
     modes.noteQueried();
     boolean alone = place.isLast() && block == Block.NONE;
     boolean needsWork = modes.repeatable() ? writes || !alone : writes && !alone;
-    return mayHoldLocks() || needsWork ? work() : cluster.dispatcher();
+    // Readers' locks make no difference to a read, which may then start early or be cached.
+    boolean asIfAlone = !writes && !modes.repeatable() && work != null && work.isBlank();
+    return (mayHoldLocks() && !asIfAlone) || needsWork ? work() : cluster.dispatcher();
   }
 
   public Transaction work() {
@@ -406,8 +408,8 @@ public final class TransactionState {
     staged.complete();
     work().require(sequenceRequirements());
     boolean protect = view.reads().count() > 0 && work().hasChanges();
-    Runnable lockReads = protect ? () -> locks.protectReads(work()) : () -> {};
-    if (Effect.committing(() -> work().commit(lockReads, staged::rebase)) != 0) {
+    Transaction.ReadGuard reads = first -> protect ? locks.protectReads(work(), first) : List.of();
+    if (Effect.committing(() -> work().commit(reads, staged::rebase)) != 0) {
       Effect.noteMade();
     }
   }

@@ -9,6 +9,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
@@ -134,11 +135,21 @@ public final class TransactionView {
 
   /** As far as this proxy has heard. */
   public boolean readsAreIntact() {
-    return reads.areIntact(cluster.mirror().current());
+    return areIntact(cluster.mirror().current());
+  }
+
+  /** Whether no failure has let a reader and a holder of ACCESS EXCLUSIVE pass each other. */
+  private boolean areIntact(Entries committed) {
+    Transaction work = transaction.workIfBegun();
+    return reads.areIntact(committed) && (work == null || work.isStillAnnounced(committed));
   }
 
   public void requireReadsIntact() {
-    if (reads.count() > 0 && !reads.areIntact(RetryBudget.waitFor(cluster.mirror()::confirmed))) {
+    Entries committed =
+        reads.count() > 0
+            ? RetryBudget.waitFor(cluster.mirror()::confirmed)
+            : cluster.mirror().current();
+    if (!areIntact(committed)) {
       throw Conflicts.readOvertaken();
     }
   }

@@ -9,6 +9,14 @@ import turntable.net.codec.Since;
  * @param definedAt the position of the commit that last put it; ignored in a change
  */
 public record Entry(Name name, long id, Kind kind, long definedAt, byte[] definition) {
+  /**
+   * The parent of the records that mark a relation as wanted in ACCESS EXCLUSIVE mode. It is no
+   * entry, so a mark does not keep its relation from being dropped.
+   */
+  public static long marksOf(long relationId) {
+    return -relationId;
+  }
+
   public enum Kind {
     SCHEMA,
     TABLE,

@@ -6,8 +6,8 @@ public sealed interface EntryChange {
   EntryChange NOTHING = new RequireUnchanged(Long.MAX_VALUE);
 
   /**
-   * The name must be free and its parent, unless 0, must exist. A table starts on {@code engine} at
-   * epoch 1.
+   * The name must be free and its parent, if positive, must exist. A table starts on {@code engine}
+   * at epoch 1.
    */
   record Create(Entry entry, Engine engine) implements EntryChange {}
 
@@ -56,6 +56,9 @@ public sealed interface EntryChange {
 
   /** Changes nothing, but no entry may have this name. */
   record RequireFree(Entry.Name name) implements EntryChange {}
+
+  /** Changes nothing, but the table must not have been moved by force since this epoch. */
+  record RequireTrusted(long tableId, long epoch) implements EntryChange {}
 
   /**
    * For a commit that only creates entries on which no statement rests. It does not move {@link

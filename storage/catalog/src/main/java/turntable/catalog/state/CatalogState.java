@@ -223,6 +223,9 @@ public final class CatalogState {
       rejected = checkLocks(traces);
     }
     if (rejected == null) {
+      rejected = checkTrust(commit.changes());
+    }
+    if (rejected == null) {
       rejected = sequences.check(commit.changes());
     }
     if (rejected == null) {
@@ -267,6 +270,7 @@ public final class CatalogState {
             EntryChange.RequireUnaltered _,
             EntryChange.RequireName _,
             EntryChange.RequireFree _,
+            EntryChange.RequireTrusted _,
             EntryChange.RequireUnchangedUnder _,
             EntryChange.BeyondRoom _,
             EntryChange.Quiet _,
@@ -304,6 +308,18 @@ public final class CatalogState {
       Reason reason = locks.check(trace, tables.get(trace.tableId()));
       if (reason != null) {
         return new Rejected(reason, trace.tableId());
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Rejected checkTrust(List<EntryChange> changes) {
+    for (EntryChange change : changes) {
+      if (change instanceof EntryChange.RequireTrusted(long tableId, long epoch)) {
+        TableState table = tables.get(tableId);
+        if (table != null && epoch < table.head().route().trustedSince()) {
+          return new Rejected(Reason.DISTRUSTED, tableId);
+        }
       }
     }
     return null;

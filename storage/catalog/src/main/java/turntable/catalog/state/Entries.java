@@ -127,7 +127,10 @@ final class Entries {
           byId.contains(id) ? drop(id, before) : null;
       case EntryChange.Drop(long id, long expected) ->
           isAsSeen(id, expected, before) ? drop(id, before) : new Rejected(Reason.SCHEMA, id);
-      case EntryChange.KeepSequence _, EntryChange.RequireUnaltered _ -> null;
+      case EntryChange.KeepSequence _,
+          EntryChange.RequireUnaltered _,
+          EntryChange.RequireTrusted _ ->
+          null;
       case EntryChange.RequireName(long id, Entry.Name name) ->
           Objects.equals(byName.get(name), id) ? null : new Rejected(Reason.SCHEMA, id);
       case EntryChange.RequireFree(Entry.Name name) ->
@@ -171,7 +174,7 @@ final class Entries {
       return new Rejected(Reason.NAME_TAKEN, holder);
     }
     long parent = entry.name().parent();
-    if (parent != 0 && !byId.contains(parent)) {
+    if (parent > 0 && !byId.contains(parent)) {
       return new Rejected(Reason.SCHEMA, parent);
     }
     before.putIfAbsent(entry.id(), Optional.ofNullable(remove(entry.id())));

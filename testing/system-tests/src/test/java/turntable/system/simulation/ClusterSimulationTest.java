@@ -172,20 +172,50 @@ class ClusterSimulationTest {
             "young holder and a flip: 1 after one silence");
   }
 
+  @Test
+  void readersAndExclusiveLocksWaitForEachOther() throws Exception {
+    assertThat(simulate(ReaderScenarios.class, 0, 1))
+        .containsExactly(
+            "a flip: waits, waits, done",
+            "a locker who gives up: 55P03, no mark is left",
+            "a lone read: waits, 1, no mark is left",
+            "a late read point: reads agree",
+            "a reader who leaves meanwhile: done",
+            "a silent reader reads: done in time, 40001",
+            "a silent reader commits: done in time, 40001",
+            "it commits beside the locker: done in time, 40001",
+            "it commits after a rollback: done in time, done",
+            "many tables and a frozen proxy: done in time",
+            "a dead reader: done",
+            "a dead locker: 0 in time, no mark is left",
+            "a frozen locker: 0 in time, no mark is left, 40001",
+            "a forced flip: 40001");
+  }
+
+  @Test
+  void aReadersLockHoldsOrItsCommitIsRefused() throws Exception {
+    assertThat(
+            simulate(
+                ReaderSeeds.class,
+                Long.getLong("simulation.first", 0),
+                Long.getLong("simulation.count", 8)))
+        .containsExactly("periods: sound");
+  }
+
   /** A count that rises is a regression. One that falls belongs here and in the manual. */
   @Test
   void transactionsTakeNoMoreRoundTrips() throws Exception {
     assertThat(simulate(RoundTrips.class, 0, 1))
         .containsExactly(
             "key read: 2 trips, 3 beside writers",
-            "read in a transaction: 7 trips, 7 beside writers",
+            "read in a transaction: 3 trips, 4 beside writers",
             "keyed write: 4 trips, 4 beside writers",
             "insert with a serial and a foreign key: 10 trips, 10 beside writers",
             "transfer: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
             "transfer between tables: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
             "transfer in one piece: 5 trips, 5 beside writers, held for 3, or 3 in a long queue",
             "lock, insert and update: 15 trips, 15 beside writers, held for 10, or 11 in a long queue",
-            "read, lock, insert and update: 23 trips, 24 beside writers, held for 13, or 13 in a long queue");
+            "read, lock, insert and update: 17 trips, 19 beside writers, held for 10, or 10 in a long queue");
   }
 
   private List<String> simulate(Class<?> main, long first, long count)

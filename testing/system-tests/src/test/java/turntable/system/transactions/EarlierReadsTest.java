@@ -233,8 +233,11 @@ class EarlierReadsTest extends TwoClients {
   }
 
   @Test
-  void aReadOnItsOwnWaitsForNothing() {
-    one.must("LOCK t", "UPDATE t SET v = 1");
-    assertThat(other.must(READ)).isEqualTo(ROWS);
+  void aReadOnItsOwnWaitsForAnExclusiveLock() {
+    String changed = one.must("LOCK t", "UPDATE t SET v = 1", READ);
+    CompletableFuture<String> read = other.start(READ);
+    one.awaitLockWaitOf(read);
+    one.must("COMMIT");
+    assertThat(read.join()).isEqualTo(changed).isNotEqualTo(ROWS);
   }
 }

@@ -79,14 +79,28 @@ class LostLocksTest {
     assertThat(two.must("SELECT count(*) FROM p")).isEqualTo("2");
   }
 
+  /** A reader's lock is at an engine only once another has wanted it. */
+  private void loseLockOfView() {
+    assertThat(two.run("BEGIN; LOCK w NOWAIT")).isEqualTo("error 55P03");
+    two.must("ROLLBACK");
+    restartEngineA();
+  }
+
+  @Test
+  void aReadersLockThatNobodyWantedOutlastsACrash() {
+    one.must("BEGIN", "TABLE p");
+    restartEngineA();
+    assertThat(two.run("BEGIN; LOCK p NOWAIT")).isEqualTo("error 55P03");
+  }
+
   @Test
   void aReaderWhoseViewWasReplacedAfterACrashIsRefused() {
     one.must("CREATE VIEW w AS TABLE c", "BEGIN", "SAVEPOINT s", "TABLE w");
-    restartEngineA();
+    loseLockOfView();
     two.must("CREATE OR REPLACE VIEW w AS SELECT id AS p FROM p");
     assertThat(one.run("TABLE w")).isEqualTo("error 40001");
     one.must("ROLLBACK TO s", "TABLE w", "INSERT INTO c VALUES (NULL)");
-    restartEngineA();
+    loseLockOfView();
     two.must("BEGIN", "CREATE OR REPLACE VIEW w AS TABLE c");
     assertThat(one.run("COMMIT")).isEqualTo("error 40001");
   }

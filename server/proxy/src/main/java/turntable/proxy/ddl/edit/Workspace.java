@@ -48,6 +48,11 @@ public interface Workspace {
 
   void lock(Item table, LockMode mode, boolean nowait);
 
+  /** As {@link #lock(Item)} for each in turn, at less cost. */
+  default void lockAll(List<Item> relations) {
+    relations.forEach(this::lock);
+  }
+
   /** Keeps ACCESS EXCLUSIVE off a relation that a definition is made from. */
   void lockToRead(Item relation);
 

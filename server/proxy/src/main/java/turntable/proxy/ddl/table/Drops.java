@@ -85,9 +85,12 @@ public final class Drops {
 
   /** Whoever has one of them may be about to drop it, or to make it need no more. */
   private static void lock(DropSet set, Editor editor) {
-    Stream.of(Entry.Kind.TABLE, Entry.Kind.VIEW)
-        .flatMap(kind -> set.entries(kind).stream())
-        .forEach(editor.workspace()::lock);
+    editor
+        .workspace()
+        .lockAll(
+            Stream.of(Entry.Kind.TABLE, Entry.Kind.VIEW)
+                .flatMap(kind -> set.entries(kind).stream())
+                .toList());
   }
 
   /**

@@ -18,11 +18,13 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
 import turntable.net.RpcException;
 import turntable.proxy.dispatch.fleet.Links;
+import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.staged.LockCheck;
 import turntable.proxy.dispatch.staged.NamedLocks;
+import turntable.proxy.dispatch.staged.ReadRedefinedException;
 import turntable.proxy.dispatch.staged.StagedTable;
 import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.sql.SqlException;
@@ -110,7 +112,7 @@ public final class Committing {
         new Commit(
             new CommitId(position, links.newId()),
             seals.stream().map(Reply.Sealed::part).toList(),
-            Stream.of(changes, work.requirements(), work.premises())
+            Stream.of(changes, work.requirements(), work.premises(), work.readConditions())
                 .flatMap(List::stream)
                 .toList());
     NamedLocks guard = work.guard();
@@ -140,8 +142,20 @@ public final class Committing {
       case NO_ROOM -> throw CatalogFull.error();
       case FILES ->
           throw RetryBudget.refusal("the transaction's files are older than clean-up allows");
-      case NAME_TAKEN, NOT_EMPTY -> throw new StalePlanException();
+      case NAME_TAKEN -> throw new StalePlanException();
+      case NOT_EMPTY ->
+          throw work.readConditions().isEmpty()
+              ? new StalePlanException()
+              : new ReadRedefinedException();
       case SCHEMA -> {
+        if (!work.readConditions().isEmpty()) {
+          throw new ReadRedefinedException();
+        }
+        if (work.requirements().stream()
+            .anyMatch(each ->
+                each instanceof EntryChange.Require mark && mark.id() == rejected.subject())) {
+          throw new LockLostException();
+        }
         if (!work.premises().isEmpty()) {
           throw new StalePlanException();
         }

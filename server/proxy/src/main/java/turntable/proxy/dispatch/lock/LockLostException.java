@@ -10,7 +10,7 @@ public final class LockLostException extends RuntimeException {
   public static final String DETAIL =
       "After a failure, another transaction took a lock that this one had held.";
 
-  LockLostException() {
+  public LockLostException() {
     super(null, null, false, false);
   }
 

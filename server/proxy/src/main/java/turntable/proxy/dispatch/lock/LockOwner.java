@@ -1,5 +1,7 @@
 package turntable.proxy.dispatch.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -7,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Releases;
@@ -25,7 +29,7 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.sql.memory.Futures;
 
 /** One transaction, or one lone write, as the engines know it: an id that locks are held under. */
-public final class LockOwner {
+public final class LockOwner implements LockRequest.Sender {
   /** A writer frees the locks of a silent proxy, and cannot tell it. This is well short of that. */
   private static final Duration LEASE = TimeLimits.SILENCE.dividedBy(2);
 
@@ -35,6 +39,11 @@ public final class LockOwner {
   private Deadline firstLease = newLease();
   private int step;
   private Terms terms = Terms.NONE;
+
+  /** Both are null until it keeps a lock in this proxy. */
+  private @Nullable KeptLocks kept;
+
+  private @Nullable Readers readers;
 
   public LockOwner(Links links) {
     this.links = links;
@@ -87,6 +96,34 @@ public final class LockOwner {
         new Request(requestId, id, links.self(), work, terms, budget.deadline().remainingNanos()));
   }
 
+  @Override
+  public Exchange sendLock(
+      Member node,
+      long position,
+      Terms next,
+      IntFunction<Request.LockTable> atStep,
+      RetryBudget budget) {
+    open(position);
+    accept(next);
+    return send(node, links.newId(), atStep.apply(nextStep()), budget);
+  }
+
+  /** Takes ACCESS SHARE without a message. False if the writer must be asked. */
+  public boolean keepHere(long relationId, long epoch, Readers among) {
+    if (kept == null) {
+      open(Long.MAX_VALUE);
+      kept = new KeptLocks(links, id);
+      readers = among;
+      among.add(kept);
+    }
+    return kept.keep(relationId, epoch, nextStep(), among::mayKeep);
+  }
+
+  /** The relations on which it has ACCESS SHARE without any writer knowing. */
+  public Set<Long> keptOnlyHere() {
+    return kept == null ? Set.of() : kept.onlyHere();
+  }
+
   public Reply ask(Member node, Request.Work work, RetryBudget budget) {
     return answer(send(node, links.newId(), work, budget), budget);
   }
@@ -134,6 +171,9 @@ public final class LockOwner {
 
   public void release(int first, int last) {
     if (first <= last) {
+      if (kept != null) {
+        contacted.addAll(kept.free(first, last));
+      }
       tellAndWait(EngineProtocol.RELEASE, new EngineProtocol.Release(id, first, last));
     }
   }
@@ -170,7 +210,9 @@ public final class LockOwner {
     if (terms.traced()) {
       terms.log("its transaction committed at position " + position);
     }
-    finish(new EngineProtocol.Finish(id, position, made), !wroteAllItLocked);
+    finish(
+        new EngineProtocol.Finish(id, position, made),
+        !wroteAllItLocked || (kept != null && kept.anyPassedOn()));
   }
 
   public void inDoubt() {
@@ -178,12 +220,17 @@ public final class LockOwner {
   }
 
   public void abort() {
-    finish(new EngineProtocol.Finish(id, 0, Map.of()), !contacted.isEmpty());
+    finish(new EngineProtocol.Finish(id, 0, Map.of()), true);
   }
 
   /** If a message is lost, the node finds out when it next asks what is still open. */
   private void finish(EngineProtocol.Finish finish, boolean waits) {
-    if (waits) {
+    if (kept != null) {
+      contacted.addAll(kept.end(finish));
+      requireNonNull(readers).remove(kept);
+      kept = null;
+    }
+    if (waits && !contacted.isEmpty()) {
       tellAndWait(EngineProtocol.FINISH, finish);
     } else {
       contacted.forEach(

@@ -3,6 +3,7 @@ package turntable.proxy.dispatch.lock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
@@ -11,6 +12,8 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.engineapi.Terms;
+import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RetryBudget;
@@ -27,12 +30,23 @@ import turntable.sql.schema.Definition;
  */
 public record LockRequest(
     Links links,
-    LockOwner owner,
+    Sender sender,
     Lockable what,
     Definition.Table definition,
     LockMode mode,
     boolean nowait,
     boolean loose) {
+  /** Whose lock it is. */
+  public interface Sender {
+    /** Sends one attempt. Clean-up must stay behind {@code position}. */
+    Exchange sendLock(
+        Member node,
+        long position,
+        Terms terms,
+        IntFunction<Request.LockTable> atStep,
+        RetryBudget budget);
+  }
+
   /** A lock that is held under its owner's last step. */
   public record Granted(
       Request.Target target, Definition.Table definition, StagedPart lock, Member writer) {}
@@ -75,19 +89,16 @@ public record LockRequest(
 
   private Reply ask(
       Member node, Request.Target target, Cancellation cancellation, RetryBudget budget) {
-    // A reader that idles must not hold clean-up back.
-    owner.open(loose ? Long.MAX_VALUE : target.position());
-    owner.accept(cancellation.terms());
-    Request.LockTable request =
-        new Request.LockTable(
-            target,
-            definition,
-            owner.nextStep(),
-            mode,
-            nowait,
-            what.isKey() ? Request.LockTable.keyOfView(what.id()) : List.of());
-    Reply reply =
-        LockOwner.answer(owner.send(node, links.newId(), request, budget), cancellation, budget);
+    List<Long> key = what.isKey() ? Request.LockTable.keyOfView(what.id()) : List.of();
+    Exchange exchange =
+        sender.sendLock(
+            node,
+            // A reader that idles must not hold clean-up back.
+            loose ? Long.MAX_VALUE : target.position(),
+            cancellation.terms(),
+            step -> new Request.LockTable(target, definition, step, mode, nowait, key),
+            budget);
+    Reply reply = LockOwner.answer(exchange, cancellation, budget);
     if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.WOULD_WAIT) {
       throw new SqlException(
           SqlState.LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"" + what.name() + "\"");

@@ -1,8 +1,8 @@
 package turntable.proxy.dispatch.staged;
 
-/** A table was redefined under the READ lock of a commit, which had no effect. */
+/** A commit had no effect, as a table that it had only read was redefined, or wanted by another. */
 public final class ReadRedefinedException extends RuntimeException {
-  ReadRedefinedException() {
+  public ReadRedefinedException() {
     super(null, null, false, false);
   }
 }

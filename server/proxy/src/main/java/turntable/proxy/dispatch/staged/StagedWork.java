@@ -42,6 +42,7 @@ public final class StagedWork {
   private List<EntryChange> requirements = List.of();
 
   private List<EntryChange> premises = List.of();
+  private List<EntryChange> readConditions = List.of();
   private final Map<Long, EntryChange.Create> created = new HashMap<>(0);
 
   /** By id, the index of the last change that made, redefined or dropped an entry. */
@@ -108,6 +109,15 @@ public final class StagedWork {
 
   public List<EntryChange> requirements() {
     return requirements;
+  }
+
+  /** Sets what the commit requires in place of READ locks. If that fails, it must take those. */
+  public void protectReadsBy(List<EntryChange> conditions) {
+    readConditions = conditions;
+  }
+
+  public List<EntryChange> readConditions() {
+    return readConditions;
   }
 
   public Map<Long, Long> alterations() {
@@ -328,6 +338,7 @@ public final class StagedWork {
           EntryChange.RequireUnaltered _,
           EntryChange.RequireName _,
           EntryChange.RequireFree _,
+          EntryChange.RequireTrusted _,
           EntryChange.RequireUnchangedUnder _,
           EntryChange.BeyondRoom _,
           EntryChange.Quiet _,

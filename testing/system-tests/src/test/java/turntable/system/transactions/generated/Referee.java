@@ -54,8 +54,7 @@ final class Referee {
     } else if (isAllowedRefusal(session, actual)) {
       session.failOnOracle();
       accept(session);
-    } else if (session.statement().isPlainRead() && !session.oracle.inTransaction()) {
-      compareRead(session, actual, session.readOnOracle(session.statement().sql()));
+
     } else {
       session.askOracle();
     }
@@ -205,7 +204,7 @@ final class Referee {
   private void compareRead(Session session, Answer actual, Answer expected) {
     Transaction transaction = session.transaction;
     Statement statement = session.statement();
-    boolean blocked = expected.isError(Answer.LOCK_NOT_AVAILABLE);
+
     Answer earlier = transaction.atSnapshot.get(statement.sql());
     if (earlier != null
         && isJudgedBySnapshot(session)
@@ -215,8 +214,7 @@ final class Referee {
           && !(actual.matches(expected) && expected.text().matches("(.*\\d\\|.*)"))) {
         throw differs(session, earlier + ", as at the snapshot", false);
       }
-    } else if (blocked && (!actual.isError() || actual.isError(Answer.NO_SUCH_COLUMN))) {
-      tally.add("lone reads not compared, as PostgreSQL would wait");
+
     } else if (!actual.matches(expected)) {
       throw differs(session, expected.toString(), false);
     }

@@ -120,10 +120,7 @@ final class Session {
     expected().join();
   }
 
-  /**
-   * Asks PostgreSQL for a read outside a transaction as Turntable runs it: it fails with 55P03
-   * rather than wait for a lock.
-   */
+  /** Has PostgreSQL run a read that fails with 55P03 rather than wait for a lock. */
   Answer readOnOracle(String sql) {
     oracle.must("BEGIN; SET LOCAL lock_timeout = 1");
     Answer read = oracle.run(sql);
