@@ -16,7 +16,7 @@ public final class Cores {
     return (double) all / Integer.getInteger(NODES_HERE, all);
   }
 
-  /** Whether one core can go to polling or compiling ahead, and no request miss it. */
+  /** Whether one core can go to compiling ahead, and no request miss it. */
   public static boolean oneToSpare() {
     return ofThisNode() >= 2;
   }

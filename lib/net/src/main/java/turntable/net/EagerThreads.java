@@ -111,6 +111,10 @@ public final class EagerThreads {
     return OWN.isBound() ? OWN.get().home : null;
   }
 
+  static void setHome(Loop loop) {
+    OWN.get().home = loop;
+  }
+
   static @Nullable Trace trace() {
     return OWN.isBound() ? OWN.get().trace : null;
   }
@@ -218,7 +222,7 @@ public final class EagerThreads {
   }
 
   private static final class Scheduler implements Executor, Loop.Turn {
-    private final @Nullable Loop home;
+    private volatile @Nullable Loop home;
 
     // Of the present turn: the loop or the pool that runs it, and when it began.
     private @Nullable Loop host;

@@ -17,14 +17,14 @@ public final class EventLoops {
 
   private EventLoops() {}
 
-  static EventLoopGroup group(String name, int threads, Pollers pollers) {
+  static EventLoopGroup group(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
       @Override
       protected IoEventLoop newChild(Executor starter, IoHandlerFactory io, Object... unused) {
-        return new SharedLoop(this, starter, io, pollers);
+        return new PacedLoop(this, starter, io);
       }
     };
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +17,8 @@ import turntable.net.codec.Codec;
 import turntable.net.codec.UnreadableException;
 
 /** Runs the requests that arrive on one connection, and sends their replies. */
-final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements Balancer.Movable {
   private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
   private static final Codec<String> TEXT = Codec.tagged(String.class);
 
@@ -24,8 +26,13 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Map<Integer, Service<?, ?>> services;
   private final Outbox<ByteBuf> replies;
+  private final Channel channel;
+  private final Balancer balancer;
+  private final AtomicLong requests = new AtomicLong();
 
-  InboundConnection(Channel channel, Map<Integer, Service<?, ?>> services) {
+  InboundConnection(Channel channel, Map<Integer, Service<?, ?>> services, Balancer balancer) {
+    this.channel = channel;
+    this.balancer = balancer;
     this.services = services;
     this.replies =
         new Outbox<>(
@@ -37,7 +44,42 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    balancer.add(this);
+    channel.closeFuture().addListener(_ -> balancer.remove(this));
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    balancer.balanceIfDue();
+  }
+
+  @Override
+  public Loop loop() {
+    return ((PacedLoop) channel.eventLoop()).loop();
+  }
+
+  @Override
+  public long takeCount() {
+    return requests.getAndSet(0);
+  }
+
+  @Override
+  public void moveTo(Loop other) {
+    loop()
+        .execute(() -> {
+          if (!channel.eventLoop().inEventLoop()) {
+            return;
+          }
+          if (replies.hold()) {
+            other.takeOver(channel, _ -> replies.resumeOn(channel.eventLoop()));
+          }
+        });
+  }
+
+  @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    requests.incrementAndGet();
     long call = frame.readLong();
     Service<?, ?> service = services.get(frame.readInt());
     if (service == null) {

@@ -1,8 +1,13 @@
 package turntable.net;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,12 +20,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One network thread's sockets and work, which {@link Pollers} may borrow. Between two looks at its
- * sockets it runs the turns of the {@link EagerThreads} that it has woken, and only then sends what
- * they wrote, so a burst shares packets.
+ * One network thread's sockets and work. Between two looks at its sockets it runs the turns of the
+ * {@link EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares
+ * packets.
  */
 public final class Loop implements Executor {
   /** Turns that have not begun after this long go to the pool, so that the sockets are served. */
@@ -36,7 +43,17 @@ public final class Loop implements Executor {
     void runInPool();
   }
 
+  /**
+   * Work in rounds of {@code roundNanos}, until a time.
+   *
+   * @param crowding for how many loops this one has the clients
+   */
+  record Pace(long roundNanos, int crowding, Deadline until) {}
+
   private final EventLoop events;
+  private volatile @Nullable Pace pace;
+  private volatile long threadId;
+  private final AtomicLong nanosInRounds = new AtomicLong();
   private final Queue<Runnable> awaitingTick = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean ticking = new AtomicBoolean();
 
@@ -51,6 +68,70 @@ public final class Loop implements Executor {
 
   void runsOnThisThread() {
     OF_THREAD.set(this);
+    threadId = Thread.currentThread().threadId();
+  }
+
+  /** Empty for a group that no Network has made. */
+  static List<Loop> allOf(EventLoopGroup group) {
+    List<Loop> loops = new ArrayList<>();
+    for (EventExecutor events : group) {
+      if (events instanceof PacedLoop paced) {
+        loops.add(paced.loop());
+      }
+    }
+    return List.copyOf(loops);
+  }
+
+  long cpuNanos() {
+    return threadId == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
+  }
+
+  void noteRound(long workedNanos) {
+    nanosInRounds.addAndGet(workedNanos);
+  }
+
+  /** Unlike {@link #cpuNanos}, this has its waits for a processor in it. */
+  long nanosInRounds() {
+    return nanosInRounds.get();
+  }
+
+  void setPace(@Nullable Pace next) {
+    pace = next;
+  }
+
+  /** Zero unless it works in rounds. */
+  long roundNanos() {
+    Pace present = pace;
+    return present == null || present.until().passed() ? 0 : present.roundNanos();
+  }
+
+  /**
+   * How many times the usual number of requests it has under way. In rounds each takes about twice
+   * as long, and it may have the clients of several loops.
+   */
+  public int crowding() {
+    Pace present = pace;
+    return present == null ? 1 : 2 * present.crowding();
+  }
+
+  /**
+   * Makes a channel this loop's, unless it is waiting for its socket. Call it on the channel's
+   * present loop, and leave the channel alone until {@code done} is told whether it has moved.
+   */
+  void takeOver(Channel channel, Consumer<Boolean> done) {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    if (unsent == null
+        || unsent.totalPendingWriteBytes() > 0
+        || !channel.config().isAutoRead()
+        || !channel.eventLoop().inEventLoop()
+        || events.isShuttingDown()) {
+      done.accept(false);
+      return;
+    }
+    channel
+        .deregister()
+        .addListener(
+            _ -> events.register(channel).addListener(joined -> done.accept(joined.isSuccess())));
   }
 
   /** The loop that the calling thread is, or the one that made it. */

@@ -23,7 +23,8 @@ public record Method<Q, R>(String name, Codec<Q> request, Codec<R> reply, boolea
 
   /**
    * The same method, sent over a connection of the caller's {@link Loop}, so that neither request
-   * nor reply wakes another thread. It keeps its order only with such requests of the same thread.
+   * nor reply wakes another thread. It keeps its order only with such requests of the same job or
+   * transaction.
    */
   public Method<Q, R> perLoop() {
     return new Method<>(name, request, reply, false);

@@ -8,10 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.*;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +37,8 @@ public final class Network implements Transport, AutoCloseable {
 
   private final EventLoopGroup loops;
   private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
-  private final List<Loop> threads = new ArrayList<>();
+  private final List<Loop> threads;
+  private final Balancer balancer;
   private final Map<Loop, Map<Address, Peer>> peers = new HashMap<>();
   private final AtomicLong calls = new AtomicLong();
   private final Credentials credentials;
@@ -47,21 +46,14 @@ public final class Network implements Transport, AutoCloseable {
 
   /** Listens on {@code listen}, if given, where port 0 takes any free one. */
   public Network(@Nullable Address listen, Credentials credentials) {
-    this(listen, credentials, 1, 0);
+    this(listen, credentials, 1);
   }
 
-  /** At light load up to {@code pollers} of the threads do the work of all, and never sleep. */
-  public Network(@Nullable Address listen, Credentials credentials, int threads, int pollers) {
-    this(listen, credentials, threads, new Pollers(pollers));
-  }
-
-  Network(@Nullable Address listen, Credentials credentials, int threads, Pollers pollers) {
-    this.loops = EventLoops.group("net", threads, pollers);
-    for (EventExecutor events : loops) {
-      Loop loop = ((SharedLoop) events).loop();
-      this.threads.add(loop);
-      peers.put(loop, new ConcurrentHashMap<>());
-    }
+  public Network(@Nullable Address listen, Credentials credentials, int threads) {
+    this.loops = EventLoops.group("net", threads);
+    this.threads = Loop.allOf(loops);
+    this.threads.forEach(loop -> peers.put(loop, new ConcurrentHashMap<>()));
+    this.balancer = new Balancer(this.threads);
     this.credentials = credentials;
     serve(Versions.ASK, _ -> CompletableFuture.completedFuture(Versions.THIS_BUILD));
     this.bound = listen == null ? null : bind(listen);
@@ -80,6 +72,10 @@ public final class Network implements Transport, AutoCloseable {
     return loops;
   }
 
+  Balancer balancer() {
+    return balancer;
+  }
+
   public Address address() {
     InetSocketAddress listening = requireNonNull(bound, "not listening");
     return new Address(listening.getHostString(), listening.getPort());
@@ -92,7 +88,8 @@ public final class Network implements Transport, AutoCloseable {
             .channel(EventLoops.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
-                pipeline(false, channel -> new InboundConnection(channel, services), () -> {}))
+                pipeline(
+                    false, channel -> new InboundConnection(channel, services, balancer), () -> {}))
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -196,7 +193,8 @@ public final class Network implements Transport, AutoCloseable {
     Loop loop =
         own != null && peers.containsKey(own)
             ? own
-            : threads.get(Math.floorMod(to.hashCode(), threads.size()));
+            // The first loops are the first to work in rounds.
+            : threads.reversed().get(Math.floorMod(to.hashCode(), Math.ceilDiv(threads.size(), 2)));
     Map<Address, Peer> ofLoop = requireNonNull(peers.get(loop));
     Peer peer = ofLoop.get(to);
     return peer != null ? peer : ofLoop.computeIfAbsent(to, _ -> new Peer(to, loop, this::dial));

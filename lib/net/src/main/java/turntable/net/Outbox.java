@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 final class Outbox<T> {
   private final Queue<T> items = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
-  private final EventLoop loop;
+  private volatile EventLoop loop;
   private final Consumer<T> write;
   private final Runnable flush;
 
@@ -28,6 +28,16 @@ final class Outbox<T> {
     if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
       loop.execute(this::drain);
     }
+  }
+
+  /** Keeps items back until {@link #resumeOn}. False if some are already on their way. */
+  boolean hold() {
+    return scheduled.compareAndSet(false, true);
+  }
+
+  void resumeOn(EventLoop next) {
+    loop = next;
+    next.execute(this::drain);
   }
 
   private void drain() {

@@ -87,8 +87,8 @@ class EagerThreadsTest {
     Method<Long, Long> perLoop = COUNT_DOWN.perLoop();
     List<Long> arrived = new CopyOnWriteArrayList<>();
     Address any = new Address("127.0.0.1", 0);
-    try (Network server = new Network(any, new Credentials(SECRET, null), 4, 2);
-        Network client = new Network(null, new Credentials(SECRET, null), 4, 2)) {
+    try (Network server = new Network(any, new Credentials(SECRET, null), 4);
+        Network client = new Network(null, new Credentials(SECRET, null), 4)) {
       server.serve(perLoop, n -> CompletableFuture.completedFuture(arrived.add(n) ? n : 0));
       for (EventExecutor loop : client.loops()) {
         arrived.clear();

@@ -90,10 +90,7 @@ public final class Node implements AutoCloseable {
     this.directory = directory;
     cluster = directory.description();
     self = cluster.node(name);
-    network =
-        own(
-            new Network(
-                self.listenAddress(), directory.credentials(), networkThreads(), pollers()));
+    network = own(new Network(self.listenAddress(), directory.credentials(), networkThreads()));
     transport = wrapper.apply(network);
   }
 
@@ -111,16 +108,6 @@ public final class Node implements AutoCloseable {
           case RELAY, BLOB, CONTROLLER -> cores / 4;
         };
     return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());
-  }
-
-  /**
-   * Each takes a whole core. A second pays only in a proxy, which a statement passes most often.
-   */
-  private int pollers() {
-    if (!Boolean.getBoolean("turntable.polling") || !Cores.oneToSpare()) {
-      return 0;
-    }
-    return self.memberRole() == Member.Role.PROXY ? 2 : 1;
   }
 
   private <T extends AutoCloseable> T own(T part) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
 import java.util.stream.Stream;
-import turntable.catalog.api.Member;
 import turntable.net.Cores;
 
 /** The command line of a node's process. */
@@ -44,26 +43,9 @@ public final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  /**
-   * The default of {@code turntable.polling}. Between nodes on one machine, waking a processor is
-   * most of a short statement's wait: polling cut the median read from 0.60 to 0.26 ms, and took
-   * 13.6 cores for 2.8. It is off for a node alone on its machine, where the network adds its own
-   * wait and no gain was measured, and for the roles that few statements wait for. Turn it on there
-   * if the network is fast and a core is idle, two in a proxy. See
-   * journal/decisions/thread-hand-offs.md.
-   */
-  private static boolean polls(NodeDescription node, int nodesHere) {
-    return nodesHere > 1
-        && node.memberRole() != Member.Role.BLOB
-        && node.memberRole() != Member.Role.CONTROLLER;
-  }
-
   private static List<String> jvmOptions(NodeDescription node, int nodesHere, Collector collector) {
     return Stream.of(
-            List.of(
-                "-Xmx" + node.memoryMb() + "m",
-                "-D" + Cores.NODES_HERE + "=" + nodesHere,
-                "-Dturntable.polling=" + polls(node, nodesHere)),
+            List.of("-Xmx" + node.memoryMb() + "m", "-D" + Cores.NODES_HERE + "=" + nodesHere),
             node.engine() != null
                 ? List.of("-XX:+UseG1GC")
                 : collector.options(node.memoryMb(), nodesHere == 1),

@@ -45,6 +45,8 @@ final class Conversation {
 
   private boolean idle = true;
 
+  private long answeredAt = System.nanoTime();
+
   /** A Parse or Bind stays in memory until its Execute. */
   private boolean finishedStatement;
 
@@ -150,6 +152,7 @@ final class Conversation {
         session.ready(this::sayReady);
         effect.forget();
         tracing.answered();
+        answeredAt = System.nanoTime();
       }
       idle = answeredWithReady;
     }
@@ -219,7 +222,10 @@ final class Conversation {
                   SqlState.IDLE_SESSION_TIMEOUT,
                   "terminating connection due to idle-session timeout"));
     }
-    inbox.peek();
+    long arrivedAt = inbox.peek().arrivedAt();
+    if (idle && !inBlock) {
+      connection.seat().returnAfter(arrivedAt - answeredAt);
+    }
     return connection.take();
   }
 

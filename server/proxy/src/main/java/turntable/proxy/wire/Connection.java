@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
+import turntable.net.Seating;
 import turntable.net.Trace;
 import turntable.sql.SqlException;
 import turntable.sql.memory.Charge;
@@ -47,6 +48,7 @@ public final class Connection {
   private static final int SHORT_MESSAGE_BYTES = 1 << 13;
 
   private final Channel channel;
+  private final Seating.Seat seat;
   private final MemoryAccount account;
   private final @Nullable Encryption tls;
 
@@ -79,12 +81,14 @@ public final class Connection {
 
   Connection(
       Channel channel,
+      Seating.Seat seat,
       @Nullable Encryption tls,
       MemoryAccount account,
       Consumer<Connection> serve) {
     this.account = account;
     this.queueRoom = account.open("queued messages");
     this.channel = channel;
+    this.seat = seat;
     this.tls = tls;
     this.server = EagerThreads.unstarted("session", () -> serve.accept(this));
   }
@@ -96,6 +100,10 @@ public final class Connection {
 
   public Replies replies() {
     return replies;
+  }
+
+  public Seating.Seat seat() {
+    return seat;
   }
 
   /** How many messages have arrived. */

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.net.EventLoops;
+import turntable.net.Seating;
 import turntable.sql.memory.MemoryAccount;
 
 /** Accepts clients, and gives each a virtual thread. */
@@ -36,6 +37,7 @@ public final class Listener implements AutoCloseable {
     ports = new DefaultChannelGroup(loops.next());
     clients = new DefaultChannelGroup(loops.next());
     tls = certificate == null ? null : new Encryption(certificate);
+    Seating seating = new Seating(loops);
     bootstrap =
         new ServerBootstrap()
             .group(loops)
@@ -51,7 +53,7 @@ public final class Listener implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     clients.add(channel);
-                    new Connection(channel, tls, budget, serve).start();
+                    new Connection(channel, seating.seatOf(channel), tls, budget, serve).start();
                   }
                 });
   }
