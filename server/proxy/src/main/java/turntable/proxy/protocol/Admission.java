@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Loop;
@@ -65,7 +66,7 @@ public final class Admission {
   private final LongSupplier roundTripNanos;
   private final Limits limits;
   private final Map<Loop, Lane> lanes = new ConcurrentHashMap<>();
-  private final Lane ofOtherThreads = new Lane();
+  private final Lane ofOtherThreads = new Lane(() -> 1);
 
   public Admission(Limits limits) {
     this(limits, () -> 0);
@@ -80,7 +81,10 @@ public final class Admission {
   /** Takes a place, or joins the queue for one. It must be awaited, and then left. */
   Ticket arrive() {
     Loop loop = Loop.current();
-    return (loop == null ? ofOtherThreads : lanes.computeIfAbsent(loop, _ -> new Lane())).arrive();
+    return (loop == null
+            ? ofOtherThreads
+            : lanes.computeIfAbsent(loop, own -> new Lane(own::crowding)))
+        .arrive();
   }
 
   public static SqlException refusal() {
@@ -137,7 +141,12 @@ public final class Admission {
   private final class Lane {
     private final SequencedSet<Ticket> admitted = new LinkedHashSet<>();
     private final Queue<Ticket> waiting = new ArrayDeque<>();
+    private final IntSupplier crowding;
     private boolean ticking;
+
+    Lane(IntSupplier crowding) {
+      this.crowding = crowding;
+    }
 
     Ticket arrive() {
       Ticket ticket = new Ticket(this);
@@ -162,7 +171,7 @@ public final class Admission {
     }
 
     private boolean makeRoom(long now) {
-      int places = places();
+      int places = places() * crowding.getAsInt();
       while (admitted.size() >= places
           && now - admitted.getFirst().since > limits.lapse().toNanos()) {
         admitted.removeFirst();

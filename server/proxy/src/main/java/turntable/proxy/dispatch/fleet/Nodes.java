@@ -21,6 +21,7 @@ import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.Loop;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.retry.RetryBudget;
@@ -227,7 +228,7 @@ public final class Nodes {
       return prompt != null ? prompt : preferred;
     }
     int load = preferred == null ? 0 : health(preferred).inFlight.get();
-    if (preferred == null || load < busyRequests) {
+    if (preferred == null || load < busyRequests * crowding()) {
       return preferred;
     }
     // The further the load is over the mark, the more nodes the table may spill to.
@@ -236,6 +237,12 @@ public final class Nodes {
     return spare != null && !laggards.contains(spare) && health(spare).inFlight.get() < load / 2
         ? spare
         : preferred;
+  }
+
+  /** A round sends many requests at once, which says nothing of their nodes. */
+  private static int crowding() {
+    Loop loop = Loop.current();
+    return loop == null ? 1 : loop.crowding();
   }
 
   /** Avoids a node until it answers again or leaves the fleet. */
