@@ -9,6 +9,7 @@
 #   pair        the same, always on one pair of rows
 #   tpcb        pgbench's own TPC-B at scale 10
 # After "piped-", the last three send each transaction in one piece.
+# With EXPLAIN=1 it also prints the mean steps of Turntable's transactions, and its busiest threads.
 # STEP_SECONDS is the length of each run, which follows a warm-up of the same length. See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
@@ -55,16 +56,43 @@ server_ticks() {
     END { print sum + 0 }'
 }
 
+thread_ticks() {
+  local file
+  for file in "$WORK"/cluster/run/*.pid; do
+    { cat /proc/"$(cat "$file")"/task/*/stat 2>/dev/null || true; } | awk -F '[()]' -v node="$(basename "$file" .pid)" '
+      { gsub(/ /, "_", $2); split($3, field, " "); print node "/" $2 "/" $1, field[12] + field[13] }'
+  done
+}
+
+explain() {
+  awk -v ticks="$((seconds * $(getconf CLK_TCK)))" 'FNR == NR { before[$1] = $2; next }
+    { printf "%6d%% %s\n", 100 * ($2 - before[$1]) / ticks, $1 }' "$WORK/threads" <(thread_ticks) | sort -rn | sed -n 1,24p
+  awk -F ' [|] ' 'NF > 2 {
+      count++
+      for (i = split($2, steps, ", "); i > 0; i--) {
+        ms = steps[i]; sub(/.* /, "", ms); gsub(/-[0-9]+| [^ ]*$/, "", steps[i]); sum[steps[i]] += ms
+      }
+    }
+    END { for (step in sum) printf "%6d us %s\n", 1000 * sum[step] / count, step }' "$WORK"/cluster/logs/proxy-*.log |
+    sort -rn | sed -n 1,14p
+}
+
 # PostgreSQL's sessions take their processor time with them, so it is read while they run.
 measure() {
-  local clients=${2#*:} from until
+  local clients=${2#*:} from until explained=
+  if [ -n "${EXPLAIN:-}" ] && [ "$1" = turntable ]; then
+    explained=yes
+    sql -c "ALTER ROLE $PGUSER SET turntable.trace_one_in = 200"
+  fi
   script "${2%:*}" >"$WORK/script.sql"
   pgbench -n -M prepared -s 10 -c "$clients" -j $((clients < 8 ? clients : 8)) -T $((2 * seconds + 1)) -P 1 \
     -f "$WORK/script.sql" >"$WORK/pgbench.out" 2>"$WORK/pgbench.log" &
   sleep "$seconds"
   from=$(server_ticks "$1")
+  [ -z "$explained" ] || { thread_ticks >"$WORK/threads" && truncate -s 0 "$WORK"/cluster/logs/proxy-*.log; }
   sleep "$seconds"
   until=$(server_ticks "$1")
+  [ -z "$explained" ] || explain
   wait $! || tail -n 3 "$WORK/pgbench.log"
   awk -v name="$1 $2" -v seconds="$seconds" -v cpu="$(((until - from) * 1000000 / $(getconf CLK_TCK)))" '
     $1 == "progress:" && $2 > seconds + 0.5 && $2 < 2 * seconds + 0.5 { count += $4 }

@@ -9,6 +9,7 @@ import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.state.Command;
 import turntable.net.Deadline;
+import turntable.net.Loop;
 
 /** Carries commands to the leader in the order in which they were submitted. */
 public final class CommandStream {
@@ -66,7 +67,9 @@ public final class CommandStream {
   }
 
   public CompletableFuture<Command.Result> submit(Command command, Deadline deadline) {
-    return batcher.add(command, deadline);
+    // Whatever else this loop commits in the same burst shares the batch.
+    Loop loop = Loop.current();
+    return loop == null ? batcher.add(command, deadline) : batcher.add(command, deadline, loop);
   }
 
   public void expire() {

@@ -10,10 +10,12 @@ import java.util.concurrent.ThreadLocalRandom;
  * cuts the zeros off; after a crash they look like a torn write.
  */
 final class PaddedOutput implements Disk.Output {
-  private static final byte[] PADDING = new byte[128 << 10];
+  private static final byte[] PADDING = new byte[512 << 10];
+  private static final int LEAST_PADDING = 128 << 10;
+  private static final int LEAST_APPENDS = 16;
 
   /** For larger appends, writing every byte twice would cost more than it saves. */
-  private static final int SMALL_BYTES = PADDING.length / 16;
+  private static final int SMALL_BYTES = PADDING.length / LEAST_APPENDS;
 
   private final RandomAccessFile file;
   private long end;
@@ -30,7 +32,8 @@ final class PaddedOutput implements Disk.Output {
     end += bytes.length;
     if (syncedBefore && end > paddedEnd && bytes.length <= SMALL_BYTES) {
       // Members' logs are alike, and a commit would wait if a majority padded at once.
-      int length = ThreadLocalRandom.current().nextInt(PADDING.length / 2, PADDING.length);
+      int most = Math.max(LEAST_PADDING, LEAST_APPENDS * bytes.length);
+      int length = ThreadLocalRandom.current().nextInt(most / 2, most);
       file.write(PADDING, 0, length);
       file.seek(end);
       paddedEnd = end + length;

@@ -1,6 +1,7 @@
 package turntable.catalog.host;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import turntable.net.Deadline;
 
 /** One thread that runs tasks in order, its clock, and somewhere else to run slow work. */
@@ -13,6 +14,22 @@ public interface Scheduler {
   }
 
   void schedule(Runnable task, Duration delay);
+
+  /** Runs a short task if the future takes longer, on whichever thread is cheapest to wake. */
+  default void unlessDoneWithin(Duration wait, CompletableFuture<?> future, Runnable task) {
+    schedule(
+        () -> {
+          if (!future.isDone()) {
+            task.run();
+          }
+        },
+        wait);
+  }
+
+  /** The share of the machine's processors that has lately been busy. It never blocks. */
+  default double machineLoad() {
+    return 0;
+  }
 
   /** Runs a sync of the log beside the ordered tasks, without waiting behind background work. */
   void sync(Runnable task);

@@ -1,6 +1,9 @@
 package turntable.catalog.host;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -11,6 +14,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.net.Deadline;
+import turntable.net.Loop;
 
 /** Real threads and the system's clocks. Tasks that arrive after closing are dropped. */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
@@ -30,6 +34,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   /** Less than it takes to wake the member's thread and then the caller's. */
   private static final Duration MAX_SPIN = Duration.ofNanos(80_000);
 
+  private static final Duration LOAD_PERIOD = Duration.ofMillis(500);
+
   /** Held while an ordered task runs, on whichever thread. */
   private final ReentrantLock turn = new ReentrantLock();
 
@@ -40,6 +46,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final ScheduledThreadPoolExecutor ordered;
   private final ThreadPoolExecutor beside;
   private final AtomicInteger waiting = new AtomicInteger();
+  private volatile Deadline nextLoadReading = Deadline.after(LOAD_PERIOD);
+  private volatile double machineLoad;
 
   public ThreadScheduler(String name) {
     ordered =
@@ -116,6 +124,27 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   @Override
   public void schedule(Runnable task, Duration delay) {
     var _ = ordered.schedule(() -> runInTurn(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void unlessDoneWithin(Duration wait, CompletableFuture<?> future, Runnable task) {
+    Loop loop = Loop.current();
+    if (loop == null) {
+      Scheduler.super.unlessDoneWithin(wait, future, task);
+    } else {
+      loop.unlessDoneWithin(wait, future, task);
+    }
+  }
+
+  @Override
+  public double machineLoad() {
+    if (nextLoadReading.passed()) {
+      nextLoadReading = Deadline.after(LOAD_PERIOD);
+      background(() ->
+          machineLoad =
+              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+    }
+    return machineLoad;
   }
 
   @Override

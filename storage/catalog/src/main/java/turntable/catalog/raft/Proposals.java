@@ -3,6 +3,7 @@ package turntable.catalog.raft;
 import io.microraft.Ordered;
 import io.microraft.RaftNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +14,10 @@ import turntable.catalog.protocol.Reply;
 import turntable.catalog.state.Command;
 import turntable.catalog.store.Operation;
 import turntable.net.Address;
+import turntable.net.Method;
 import turntable.net.Trace;
 
-/**
- * Gathers the batches that arrive while earlier entries are being replicated, and makes them one
- * entry.
- */
+/** Gathers the batches that arrive during one of the {@link Turns}, and makes them one entry. */
 final class Proposals {
   /** More entries would only be smaller, since each waits for a sync. */
   private static final int MAX_OPEN_ENTRIES = 4;
@@ -29,7 +28,11 @@ final class Proposals {
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
   private record Proposal(
-      int term, byte[] batch, CompletableFuture<Reply> reply, @Nullable Trace trace) {}
+      int term,
+      byte[] batch,
+      int commands,
+      CompletableFuture<Reply> reply,
+      @Nullable Trace trace) {}
 
   private final RaftNode node;
   private final RaftThread thread;
@@ -37,10 +40,17 @@ final class Proposals {
 
   // Guarded by this, since network threads add.
   private final Queue<Proposal> waiting = new ArrayDeque<>();
+  private final Turns turns = new Turns();
   private long waitingBytes;
+  private int waitingCommands;
+  private int unansweredCommands;
   private int openEntries;
   private boolean posted;
   private boolean held;
+
+  /** Incomplete while a timer is set for the end of this turn. */
+  private CompletableFuture<Method.Nothing> turnEnded =
+      CompletableFuture.completedFuture(Method.NOTHING);
 
   /** For traces: the last wait for a disk to end, which is the one that made a majority. */
   private List<Trace.Step> lastAwaited = List.of();
@@ -52,19 +62,27 @@ final class Proposals {
     this.thread = thread;
   }
 
-  CompletableFuture<Reply> add(int term, byte[] batch) {
-    Proposal proposal = new Proposal(term, batch, new CompletableFuture<>(), Trace.current());
+  CompletableFuture<Reply> add(int term, byte[] batch, int commands) {
+    Proposal proposal =
+        new Proposal(term, batch, commands, new CompletableFuture<>(), Trace.current());
     synchronized (this) {
       if (waitingBytes >= MAX_WAITING_BYTES) {
         return CompletableFuture.completedFuture(new Reply.Unavailable());
       }
       waiting.add(proposal);
       waitingBytes += batch.length;
+      waitingCommands += commands;
+      unansweredCommands += commands;
+      turns.arrived(unansweredCommands - 1);
     }
     if (claimTurn()) {
       thread.postOrRun(this::propose);
     }
     return proposal.reply();
+  }
+
+  synchronized void machineIs(double load) {
+    turns.machineIs(load);
   }
 
   /** Says that this member's disk is about to count toward the majority. */
@@ -90,9 +108,26 @@ final class Proposals {
   }
 
   private synchronized boolean claimTurn() {
-    boolean due = !held && !posted && !waiting.isEmpty() && openEntries < MAX_OPEN_ENTRIES;
-    posted |= due;
-    return due;
+    if (held || posted || waiting.isEmpty() || openEntries >= MAX_OPEN_ENTRIES) {
+      return false;
+    }
+    long left = turns.nanosLeft(thread.scheduler().nanoTime(), waitingCommands);
+    posted = left == 0;
+    if (!posted && turnEnded.isDone()) {
+      turnEnded = new CompletableFuture<>();
+      thread.scheduler().unlessDoneWithin(Duration.ofNanos(left), turnEnded, this::endTurn);
+    }
+    return posted;
+  }
+
+  private void endTurn() {
+    synchronized (this) {
+      turns.end();
+      turnEnded.complete(Method.NOTHING);
+    }
+    if (claimTurn()) {
+      thread.postOrRun(this::propose);
+    }
   }
 
   private synchronized List<Proposal> take() {
@@ -104,7 +139,10 @@ final class Proposals {
       taken.add(waiting.remove());
       bytes += taken.getLast().batch().length;
       waitingBytes -= taken.getLast().batch().length;
+      waitingCommands -= taken.getLast().commands();
     }
+    turnEnded.complete(Method.NOTHING);
+    turns.begin(thread.scheduler().nanoTime());
     posted = false;
     openEntries++;
     postIfDue();
@@ -127,6 +165,10 @@ final class Proposals {
   }
 
   private void answer(List<Proposal> taken, @Nullable Ordered<List<List<Command.Result>>> results) {
+    synchronized (this) {
+      openEntries--;
+      taken.forEach(proposal -> unansweredCommands -= proposal.commands());
+    }
     for (int i = 0; i < taken.size(); i++) {
       Trace trace = taken.get(i).trace();
       if (trace != null) {
@@ -139,9 +181,6 @@ final class Proposals {
               results == null
                   ? new Reply.Unavailable()
                   : new Reply.Results(results.getResult().get(i)));
-    }
-    synchronized (this) {
-      openEntries--;
     }
     postIfDue();
   }

@@ -24,6 +24,7 @@ import turntable.catalog.host.Disk;
 import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
+import turntable.catalog.protocol.Request;
 import turntable.catalog.protocol.Standing;
 import turntable.catalog.protocol.Standing.Trust;
 import turntable.catalog.raft.Message.Envelope;
@@ -86,11 +87,13 @@ public final class Replica {
     // This also sizes the library's ring of entries, which must hold whatever was on disk.
     int period = 4 * Math.max(tuning.snapshotEntries(), stored.entries().size());
     TickClock clock = new TickClock();
-    SegmentedLog log = stored.openLog(tuning.segmentBytes());
+    // Each member has its own sizes, so that a majority seldom starts a file or a snapshot at once.
+    int percent = 100 - Math.floorMod(incarnation, 26);
+    SegmentedLog log = stored.openLog(tuning.segmentBytes() * percent / 100);
     store = new DurableLog(thread, log, disk);
     snapshots =
         new Snapshots(
-            tuning, period, incarnation, new SnapshotWriter(thread, log, disk), this::raftState);
+            tuning, period, percent, new SnapshotWriter(thread, log, disk), this::raftState);
     applier = new Applier(tuning.limits(), thread, snapshots, this::raftState, this::rejoined);
     Snapshot snapshot = stored.snapshot();
     node =
@@ -259,6 +262,7 @@ public final class Replica {
       answering.stream().filter(each -> each.trust() == Trust.SUSPECT).forEach(this::offerRejoin);
     }
     peers.ask(others);
+    proposals.machineIs(thread.scheduler().machineLoad());
     review();
     thread.post(this::tick, TickClock.TICK);
   }
@@ -404,8 +408,8 @@ public final class Replica {
         members());
   }
 
-  public CompletableFuture<Reply> submit(int term, byte[] batch) {
-    return proposals.add(term, batch);
+  public CompletableFuture<Reply> submit(int term, Request.Commands batch) {
+    return proposals.add(term, batch.toBytes(state().edition().version()), batch.list().size());
   }
 
   public void acceptLoss(List<Address> absent) {

@@ -25,10 +25,7 @@ final class Snapshots {
   private final SnapshotWriter writer;
   private final Supplier<RaftState> raft;
 
-  /**
-   * Each member has its own, from 75 to 100, of the tuning's sizes. So a majority's disks are
-   * seldom busy with snapshots at once.
-   */
+  /** This member's share of the tuning's sizes. */
   private final int percent;
 
   private long bytesSinceSaved;
@@ -39,14 +36,14 @@ final class Snapshots {
   Snapshots(
       Tuning tuning,
       int libraryPeriod,
-      long incarnation,
+      int percent,
       SnapshotWriter writer,
       Supplier<RaftState> raft) {
     this.tuning = tuning;
     this.libraryPeriod = libraryPeriod;
     this.writer = writer;
     this.raft = raft;
-    percent = 100 - Math.floorMod(incarnation, 26);
+    this.percent = percent;
     dueAtBytes = tuning.snapshotBytes();
   }
 

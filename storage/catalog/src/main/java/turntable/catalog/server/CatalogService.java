@@ -101,8 +101,7 @@ public final class CatalogService {
       case Request.ReadZoneRules(long min) -> completedFuture(from(min, CatalogService::zoneRules));
       case Request.OldestOpen _ ->
           completedFuture(asLeader(term -> new Reply.Position(fleet.oldestOpenPosition(term))));
-      case Request.Submit(int term, Request.Commands commands) ->
-          replica.submit(term, commands.toBytes(replica.state().edition().version()));
+      case Request.Submit(int term, Request.Commands commands) -> replica.submit(term, commands);
       case Request.Heartbeat heartbeat ->
           completedFuture(
               asLeader(term -> fleet.heard(term, heartbeat, replica.state().edition())));

@@ -41,9 +41,7 @@ final class MemoryWatch {
     if (position - lastPosition > Limits.DEFAULT.idPositions()
         && !replica.state().hasLongMemory()
         && Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES) {
-      byte[] batch =
-          Request.Commands.CODEC.toBytes(
-              new Request.Commands(List.of(new Command.LengthenMemory())));
+      Request.Commands batch = new Request.Commands(List.of(new Command.LengthenMemory()));
       replica
           .servingTerm()
           .ifPresent(term -> {

@@ -19,7 +19,8 @@ public sealed interface Operation {
 
   /** Whether it could be a flip of thousands of tables, which takes milliseconds to apply. */
   default boolean isLarge() {
-    return weight() > 4 << 10;
+    return this instanceof Commands commands
+        && commands.batches().stream().anyMatch(batch -> batch.length > 4 << 10);
   }
 
   /** About how much room it takes, in memory or on the wire. */

@@ -105,7 +105,7 @@ final class SimulatedMember {
 
   /** Reports a violation if it leads, and commits an entry while {@code forbidden} holds. */
   void tryToCommit(BooleanSupplier forbidden) {
-    byte[] nothing = Request.Commands.CODEC.toBytes(new Request.Commands(List.of()));
+    Request.Commands nothing = new Request.Commands(List.of());
     var _ =
         replica
             .submit(replica.term().term(), nothing)

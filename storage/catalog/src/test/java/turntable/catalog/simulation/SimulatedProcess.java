@@ -74,6 +74,11 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
+  public double machineLoad() {
+    return world.machineLoad;
+  }
+
+  @Override
   public long nanoTime() {
     return world.now();
   }

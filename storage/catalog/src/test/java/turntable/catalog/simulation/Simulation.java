@@ -65,9 +65,10 @@ final class Simulation {
     return new Simulation(seed).run();
   }
 
-  /** The same, while leaders also keep making way. Half of them then stop. */
+  /** The same on full machines, while leaders also keep making way. Half of them then stop. */
   static Report runWithHandOvers(long seed) {
     Simulation simulation = new Simulation(seed);
+    simulation.world.machineLoad = 1;
     for (int i = 0; i < 30; i++) {
       simulation.world.within(STORM, simulation::handOver);
     }

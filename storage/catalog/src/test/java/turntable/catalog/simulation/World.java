@@ -21,6 +21,9 @@ public final class World {
   private long now;
   private long scheduled;
 
+  /** What every process takes its machine's load to be. */
+  double machineLoad;
+
   public World(long seed) {
     random = new SplittableRandom(seed);
   }

@@ -1,0 +1,43 @@
+# One log entry a turn
+
+**Problem.** Half of a write's processor time was spent in the catalog: 400 to 570 µs over three members. Applying a commit takes each of them under 10.
+
+**How we knew.** The members' profiles are flat, and are mostly the price of an entry: three syncs, four packets and about ten wake-ups.
+At 3,000 commits a second most entries held one commit.
+
+## The rule
+
+The leader leaves a *turn* between entries (`Turns`). Each simpler rule had a victim:
+
+| Rule | Who would suffer |
+| --- | --- |
+| A fixed turn | Everyone on an idle machine, where the time that it saves is worth nothing |
+| A turn that grows with the rate of commits | Eight clients in a closed loop, who make a high rate on an idle machine |
+| One that grows with the machine's load | A script of single inserts beside a heavy query, which would get one row a turn. And 200 clients in a closed loop, whose entries are large anyway. |
+
+We reasoned these out and did not build them. The turn now grows from nothing at 20% load to 2.5 ms on a full machine. It is at most 0.5 ms for each other command that
+an arriving one usually finds, and it ends once 16 are waiting. A member with a machine of its own is seldom that busy, and so adds no wait.
+
+## Measured
+
+Three members and the load on four cores of a crowded machine, with G1 and 40,000 tables. Commits arrive at random from two clients. We told the leader what load to assume,
+and changed that every two seconds in the same processes. Cells are the members' µs for each commit in three windows, idling and compilers included, and then the median wait.
+
+| Commits/s | No turns | A half-full machine | A full one |
+| --- | --- | --- | --- |
+| 3,000 | 690, 552, 503; 1.1 ms | 522, 427, 479; 1.5 ms | 299, 235, 300; 2.4 ms |
+| 15,000 | 147, 146, 136; 1.9 ms | | 119, 79, 114; 2.3 ms |
+
+The price falls on a few hurried clients of a full machine. In single windows, eight in a closed loop went from 4,500 to 3,100 commits a second. One went from 590 to 540 and 200 stayed at 42,000, which is within the noise.
+
+## The sync
+
+A C program, 1,000 syncs each, two runs. Cells are µs of processor time.
+
+| Append | Growing the file | Over zeros | Over zeros, `O_DIRECT` |
+| --- | --- | --- | --- |
+| 400 bytes | 154, 141 | 115, 150 | 99, 100 |
+| 12 kB | 241, 246 | 111, 101 | 83, 89 |
+
+Direct writes gain too little for their rules of alignment. But only appends of up to 8 kB had zeros written ahead, and a busy log's are larger. The limit is now 32 kB.
+Members also start their files at different sizes, since starting one takes four more syncs.

@@ -1,0 +1,60 @@
+package turntable.catalog.raft;
+
+/**
+ * How long a leader leaves between two entries. An entry costs each member a sync and a few
+ * packets, however little it holds. So commands wait for each other, but only if all of these hold:
+ * the machine is short of processor time, commands have lately had company, and the entry is still
+ * small. journal/decisions/catalog-turns.md has the measurements.
+ */
+final class Turns {
+  /** With this many commands, an entry's own cost is no longer most of theirs. */
+  private static final int FULL_COMMANDS = 16;
+
+  /** Below this load, a wait would save only processor time that nobody wants. */
+  private static final double SPARE_LOAD = 0.2;
+
+  /** On a machine that is full. */
+  private static final long LONGEST_NANOS = 2_500_000;
+
+  /** A few clients that each wait for their answer must not be slowed to one command a turn. */
+  private static final long NANOS_PER_COMPANION = 500_000;
+
+  /** A timer would cost more than it saves. */
+  private static final long SHORTEST_NANOS = 200_000;
+
+  /** The weight of the last batch in the average. */
+  private static final double RECENT = 1.0 / 32;
+
+  /** How many other commands are usually here when one arrives. */
+  private double company;
+
+  private long allowedNanos;
+  private long beganAt;
+  private long lengthNanos;
+
+  /** {@code load} is the share of the machine's processors that is busy. */
+  void machineIs(double load) {
+    allowedNanos = (long) (LONGEST_NANOS * Math.max(0, load - SPARE_LOAD) / (1 - SPARE_LOAD));
+  }
+
+  void arrived(int others) {
+    company += RECENT * (Math.min(others, FULL_COMMANDS) - company);
+  }
+
+  /** An entry has been made. */
+  void begin(long now) {
+    long wanted = Math.min(allowedNanos, (long) (company * NANOS_PER_COMPANION));
+    beganAt = now;
+    lengthNanos = wanted < SHORTEST_NANOS ? 0 : wanted;
+  }
+
+  /** A timer that fires early must not be set again and again. */
+  void end() {
+    lengthNanos = 0;
+  }
+
+  /** Zero if these commands should become an entry now. */
+  long nanosLeft(long now, int waiting) {
+    return waiting >= FULL_COMMANDS ? 0 : Math.clamp(beganAt + lengthNanos - now, 0, lengthNanos);
+  }
+}
