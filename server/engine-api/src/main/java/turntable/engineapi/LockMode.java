@@ -34,7 +34,9 @@ public enum LockMode {
   /**
    * An insert's look at a key. It waits for a change there, not for a mere lock, and blocks no one.
    */
-  LOOK;
+  LOOK,
+  /** A piece's look at a key. It conflicts with a change there, and not with a mere lock. */
+  GLANCE;
 
   private static final int[] BLOCKED =
       Arrays.stream(values()).mapToInt(LockMode::blockedModes).toArray();
@@ -54,10 +56,11 @@ public enum LockMode {
       case FOR_SHARE -> range(FOR_NO_KEY_UPDATE, CHANGE_KEY);
       case FOR_NO_KEY_UPDATE -> range(FOR_SHARE, CHANGE_KEY);
       case FOR_UPDATE -> range(FOR_KEY_SHARE, CHANGE_KEY);
-      case CHANGE -> range(FOR_SHARE, LOOK);
-      case CHANGE_KEY -> range(FOR_KEY_SHARE, LOOK);
+      case CHANGE -> range(FOR_SHARE, GLANCE);
+      case CHANGE_KEY -> range(FOR_KEY_SHARE, GLANCE);
 
       case LOOK -> 0;
+      case GLANCE -> bits(CHANGE, CHANGE_KEY);
     };
   }
 

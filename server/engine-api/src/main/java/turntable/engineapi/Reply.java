@@ -49,6 +49,19 @@ public sealed interface Reply {
    */
   record PartlyWritten(Written done, long lots, Map<Integer, Draft.Saved> saved) implements Reply {}
 
+  /**
+   * What a piece tells its client. As a reply, it says that the piece changed nothing.
+   *
+   * @param answers of its statements, up to any that failed
+   * @param drawn the last value of each sequence, the latest last
+   */
+  record Ran(List<Piece.Answer> answers, @Nullable Failed failure, List<LastValue> drawn)
+      implements Reply {
+    public boolean areUsual() {
+      return failure == null && drawn.isEmpty() && answers.stream().allMatch(Piece.Answer::isUsual);
+    }
+  }
+
   /** The whole answer to an early read, and the version of each of its call's tables. */
   record Early(long[] versions, Rows rows) implements Reply {}
 
@@ -91,6 +104,7 @@ public sealed interface Reply {
           written.count() + (written.staged() == null ? " rows committed" : " rows staged");
       case PartlyWritten partly -> partly.done().summary() + " so far";
       case Early early -> early.rows().summary() + ", early";
+      case Ran _ -> "nothing to commit";
       case InDoubt _ -> "commit in doubt";
       case Drafted _ -> "drafted";
       case TableWasLocked _ -> "the table was locked";
@@ -126,7 +140,7 @@ public sealed interface Reply {
     /** To a seal: the writer's tenure is another, so the locks must be reclaimed first. */
     TENURE_ENDED,
 
-    /** To a request for a table with NOWAIT: another is in the way. */
+    /** To a request for a table with NOWAIT, or to a piece: another is in the way. */
     WOULD_WAIT,
 
     /** To a write under SKIP LOCKED: others have taken every row that its snapshot has. */
@@ -135,6 +149,8 @@ public sealed interface Reply {
     /** To a fold: its parts have too many locks that it would have to list. */
     TOO_MANY_LOCKS,
     /** The catalog or the blob store did not answer. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** To a piece: it does something that only a statement by itself can. */
+    STEP_BY_STEP
   }
 }

@@ -1,6 +1,7 @@
 package turntable.engineapi;
 
 import java.util.List;
+import turntable.catalog.api.CommitId;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.TableHead;
 import turntable.net.Address;
@@ -27,6 +28,12 @@ public record Request(
     this(id, owner, caller, work, Terms.NONE);
   }
 
+  /** Whether the node that runs it may also commit it. */
+  public boolean mayCommit() {
+    return work instanceof RunPiece
+        || (work instanceof Write write && write.ending() instanceof Ending.Commit);
+  }
+
   /** For a log. */
   public String summary() {
     return "request "
@@ -39,6 +46,7 @@ public record Request(
                   + write.call().position()
                   + " in epoch "
                   + write.target().head().route().epoch();
+          case RunPiece run -> "run a piece of " + run.piece().steps().size() + " steps";
           case Recall _ -> "recall an answer";
           case LockTable _ -> "lock a table";
           case Reclaim _ -> "reclaim locks";
@@ -115,6 +123,9 @@ public record Request(
     /** As ALONE, and the rows replace all that the table held. */
     REPLACE
   }
+
+  /** Runs a whole transaction, and commits it under this id. Any Written reply says that it has. */
+  public record RunPiece(CommitId id, Piece piece) implements Work {}
 
   /** Rebuilds the lost answer of a write that committed as {@code version} at {@code position}. */
   public record Recall(Call call, long version, long position) implements Work {}

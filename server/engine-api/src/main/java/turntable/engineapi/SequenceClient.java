@@ -149,18 +149,21 @@ public record SequenceClient(
 
   private SequenceReply submit(
       SequenceRef sequence, long alteration, boolean ahead, SequenceRequest.Action action) {
-    SequenceState initial =
-        new SequenceState(
-            sequence.origin(), false, sequence.increment(), sequence.min(), sequence.max());
     try {
       return catalogWait.within(deadline ->
           Transport.await(
-              catalog.useSequence(
-                  new SequenceRequest(sequence.id(), initial, alteration, ahead, action),
-                  deadline)));
+              catalog.useSequence(request(sequence, alteration, ahead, action), deadline)));
     } catch (RpcException failure) {
       throw action instanceof SequenceRequest.SetValue ? unknown(sequence) : failure;
     }
+  }
+
+  public static SequenceRequest request(
+      SequenceRef sequence, long alteration, boolean ahead, SequenceRequest.Action action) {
+    SequenceState initial =
+        new SequenceState(
+            sequence.origin(), false, sequence.increment(), sequence.min(), sequence.max());
+    return new SequenceRequest(sequence.id(), initial, alteration, ahead, action);
   }
 
   public static SqlException passed() {

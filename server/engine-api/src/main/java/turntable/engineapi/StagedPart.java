@@ -29,6 +29,9 @@ public record StagedPart(
   /** The operation of a statement that only locks. */
   public static final String LOCK = "lock";
 
+  /** The operation of statements of several kinds. */
+  public static final String MIXED = "transaction";
+
   private static final byte[] NO_BYTES = {};
   private static final int OVERHEAD_BYTES = 512;
 
@@ -99,9 +102,7 @@ public record StagedPart(
             .filter(name -> !name.equals(LOCK))
             .distinct()
             .toList();
-    return operations.isEmpty()
-        ? LOCK
-        : operations.size() == 1 ? operations.getFirst() : "transaction";
+    return operations.isEmpty() ? LOCK : operations.size() == 1 ? operations.getFirst() : MIXED;
   }
 
   public long bytes() {

@@ -25,6 +25,7 @@ import turntable.engineapi.Draft;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Input;
 import turntable.engineapi.KeyedWrite;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.SequenceProtocol;
@@ -116,6 +117,9 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(
         EngineProtocol.LOCK_WAITS, _ -> CompletableFuture.completedFuture(writer.lockWaits()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
+    transport.serve(
+        EngineProtocol.STILL_OPEN,
+        owners -> CompletableFuture.completedFuture(writer.pieces().stillOpen(owners)));
     Transactions transactions = writer.transactions();
     transport.serveBlocking(EngineProtocol.LOCKED_TABLES, _ -> transactions.lockedTables());
     transport.serveBlocking(EngineProtocol.RENEW, transactions::renew);
@@ -159,6 +163,8 @@ public final class EngineNode implements AutoCloseable {
       case Request.Read read -> startsHeavily(read.call());
       case Request.Write write ->
           !(write.input() instanceof Input.Computed) || startsHeavily(write.call());
+      case Request.RunPiece run ->
+          run.piece().steps().stream().anyMatch(step -> startsHeavily(step.call()));
       case Request.Seal seal -> isLarge(seal.parts());
       case Request.Recall _, Request.LockTable _, Request.Reclaim _, Request.Fold _ -> true;
     };
@@ -225,6 +231,8 @@ public final class EngineNode implements AutoCloseable {
         }
         yield writer.write(job, write, execution);
       }
+      case Request.RunPiece run ->
+          writer.pieces().run(job, run).thenApply(reply -> counted(run.piece(), reply));
       case Request.Recall recall ->
           CompletableFuture.completedFuture(
               writer.recall(recall, new Execution(services, job, recall.call())));
@@ -234,6 +242,19 @@ public final class EngineNode implements AutoCloseable {
       case Request.Fold fold -> CompletableFuture.completedFuture(writer.fold(job, fold));
       case Request.Seal seal -> CompletableFuture.completedFuture(writer.seal(job, seal));
     };
+  }
+
+  private Reply counted(Piece piece, Reply reply) {
+    long statements =
+        switch (reply) {
+          case Reply.Written _ -> piece.steps().size();
+          case Reply.Ran ran -> ran.answers().size() + (ran.failure() == null ? 0 : 1);
+          default -> 0;
+        };
+    for (int i = 0; i < statements; i++) {
+      costs.countStatement();
+    }
+    return reply;
   }
 
   /** Any other early write is sent again, and counted then. */

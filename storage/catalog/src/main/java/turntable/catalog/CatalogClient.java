@@ -33,6 +33,7 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.LoopQueues;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /**
@@ -164,6 +165,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   public CompletableFuture<Tails> largestTails(int limit, Deadline deadline) {
     return link.ask(new Request.LargestTails(limit), deadline)
         .thenApply(reply -> ((Reply.Tables) reply).tails());
+  }
+
+  @Override
+  public void askForOneWriter(long[] tableIds) {
+    var _ = link.ask(new Request.OneWriter(tableIds), Deadline.after(TimeLimits.SILENCE));
   }
 
   @Override

@@ -3,6 +3,7 @@ package turntable.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
+import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -94,6 +96,15 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
             .toList();
     requireOneSnapshot(steps);
     return new WriteSteps(whole, steps);
+  }
+
+  /** Columns {@code from} up to {@code to} of a step's rows, as a parameter holds them. */
+  public static List<RowValue> asPassed(
+      List<@Nullable Object[]> rows, List<SqlType> types, int from, int to) {
+    List<String> names = RowValue.defaultNames(to - from);
+    return rows.stream()
+        .map(row -> new RowValue(names, types.subList(from, to), Arrays.copyOfRange(row, from, to)))
+        .toList();
   }
 
   /** The rows of a parameter, under these columns' names and types. */

@@ -15,6 +15,10 @@ public final class AgainException extends RuntimeException {
     return new AgainException(Reply.Why.OVERTAKEN);
   }
 
+  public static AgainException stepByStep() {
+    return new AgainException(Reply.Why.STEP_BY_STEP);
+  }
+
   public Reply.Why why() {
     return why;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class Execution {
   private final List<@Nullable Object> parameters;
   private final ZoneId sessionZone;
   private final @Nullable View[] views;
+  private final @Nullable Speculation speculation;
   private @Nullable Snapshot substitute;
   private @Nullable Double fixedDraw;
   private final Map<Integer, SavedRows> saved = new HashMap<>(0);
@@ -67,6 +69,30 @@ public final class Execution {
     this.parameters = Values.decode(call.parameters());
     this.sessionZone = call.zone().equals("Z") ? ZoneOffset.UTC : ZoneId.of(call.zone());
     this.views = new View[slots.size()];
+    this.speculation = null;
+    prepareSaved();
+  }
+
+  private Execution(Execution first, Speculation speculation, Map<Integer, ?> replaced) {
+    this.services = first.services;
+    this.job = first.job;
+    this.call = first.call;
+    this.statement = first.statement;
+    this.slots = first.slots;
+    this.parameters = replaced.isEmpty() ? first.parameters : new ArrayList<>(first.parameters);
+    this.sessionZone = first.sessionZone;
+    this.views = first.views;
+    this.speculation = speculation;
+    replaced.forEach(parameters::set);
+    prepareSaved();
+  }
+
+  /** A new run of the same call, with other values for some of its parameters. */
+  public Execution within(Speculation given, Map<Integer, ?> replaced) {
+    return new Execution(this, given, replaced);
+  }
+
+  private void prepareSaved() {
     if (statement.program() instanceof Program.Write<PlannedQuery> write) {
       for (PlannedQuery query : write.saved()) {
         saved.put(views.length - write.saved().size() + saved.size(), savedRowsOf(query, write));
@@ -114,7 +140,7 @@ public final class Execution {
   private DataSource rowsIn(int slot) {
     return statement.sources().get(slot).role() == Source.Role.SAVED
         ? requireNonNull(saved.get(slot))
-        : view(slot).own();
+        : speculation != null ? speculation.rowsOf(slots.get(slot)) : view(slot).own();
   }
 
   public Relation relation(int slot) {
@@ -290,7 +316,17 @@ public final class Execution {
 
   /** Encodes rows of these types for the client, and returns the first chunk. */
   public Reply.Rows answer(BatchStream rows, List<SqlType> types) {
-    return job.answer(new DataRows(rows, types, call, session()));
+    DataRows encoded = new DataRows(rows, types, call, session());
+    if (speculation == null) {
+      return job.answer(encoded);
+    }
+    try (encoded) {
+      Reply.Rows all = encoded.next();
+      if (all.more()) {
+        throw speculation.refusal();
+      }
+      return all;
+    }
   }
 
   /** For turning values into the text that the client would see. */
@@ -329,6 +365,9 @@ public final class Execution {
 
     @Override
     public void checkCancelled() {
+      if (speculation != null) {
+        speculation.countWork();
+      }
       job.checkCancelled();
     }
 
@@ -337,6 +376,9 @@ public final class Execution {
      */
     @Override
     public void sleep(Duration duration) {
+      if (speculation != null) {
+        throw speculation.refusal();
+      }
       if (!recheck) {
         idle(duration);
       }
@@ -353,6 +395,9 @@ public final class Execution {
 
     @Override
     public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
+      if (speculation != null) {
+        return speculation.draw(sequence, count);
+      }
       SequenceRef.Drawn drawn =
           new SequenceClient(
                   services.catalog(),

@@ -298,6 +298,11 @@ public final class Job {
     sliceStart = System.nanoTime() - (reads ? TIME_SLICE_NANOS - FIRST_SLICE_NANOS : 0);
   }
 
+  /** For work that another thread takes up, after a wait that was no work. */
+  public void startSlice() {
+    sliceStart = System.nanoTime();
+  }
+
   /** Marks the time that it spends waiting for a lock or sleeping. */
   public void setIdle(boolean idle) {
     if (!queueing.isWaiting()) {

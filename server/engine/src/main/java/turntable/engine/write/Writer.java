@@ -18,6 +18,7 @@ import turntable.engine.write.apply.WriteRun;
 import turntable.engine.write.bulk.Folding;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Waits;
+import turntable.engine.write.piece.Pieces;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
@@ -58,11 +59,17 @@ public final class Writer {
   private final Waits waits;
 
   private final Transactions transactions;
+  private final Pieces pieces;
 
   public Writer(Services services, Address self) {
     this.services = services;
     this.waits = new Waits(services, self);
     this.transactions = new Transactions(services, self);
+    this.pieces = new Pieces(services, transactions, waits, self);
+  }
+
+  public Pieces pieces() {
+    return pieces;
   }
 
   public Transactions transactions() {

@@ -1,8 +1,13 @@
 package turntable.proxy.command;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.constraint.ForeignKeys;
 import turntable.proxy.cursor.Portal;
@@ -10,6 +15,8 @@ import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.EarlyReads;
 import turntable.proxy.execution.Executor;
+import turntable.proxy.piece.OnePiece;
+import turntable.proxy.piece.Sent;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
@@ -47,6 +54,10 @@ public final class Statements {
   private final EarlyReads early;
   private final Executor executor;
   private final SchemaCommands schema;
+  private final OnePiece piece;
+
+  /** The statements of a piece that were prepared before their messages' turn. */
+  private final Deque<Prepared> ahead = new ArrayDeque<>(0);
 
   public Statements(Session session, NamedStatements named, Connection connection) {
     this.connection = connection;
@@ -61,6 +72,7 @@ public final class Statements {
         new CommandContext(
             session, planning, executor, named.statements(), named.portals(), routines);
     this.schema = new SchemaCommands(context);
+    this.piece = new OnePiece(session, planning, executor.engines());
   }
 
   /**
@@ -69,19 +81,59 @@ public final class Statements {
    */
   public List<Supplier<Prepared>> parseScript(String text) {
     planning.forgetReadPoint();
-    Planned cached = transaction.failed() ? null : planning.find(text, List.of());
+    Prepared cached = known(text, List.of());
     if (cached != null) {
       return List.of(() -> withoutParameters(cached));
     }
     List<Sourced<Statement>> script = parse(text);
-    return script.stream()
-        .<Supplier<Prepared>>map(each ->
-            () ->
-                withoutParameters(
-                    script.size() == 1
-                        ? prepare(text, each.tree(), List.of())
-                        : prepareOneOfMany(each)))
+    if (script.size() == 1) {
+      return List.of(() -> withoutParameters(prepare(text, script.getFirst().tree(), List.of())));
+    }
+    return IntStream.range(0, script.size())
+        .<Supplier<Prepared>>mapToObj(
+            i -> () -> withoutParameters(prepareFirstOf(script.subList(i, script.size()))))
         .toList();
+  }
+
+  /** The statement, if it needs no parsing. */
+  private @Nullable Prepared known(String text, List<SqlType> declared) {
+    return piece.hasRun()
+        ? ahead.remove()
+        : transaction.failed() ? null : planning.find(text, declared);
+  }
+
+  public boolean mayStartPiece() {
+    return piece.mayStart() && context.portals().toHold().isEmpty();
+  }
+
+  public boolean pieceIsCommitted() {
+    return piece.isCommitted();
+  }
+
+  public Gathering gather() {
+    return new Gathering(session, planning, this);
+  }
+
+  void runPiece(List<Sent> statements, List<Prepared> prepared) {
+    ahead.clear();
+    piece.run(statements);
+    if (piece.hasRun()) {
+      ahead.addAll(prepared);
+    }
+  }
+
+  /** Takes no lock and no read point. Null unless the text is one query, write or COMMIT. */
+  @Nullable Prepared prepareAhead(String text, List<SqlType> declared) {
+    Planned planned = planning.find(text, declared);
+    if (planned == null) {
+      List<Sourced<Statement>> script = parse(text);
+      Statement tree = script.size() == 1 ? script.getFirst().tree() : null;
+      if (!(tree instanceof Statement.Plannable plannable)) {
+        return tree instanceof Statement.Commit ? new Prepared.Utility(text, tree, declared) : null;
+      }
+      planned = planning.plan(text, plannable, declared);
+    }
+    return planned;
   }
 
   /**
@@ -89,7 +141,10 @@ public final class Statements {
    */
   public Prepared prepare(
       String text, List<SqlType> declared, Function<Planned, @Nullable Call> foreseen) {
-    Prepared prepared = transaction.failed() ? null : planning.find(text, declared);
+    Prepared prepared = known(text, declared);
+    if (piece.hasRun()) {
+      return requireNonNull(prepared);
+    }
     if (prepared == null) {
       List<Sourced<Statement>> script = parse(text);
       if (script.size() > 1) {
@@ -153,7 +208,10 @@ public final class Statements {
   public Answer execute(Prepared statement, Call call) {
     transaction.countStatement();
     return switch (statement) {
-      case Planned planned -> executor.run(planned, call);
+      case Planned planned -> {
+        Answer ready = piece.answer(planned, call);
+        yield ready != null ? ready : executor.run(planned, call);
+      }
       case Prepared.Empty _ -> Answer.done("");
       case Prepared.Utility utility -> {
         planning.forgetReadPoint();
@@ -286,12 +344,14 @@ public final class Statements {
     return Parser.parse(text, session.database().name());
   }
 
-  private Prepared prepareOneOfMany(Sourced<Statement> statement) {
-
-    Planned shared =
-        !transaction.failed() && statement.tree() instanceof Statement.Plannable
-            ? planning.find(statement.text(), List.of())
-            : null;
+  /** {@code rest} is what is left of a string of several statements. */
+  private Prepared prepareFirstOf(List<Sourced<Statement>> rest) {
+    Sourced<Statement> statement = rest.getFirst();
+    boolean plannable = statement.tree() instanceof Statement.Plannable;
+    if (plannable && mayStartPiece()) {
+      gather().runString(rest);
+    }
+    Prepared shared = plannable ? known(statement.text(), List.of()) : null;
     return shared != null ? shared : prepare(statement.text(), statement.tree(), List.of());
   }
 

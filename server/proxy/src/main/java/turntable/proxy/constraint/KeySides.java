@@ -21,7 +21,7 @@ import turntable.sql.schema.StoredObject;
 
 /** Finds the sides of foreign keys that a write may affect. */
 public final class KeySides {
-  record Side(long keyId, KeyWatch watch) {}
+  public record Side(long keyId, KeyWatch watch) {}
 
   private KeySides() {}
 

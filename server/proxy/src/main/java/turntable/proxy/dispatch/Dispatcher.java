@@ -9,6 +9,7 @@ import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
+import turntable.proxy.dispatch.piece.Courier;
 import turntable.proxy.dispatch.read.EarlyRead;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.Cancellation;
@@ -32,6 +33,8 @@ public interface Dispatcher extends Runner {
   @Nullable EarlyRead startEarly(Statement statement, Invocation invocation);
 
   SequenceAccess sequences();
+
+  Courier courier();
 
   /** For one session. {@code onLoss} is told when a failure has cost it one of them. */
   NamedLocks namedLocks(Runnable onLoss);

@@ -43,6 +43,7 @@ import turntable.proxy.dispatch.fleet.RecentTargets;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.lock.Readers;
 import turntable.proxy.dispatch.lock.TableGrantedException;
+import turntable.proxy.dispatch.piece.Courier;
 import turntable.proxy.dispatch.read.EarlyRead;
 import turntable.proxy.dispatch.read.KnownHeads;
 import turntable.proxy.dispatch.read.Reading;
@@ -81,6 +82,7 @@ public final class FleetDispatcher implements Dispatcher {
   private final Links links;
   private final SequenceAccess sequences;
   private final Readers readers;
+  private final Courier courier;
   private final KnownHeads known = new KnownHeads();
 
   public FleetDispatcher(
@@ -99,6 +101,7 @@ public final class FleetDispatcher implements Dispatcher {
             new RecentTargets());
     this.sequences = new SequenceAccess(links);
     this.readers = new Readers(links);
+    this.courier = new Courier(links);
   }
 
   @Override
@@ -185,6 +188,11 @@ public final class FleetDispatcher implements Dispatcher {
   @Override
   public SequenceAccess sequences() {
     return sequences;
+  }
+
+  @Override
+  public Courier courier() {
+    return courier;
   }
 
   @Override

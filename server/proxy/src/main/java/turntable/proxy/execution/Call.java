@@ -3,6 +3,7 @@ package turntable.proxy.execution;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.planning.Planned;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Replies.Field;
 
@@ -25,6 +26,12 @@ public record Call(
 
   public Call taking(long rows) {
     return new Call(parameters, formats, place, rows, asValues);
+  }
+
+  /** The statement's columns in the formats that are wanted. Null if it returns no rows. */
+  public @Nullable List<Field> fieldsOf(Planned statement) {
+    List<Field> described = statement.fields();
+    return described == null ? null : inFormats(described, binary());
   }
 
   public List<Boolean> binary() {

@@ -67,7 +67,7 @@ public final class EngineCalls {
   }
 
   /** The way from a session to an engine, which leads through the drift guard. */
-  Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
+  public Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
     if (confirmed.plan().callsRoutines()) {
       return confirmed.plan().writes()
           ? CallingWrite.run(session, this, confirmed, invocation, this::dispatchPart)

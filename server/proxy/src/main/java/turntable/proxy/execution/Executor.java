@@ -195,7 +195,7 @@ public final class Executor {
                     null);
             return Outcome.of(
                 confirmed.plan(),
-                fields(statement, call),
+                call.fieldsOf(statement),
                 writes.stage(confirmed, invocation, queue));
           });
     } catch (RerunException _) {
@@ -311,7 +311,7 @@ public final class Executor {
 
   private Outcome attemptWhole(Planned statement, Confirmed confirmed, Call call) {
     CachedPlan plan = confirmed.plan();
-    List<Field> fields = fields(statement, call);
+    List<Field> fields = call.fieldsOf(statement);
     if (!plan.steps().isEmpty()) {
       return Outcome.of(
           plan, fields, writes.runSteps(confirmed, statement.arguments(call.parameters()), call));
@@ -345,10 +345,5 @@ public final class Executor {
     return plan.writes()
         ? Outcome.of(plan, fields, writes.run(confirmed, invocation, call.place()))
         : new Outcome.Rows(requireNonNull(fields), engines.read(confirmed, invocation));
-  }
-
-  private static @Nullable List<Field> fields(Planned statement, Call call) {
-    List<Field> described = statement.fields();
-    return described == null ? null : Call.inFormats(described, call.binary());
   }
 }

@@ -3,7 +3,6 @@ package turntable.proxy.execution;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -21,11 +20,11 @@ import turntable.proxy.session.StatementContext;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.WriteSteps;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
-import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
 
 /**
@@ -58,9 +57,17 @@ public final class StepRunner {
     this.writes = writes;
     this.confirmed = confirmed;
     this.environment = new StatementContext(session, confirmed.entries());
-    this.parameters = new ArrayList<>(own);
-    int count = confirmed.plan().steps().getFirst().plan().parameters().size();
-    parameters.addAll(Collections.nCopies(count - own.size(), List.of()));
+    this.parameters = withNoRowsPassed(confirmed.plan(), own);
+  }
+
+  /** The parameters of a plan's first step. */
+  public static List<@Nullable Object> withNoRowsPassed(
+      CachedPlan plan, List<@Nullable Object> own) {
+    List<@Nullable Object> all = new ArrayList<>(own);
+    all.addAll(
+        Collections.nCopies(
+            plan.steps().getFirst().plan().parameters().size() - own.size(), List.of()));
+    return all;
   }
 
   /** The keys are checked once all steps have run, as at the end of any statement. */
@@ -156,15 +163,12 @@ public final class StepRunner {
 
   private void append(
       int parameter, List<@Nullable Object[]> rows, List<Field> fields, int from, int to) {
-    List<String> names = RowValue.defaultNames(to - from);
-    List<SqlType> types =
-        fields.subList(from, to).stream().map(field -> field.type().plain()).toList();
+    List<SqlType> types = fields.stream().map(field -> field.type().plain()).toList();
     parameters.set(
         parameter,
         Stream.concat(
                 ((List<?>) requireNonNull(parameters.get(parameter))).stream(),
-                rows.stream()
-                    .map(row -> new RowValue(names, types, Arrays.copyOfRange(row, from, to))))
+                WriteSteps.asPassed(rows, types, from, to).stream())
             .toList());
   }
 }

@@ -1,15 +1,17 @@
 package turntable.proxy.planning;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Premises;
+import turntable.metadata.Rights;
 import turntable.proxy.drift.Quarantines;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.session.Session;
 import turntable.sql.SqlException;
 
 /** Repeats every look-up that a read point would confirm, to learn what an early write rests on. */
-final class EarlyPremises {
+public final class EarlyPremises {
   private EarlyPremises() {}
 
   /** Null if the write may not run under these entries. A new foreign key changes both tables. */
@@ -23,14 +25,26 @@ final class EarlyPremises {
         || !plan.sessionValues().calls().isEmpty()) {
       return Premises.allOf(entries);
     }
+    return of(List.of(plan), new long[0], entries, session);
+  }
+
+  /** For several plans of the session's present scope, and the tables that they reach. */
+  public static @Nullable Premises of(
+      List<CachedPlan> plans, long[] tableIds, Entries entries, Session session) {
     try {
       return Premises.of(
           entries,
           noted -> {
             var _ = noted.databaseIsDropped();
             session.namedSchemas(noted);
-            plan.lookups().forEach(name -> plan.scope().find(noted, name.schema(), name.name()));
-            session.roles().rights(noted).requireAll(plan.bound().uses());
+            Rights rights = session.roles().rights(noted);
+            for (CachedPlan plan : plans) {
+              plan.lookups().forEach(name -> plan.scope().find(noted, name.schema(), name.name()));
+              rights.requireAll(plan.bound().uses());
+            }
+            for (long id : tableIds) {
+              var _ = noted.byId(id);
+            }
             Quarantines.recordIn(noted);
           });
     } catch (SqlException _) {

@@ -342,7 +342,7 @@ public final class Planning {
   }
 
   /** The statement's plan under the newest entries heard of. */
-  private CachedPlan current(Planned statement) {
+  public CachedPlan current(Planned statement) {
     Entries known = transaction.entries();
     try {
       return underKnownEntries(statement);

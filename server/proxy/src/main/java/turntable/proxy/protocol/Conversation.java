@@ -125,12 +125,15 @@ final class Conversation {
       long start = System.nanoTime();
       try {
         if (follows) {
-          session.clock().throwIfCancelWasMissed();
+          throwIfCancelWasMissed();
         }
         if ((type == 'Q' || type == 'P' || type == 'B' || type == 'E') && !inbox.awaitPlace()) {
           dropCancel();
         }
         awaitRoomForMessages();
+        if (type == 'P' || type == 'B' || type == 'Q') {
+          Foresight.lookAhead(message, connection, session, named, statements, extended);
+        }
         handle(message);
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         connection.throwIfAborted();
@@ -175,8 +178,17 @@ final class Conversation {
     session.clock().start(session.settings().values());
   }
 
+  private void throwIfCancelWasMissed() {
+    if (!effect.isMade()) {
+      session.clock().throwIfCancelWasMissed();
+    }
+  }
+
   private void beginStatement() {
     effect.forget();
+    if (statements.pieceIsCommitted()) {
+      Effect.noteMade();
+    }
     session.transaction().beginStatement();
     session.clock().start(session.settings().values());
   }
@@ -273,7 +285,7 @@ final class Conversation {
       if (i > 0) {
         budget.goOnToNext();
         beginStatement();
-        session.clock().throwIfCancelWasMissed();
+        throwIfCancelWasMissed();
       }
       session.transaction().touch(session.statementTime());
       if (script.size() > 1) {

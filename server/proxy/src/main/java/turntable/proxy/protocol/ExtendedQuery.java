@@ -106,18 +106,13 @@ final class ExtendedQuery {
   void parse(Message message) {
     String name = message.readName();
     String text = message.readString();
-    List<SqlType> declared = new ArrayList<>();
-    for (int count = message.readUnsignedShort(); count > 0; count--) {
-      declared.add(typeOf(message.readInt()));
-    }
-    message.requireEnd();
+    List<SqlType> declared = readTypes(message);
     inbox.arrive(text);
     if (name.isEmpty()) {
       named.statements().close(name);
     }
     owesDescription = false;
-    Prepared statement =
-        statements.prepare(text, List.copyOf(declared), planned -> foresee(name, planned));
+    Prepared statement = statements.prepare(text, declared, planned -> foresee(name, planned));
     named.statements().put(name, statement);
     justParsed = statement instanceof Planned planned ? planned : null;
     followedAt = connection.taken();
@@ -325,7 +320,17 @@ final class ExtendedQuery {
     replies.closeComplete();
   }
 
-  private List<@Nullable Object> readParameters(
+  /** The rest of a Parse message. */
+  List<SqlType> readTypes(Message message) {
+    List<SqlType> declared = new ArrayList<>();
+    for (int count = message.readUnsignedShort(); count > 0; count--) {
+      declared.add(typeOf(message.readInt()));
+    }
+    message.requireEnd();
+    return List.copyOf(declared);
+  }
+
+  List<@Nullable Object> readParameters(
       Message message, String statementName, List<SqlType> types) {
     List<Boolean> formats = readFormats(message);
     int count = message.readUnsignedShort();
@@ -356,7 +361,7 @@ final class ExtendedQuery {
     return values;
   }
 
-  private static List<Boolean> readFormats(Message message) {
+  static List<Boolean> readFormats(Message message) {
     int count = message.readUnsignedShort();
     List<Boolean> formats = new ArrayList<>();
     for (int i = 0; i < count; i++) {

@@ -53,6 +53,9 @@ public final class TransactionState {
 
   private boolean endsWithStatement;
 
+  /** How many transactions have ended. */
+  private long number;
+
   /** How many statements have begun in this transaction. */
   private long statements;
 
@@ -146,6 +149,24 @@ public final class TransactionState {
   /** Whether a statement is one of several in its transaction. */
   public boolean sharesWork(Place place) {
     return inAnyBlock() || !isAlone(place);
+  }
+
+  /** Tells the session's transactions apart. */
+  public long number() {
+    return number;
+  }
+
+  /**
+   * Whether it has read, drawn, locked and changed nothing, and can only commit or roll back whole.
+   */
+  public boolean isBlank() {
+    return !failed()
+        && savepoints.isEmpty()
+        && sequences == null
+        && staged.isEmpty()
+        && view.reads().count() == 0
+        && ownerId() == 0
+        && advisoryOwnerId() == 0;
   }
 
   public boolean mayHoldLocks() {
@@ -393,6 +414,7 @@ public final class TransactionState {
     implicitBlock = false;
     endsWithStatement = false;
     statements = 0;
+    number++;
     startTime = 0;
   }
 

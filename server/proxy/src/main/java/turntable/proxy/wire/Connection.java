@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
@@ -152,6 +153,20 @@ public final class Connection {
   public @Nullable Message preview() {
     Message next = inbox.peek();
     return next == null || cost(next) > SHORT_MESSAGE_BYTES ? null : new Message(next);
+  }
+
+  /** The messages that have arrived and are not yet taken. They must be left unread. */
+  public Iterable<Message> queued() {
+    return inbox;
+  }
+
+  /** Copies of an unread message and of those that have arrived after it, up to any long one. */
+  public List<Message> previewFrom(Message first, int most) {
+    return Stream.concat(Stream.of(first), inbox.stream())
+        .limit(most)
+        .takeWhile(each -> cost(each) <= SHORT_MESSAGE_BYTES)
+        .map(Message::new)
+        .toList();
   }
 
   /** Whether a message arrived in time. */

@@ -108,6 +108,11 @@ public interface Catalog {
   default void askForShare(int sixteenths) {}
 
   /**
+   * Asks that these tables share a writer from now on. The fleet shows it soon, unless it is lost.
+   */
+  default void askForOneWriter(long[] tableIds) {}
+
+  /**
    * The quickest of the last seconds' heartbeats, which shows how far apart the nodes are, or 0.
    */
   default long roundTripNanos() {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Address;
 
@@ -14,9 +15,22 @@ import turntable.net.Address;
  *     other can
  * @param shares by name, how many sixteenths of its tables each engine node has that is still
  *     taking them over, or may yet give some back
+ * @param homes by id, the tables that share another's writer, or are about to
  */
 public record Fleet(
-    long version, List<Member> members, List<String> limping, Map<String, Integer> shares) {
+    long version,
+    List<Member> members,
+    List<String> limping,
+    Map<String, Integer> shares,
+    Map<Long, Home> homes) {
+  /**
+   * Where a table is written.
+   *
+   * @param key the id by which its writer is chosen, in place of its own
+   * @param other the key that it is about to have, or had last. That writer may have its locks.
+   */
+  public record Home(long key, long other) {}
+
   public static final int WHOLE_SHARE = 16;
 
   /** The share of a node that has all its tables for good, and is not listed. */
@@ -26,13 +40,18 @@ public record Fleet(
     this(version, members, List.of(), Map.of());
   }
 
+  public Fleet(
+      long version, List<Member> members, List<String> limping, Map<String, Integer> shares) {
+    this(version, members, limping, shares, Map.of());
+  }
+
   public int shareOf(Member member) {
     return shares.getOrDefault(member.name(), SETTLED);
   }
 
   /** As it will be once every node has taken its tables. */
   public Fleet withWholeShares() {
-    return shares.isEmpty() ? this : new Fleet(version, members, limping, Map.of());
+    return shares.isEmpty() ? this : new Fleet(version, members, limping, Map.of(), homes);
   }
 
   /** Whether tables may be moving between this engine's nodes. */
@@ -64,6 +83,20 @@ public record Fleet(
 
   /** The writer that the table would have if only the usable nodes were alive. */
   public @Nullable Member writer(Engine engine, long tableId, Predicate<Member> usable) {
+    Home home = homes.isEmpty() ? null : homes.get(tableId);
+    return byKey(engine, home == null ? tableId : home.key(), usable);
+  }
+
+  /** The writers between which a table has moved, or will move, to be with other tables. */
+  public List<Member> writersOfBothHomes(Engine engine, long tableId) {
+    return Stream.ofNullable(homes.get(tableId))
+        .flatMap(home -> Stream.of(home.key(), home.other()))
+        .flatMap(key -> Stream.ofNullable(byKey(engine, key, _ -> true)))
+        .distinct()
+        .toList();
+  }
+
+  private @Nullable Member byKey(Engine engine, long tableId, Predicate<Member> usable) {
     Member ready =
         shares.isEmpty()
             ? null

@@ -73,6 +73,7 @@ public final class Relay {
           Request.ExportedChunk _,
           Request.LargestTails _,
           Request.OldestOpen _,
+          Request.OneWriter _,
           Request.ReadZoneRules _,
           Request.Describe _,
           Request.ChangeMembers _,

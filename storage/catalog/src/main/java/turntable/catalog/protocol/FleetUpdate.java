@@ -10,7 +10,7 @@ import turntable.catalog.api.Member;
 
 /**
  * What turns the fleet that a node knows into a newer one. If {@code complete}, {@code joined} is
- * all of it.
+ * all of it. {@code homes} is null if they are as before.
  */
 public record FleetUpdate(
     long version,
@@ -18,7 +18,8 @@ public record FleetUpdate(
     List<Member> joined,
     List<String> left,
     List<String> limping,
-    Map<String, Integer> shares) {
+    Map<String, Integer> shares,
+    @Nullable Map<Long, Fleet.Home> homes) {
   static FleetUpdate between(@Nullable Fleet known, Fleet current) {
     if (known == null) {
       return new FleetUpdate(
@@ -27,7 +28,8 @@ public record FleetUpdate(
           current.members(),
           List.of(),
           current.limping(),
-          current.shares());
+          current.shares(),
+          current.homes());
     }
     Map<String, Member> gone = new TreeMap<>();
     known.members().forEach(member -> gone.put(member.name(), member));
@@ -43,7 +45,8 @@ public record FleetUpdate(
         joined,
         List.copyOf(gone.keySet()),
         current.limping(),
-        current.shares());
+        current.shares(),
+        current.homes().equals(known.homes()) ? null : current.homes());
   }
 
   public Fleet appliedTo(Fleet known) {
@@ -53,6 +56,11 @@ public record FleetUpdate(
     }
     left.forEach(members::remove);
     joined.forEach(member -> members.put(member.name(), member));
-    return new Fleet(version, List.copyOf(members.values()), limping, shares);
+    return new Fleet(
+        version,
+        List.copyOf(members.values()),
+        limping,
+        shares,
+        homes == null ? known.homes() : homes);
   }
 }

@@ -82,6 +82,9 @@ public sealed interface Request {
   /** Lets the next recovery go on without these members, and whatever disks were lost. */
   record AcceptLoss(List<Address> absent) implements Request {}
 
+  /** Asks that these tables share a writer. The reply says nothing. */
+  record OneWriter(long[] tableIds) implements Request {}
+
   /** Stored in the log as it is. */
   record Commands(List<Command> list) {
     public static final Codec<Commands> CODEC = Codec.of(Commands.class);

@@ -99,6 +99,12 @@ public final class CatalogService {
       case Request.LargestTails(int limit) ->
           slowly(() -> asLeader(_ -> new Reply.Tables(replica.state().largestTails(limit))));
       case Request.ReadZoneRules(long min) -> completedFuture(from(min, CatalogService::zoneRules));
+      case Request.OneWriter(long[] tableIds) ->
+          completedFuture(
+              asLeader(term -> {
+                fleet.join(term, tableIds);
+                return new Reply.Position(0);
+              }));
       case Request.OldestOpen _ ->
           completedFuture(asLeader(term -> new Reply.Position(fleet.oldestOpenPosition(term))));
       case Request.Submit(int term, Request.Commands commands) -> replica.submit(term, commands);

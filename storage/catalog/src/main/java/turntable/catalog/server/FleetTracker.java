@@ -87,6 +87,7 @@ final class FleetTracker {
   private final Map<String, Integer> shares = new HashMap<>();
   private final RecentFleets handedOut = new RecentFleets();
   private LimpingNodes limping = new LimpingNodes();
+  private Homes homes = new Homes();
   private boolean sharesChanged;
   private int term;
   private int pings;
@@ -110,6 +111,7 @@ final class FleetTracker {
     // A new leader starts from the fleet that its clients know, before it tells them of any other.
     Fleet known = heartbeat.known();
     if (known != null && ticks < SILENCE_TICKS) {
+      homes.adopt(known.homes());
       boolean relayed =
           known.members().stream().anyMatch(member -> member.role() == Member.Role.RELAY);
       for (Member member : known.members()) {
@@ -133,13 +135,14 @@ final class FleetTracker {
     heartbeat.carried().stream()
         .filter(beat -> !edition.replacesZoneRules(beat.zoneRulesAt()))
         .forEach(beat -> note(beat, relay));
-    if (published == null) {
+    if (published == null || homes.haveChanged()) {
       published =
           new Fleet(
               (long) term << Integer.SIZE | ++changes,
               alive.values().stream().map(Heard::member).toList(),
               limping.names(),
-              new TreeMap<>(shares));
+              new TreeMap<>(shares),
+              homes.all());
       sharesChanged = false;
     }
     return new Reply.Alive(
@@ -172,6 +175,11 @@ final class FleetTracker {
     sharesChanged |= share != Objects.requireNonNullElse(before, Fleet.SETTLED);
   }
 
+  synchronized void join(int leaderTerm, long[] tableIds) {
+    enter(leaderTerm);
+    homes.join(tableIds, ticks);
+  }
+
   /** Zero until a new leader has had time to hear from everyone. */
   synchronized long oldestOpenPosition(int leaderTerm) {
     enter(leaderTerm);
@@ -186,6 +194,7 @@ final class FleetTracker {
   synchronized void tick(int leaderTerm) {
     enter(leaderTerm);
     ticks++;
+    homes.tick(ticks);
     silent.values().removeIf(heard -> ticks - heard.tick() > READER_TICKS);
     for (Heard heard : List.copyOf(alive.values())) {
       long quiet = ticks - heard.tick();
@@ -272,6 +281,7 @@ final class FleetTracker {
       alive.clear();
       silent.clear();
       shares.clear();
+      homes = new Homes();
       limping = new LimpingNodes();
       published = null;
     }

@@ -210,11 +210,11 @@ class ClusterSimulationTest {
             "key read: 2 trips, 3 beside writers",
             "read in a transaction: 3 trips, 4 beside writers",
             "keyed write: 4 trips, 4 beside writers",
-            "insert with a serial and a foreign key: 10 trips, 10 beside writers",
+            "insert with a serial and a foreign key: 6 trips, 7 beside writers",
             "transfer: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
             "transfer between tables: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
-            "transfer in one piece: 5 trips, 5 beside writers, held for 3, or 3 in a long queue",
-            "lock, insert and update: 15 trips, 15 beside writers, held for 10, or 11 in a long queue",
+            "transfer in one piece: 4 trips, 4 beside writers, held for 1, or 0 in a long queue",
+            "lock, insert and update: 15 trips, 15 beside writers, held for 10, or 10 in a long queue",
             "read, lock, insert and update: 17 trips, 19 beside writers, held for 10, or 10 in a long queue");
   }
 

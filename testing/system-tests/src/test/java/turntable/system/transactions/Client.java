@@ -97,19 +97,22 @@ public final class Client implements AutoCloseable {
 
   private String execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      if (!statement.execute(sql)) {
-        return statement.getUpdateCount() + " rows";
-      }
-      StringJoiner rows = new StringJoiner(", ");
-      for (ResultSet result = statement.getResultSet(); result.next(); ) {
-        StringJoiner row = new StringJoiner("|");
-        for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
-          row.add(result.getString(i));
-        }
-        rows.add(row.toString());
-      }
-      return rows.toString();
+      return statement.execute(sql)
+          ? textOf(statement.getResultSet())
+          : statement.getUpdateCount() + " rows";
     }
+  }
+
+  static String textOf(ResultSet result) throws SQLException {
+    StringJoiner rows = new StringJoiner(", ");
+    while (result.next()) {
+      StringJoiner row = new StringJoiner("|");
+      for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+        row.add(result.getString(i));
+      }
+      rows.add(row.toString());
+    }
+    return rows.toString();
   }
 
   /** Drops the connection without a word, as a client that crashes does. */

@@ -78,7 +78,8 @@ class EndOfLimpTest {
                   real.joined(),
                   real.left(),
                   given.round() % 2 == 1 ? List.of(LIMPER) : List.of(),
-                  Map.of()),
+                  Map.of(),
+                  real.homes()),
               alive.nextHeartbeatMillis(),
               alive.edition());
     }

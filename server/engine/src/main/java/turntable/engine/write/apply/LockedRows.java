@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
@@ -84,11 +85,27 @@ public final class LockedRows {
 
   /** Without {@code locking}, the transaction has the table to itself. */
   public LockedRows(WriteRun run, @Nullable Locking locking) {
+    this(run, locking, new NewestRows(run, locking));
+  }
+
+  private LockedRows(WriteRun run, @Nullable Locking locking, NewestRows newest) {
     this.run = run;
     this.layout = run.layout();
     this.locking = locking;
     this.busyThrough = run.view().committed().version();
-    this.newest = new NewestRows(run, locking);
+    this.newest = newest;
+  }
+
+  /** For one who finds the rows itself, and afterwards takes the locks of the {@link #effect}. */
+  public static LockedRows over(WriteRun run, Function<RowKey, @Nullable Row> rows) {
+    return new LockedRows(run, null, new NewestRows(run, null, rows));
+  }
+
+  /** Every key that it has taken so far, whether or not it would keep the lock. */
+  public Map<RowKey, LockMode> taken() {
+    Map<RowKey, LockMode> taken = new HashMap<>();
+    slots.forEach((key, slot) -> taken.put(key, slot.held));
+    return taken;
   }
 
   public Head.Sight sight() {

@@ -2,6 +2,7 @@ package turntable.engine.write.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.chain.Head;
 import turntable.engine.write.rows.RowKey;
@@ -26,14 +27,22 @@ public final class NewestRows {
   private final WriteRun run;
   private final @Nullable Locking locking;
   private final Head.@Nullable Sight sight;
-  private final Snapshot written;
+  private final @Nullable Snapshot written;
+
+  /** Finds the rows where no locks are taken. */
+  private final Function<RowKey, @Nullable Row> unlocked;
 
   /** Without {@code locking}, the transaction has the table to itself. */
   public NewestRows(WriteRun run, @Nullable Locking locking) {
+    this(run, locking, key -> key.findIn(run.view().own()));
+  }
+
+  NewestRows(WriteRun run, @Nullable Locking locking, Function<RowKey, @Nullable Row> unlocked) {
+    this.unlocked = unlocked;
     this.run = run;
     this.locking = locking;
     this.sight = locking == null ? null : locking.writer().head().new Sight();
-    this.written = run.view().own().onlyStaged();
+    this.written = run.view().staged() ? run.view().own().onlyStaged() : null;
   }
 
   Head.Sight sight() {
@@ -42,9 +51,9 @@ public final class NewestRows {
 
   Found look(RowKey key) {
     if (sight == null) {
-      return new Found(key.findIn(run.view().own()), true, null);
+      return new Found(unlocked.apply(key), true, null);
     }
-    Row own = run.view().staged() ? key.findIn(written) : null;
+    Row own = written != null ? key.findIn(written) : null;
     if (own != null || (key.primary() && run.hasWritten(key))) {
       return new Found(own, true, null);
     }

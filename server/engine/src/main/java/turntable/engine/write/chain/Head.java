@@ -2,10 +2,12 @@ package turntable.engine.write.chain;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +69,14 @@ public final class Head {
       Sight sight,
       LockTrace locks,
       List<EntryChange> conditions,
+      Sealer sealer) {}
+
+  /** One table's share of a commit. Its rows have {@code stamps}, and its sealer may throw. */
+  public record Share(
+      Head head,
+      LongPredicate stamps,
+      Change change,
+      Map<RowKey, @Nullable Row> rows,
       Sealer sealer) {}
 
   public interface Sealer {
@@ -186,6 +198,23 @@ public final class Head {
     return List.copyOf(overlay.keySet());
   }
 
+  /** The row at a key, which may be that of a link. */
+  public @Nullable Row newest(RowKey key) {
+    return look(key).row();
+  }
+
+  public boolean isPending(RowKey key) {
+    return overlay.containsKey(key);
+  }
+
+  /** Will tell whether all the links so far commit, as the last does only if the others have. */
+  public CompletableFuture<Boolean> allCommit() {
+    Link last = appending.call(() -> Optional.ofNullable(pending.peekLast())).orElse(null);
+    return last == null
+        ? CompletableFuture.completedFuture(true)
+        : last.outcome().thenApply(Outcome.Committed.class::isInstance);
+  }
+
   private Seen look(RowKey key) {
     Seen written = overlay.get(key);
     return written != null ? written : new Seen(key.findIn(committed.rows()), null);
@@ -193,10 +222,37 @@ public final class Head {
 
   /** Sends a commit as the chain's next link, without waiting for the links before it. */
   public CompletableFuture<Outcome> append(Append append) {
-    return appending.call(() -> link(append)).outcome();
+    return appending.call(() -> link(append));
   }
 
-  private Link link(Append append) {
+  /**
+   * Makes one commit the next link of several chains, whose tables must come in the order of their
+   * ids. If the catalog rejects it, it ends them all.
+   */
+  public static CompletableFuture<Outcome> appendAll(
+      List<Share> shares, Function<List<Part>, CompletableFuture<Outcome>> send) {
+    return appendFrom(shares, new ArrayList<>(shares.size()), send);
+  }
+
+  private static CompletableFuture<Outcome> appendFrom(
+      List<Share> shares,
+      List<Part> sealed,
+      Function<List<Part>, CompletableFuture<Outcome>> send) {
+    int index = sealed.size();
+    if (index == shares.size()) {
+      return send.apply(sealed);
+    }
+    Share share = shares.get(index);
+    Head head = share.head();
+    return head.appending.call(() -> {
+      sealed.add(share.sealer().seal(head.version().number(), head.chain, head.nextLink));
+      CompletableFuture<Outcome> outcome = appendFrom(shares, sealed, send);
+      head.add(share, index, outcome);
+      return outcome;
+    });
+  }
+
+  private CompletableFuture<Outcome> link(Append append) {
     Sight sight = append.sight();
     if (!sight.undisturbed()
         || mayHaveLinkedSince(sight.linksAtFirstLook, append.rows().keySet())) {
@@ -214,17 +270,31 @@ public final class Head {
                 new Commit(append.id(), List.of(part), append.conditions()),
                 List.of(append.locks()),
                 Services.catalogDeadline());
+    long stamp = append.stamp();
+    add(
+        new Share(this, each -> each == stamp, append.change(), append.rows(), append.sealer()),
+        0,
+        outcome);
+    return outcome;
+  }
+
+  private void add(Share share, int part, CompletableFuture<Outcome> outcome) {
     Link link =
         new Link(
-            chain, nextLink++, append.stamp(), append.change(), append.rows().keySet(), outcome);
-    append.rows().forEach((key, row) -> overlay.put(key, new Seen(row, link)));
+            chain,
+            nextLink++,
+            part,
+            share.stamps(),
+            share.change(),
+            share.rows().keySet(),
+            outcome);
+    share.rows().forEach((key, row) -> overlay.put(key, new Seen(row, link)));
     pending.add(link);
     long count = links + 1;
     for (RowKey key : link.keys()) {
       lastLinked[stripeOf(key)] = count;
     }
     links = count;
-    return link;
   }
 
   /**
@@ -267,10 +337,7 @@ public final class Head {
 
   /** Waits for the outcomes of the links sent so far, and takes them in. */
   public void drain() {
-    Link last = pending.peekLast();
-    if (last != null) {
-      last.outcome().join();
-    }
+    List.copyOf(pending).forEach(link -> link.outcome().join());
     settle();
   }
 
@@ -334,7 +401,7 @@ public final class Head {
         appending.run(this::endChain);
         return;
       }
-      Version version = new Version(outcome.versions()[0], outcome.position());
+      Version version = new Version(outcome.versions()[link.part()], outcome.position());
       advanceTo(new Version(version.number() - 1, version.position()));
       if (version().number() < version.number()) {
         changes.committed(version, link.change());
@@ -377,7 +444,7 @@ public final class Head {
         version,
         row ->
             layout.keys(row).stream().anyMatch(overlay::containsKey)
-                && pending.stream().noneMatch(link -> link.stamp() == row.stamp()));
+                && pending.stream().noneMatch(link -> link.stamps().test(row.stamp())));
   }
 
   /**

@@ -2,16 +2,18 @@ package turntable.engine.write.chain;
 
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import turntable.catalog.api.Outcome;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.rows.RowKey;
 import turntable.table.Change;
 
-/** One commit of a writer's chain. */
+/** One commit of a writer's chain. {@code part} is this table's place among the commit's parts. */
 record Link(
     long chain,
     long number,
-    long stamp,
+    int part,
+    LongPredicate stamps,
     Change change,
     Set<RowKey> keys,
     CompletableFuture<Outcome> outcome) {

@@ -55,7 +55,12 @@ final class Lock {
 
   /** With {@code inTurn}, it stays behind earlier requests that conflict with it. */
   record Waiter(
-      Holder holder, LockMode mode, int step, boolean inTurn, CompletableFuture<Void> granted) {}
+      Holder holder,
+      LockMode mode,
+      int step,
+      boolean inTurn,
+      long since,
+      CompletableFuture<Void> granted) {}
 
   /** Null for the table. */
   final @Nullable RowKey key;
@@ -294,7 +299,13 @@ final class Lock {
         && ahead(waiter.holder(), waiter.mode(), waiter.inTurn()).isEmpty()) {
       waiters.addFirst(waiter);
     } else {
-      waiters.add(waiter.inTurn() ? placeInTurn(waiter.holder()) : placeFor(waiter.step()), waiter);
+      int place = waiter.inTurn() ? placeInTurn(waiter.holder()) : placeFor(waiter.step());
+      while (place > 0
+          && waiters.get(place - 1).since() - waiter.since() > 0
+          && blockedBy(waiters.get(place - 1).holder()) == 0) {
+        place--;
+      }
+      waiters.add(place, waiter);
     }
     wantedByWaiters |= waiter.mode().bit();
   }

@@ -43,6 +43,7 @@ public final class Locks {
   private final LongSupplier ids;
   private final BooleanSupplier superseded;
   private final Places places = new Places();
+  private final Seniority seniority = new Seniority();
   private final Set<Holder> holders = new LinkedHashSet<>();
   private final Lock table = new Lock(null);
 
@@ -102,6 +103,17 @@ public final class Locks {
   public synchronized long tenureOf(Holder holder) {
     requireOpen(holder);
     return tenure;
+  }
+
+  /** How many wait for a key, or with null for the table. */
+  public synchronized int queueLength(@Nullable RowKey key) {
+    Lock lock = key == null ? table : keys.get(key);
+    return lock == null ? 0 : lock.queueLength();
+  }
+
+  /** See {@link Seniority}. */
+  public synchronized void noteWaited(int session, @Nullable RowKey key, long since) {
+    seniority.note(session, key, since);
   }
 
   public long lockedUntil() {
@@ -234,7 +246,14 @@ public final class Locks {
             return false;
           }
           waiting.requirePatienceFor(lock.expectedWaitNanos(step));
-          waiter = new Lock.Waiter(holder, mode, step, inTurn, new CompletableFuture<>());
+          waiter =
+              new Lock.Waiter(
+                  holder,
+                  mode,
+                  step,
+                  inTurn,
+                  seniority.take(waiting.session(), key),
+                  new CompletableFuture<>());
           lock.enqueue(waiter);
           holder.waits.add(waiter.granted());
           holder.session = waiting.session();

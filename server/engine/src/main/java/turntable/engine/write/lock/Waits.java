@@ -35,6 +35,8 @@ public final class Waits {
   /** However many wait, looking at them takes no more than one part in this many of a core. */
   private static final int REST_PER_LOOK = 20;
 
+  private static final long UNLISTED = 0;
+
   private static final class Wait {
     final Job job;
     final long tableId;
@@ -72,6 +74,11 @@ public final class Waits {
   public Waits(Services services, Address self) {
     this.deadlocks = new Deadlocks(services, self);
     this.catalog = new CatalogWatch(services.catalog());
+  }
+
+  /** For one that only keeps a place for others, whose own waits are listed. */
+  public Waiting unlisted(Job job) {
+    return of(job, UNLISTED);
   }
 
   public Waiting of(Job job, long tableId) {
@@ -205,7 +212,7 @@ public final class Waits {
         Stream.concat(
                 deadlocks.listed().stream(),
                 byRequest.values().stream()
-                    .filter(wait -> !wait.event.isDone())
+                    .filter(wait -> !wait.event.isDone() && wait.tableId != UNLISTED)
                     .flatMap(wait ->
                         Stream.ofNullable(wait.cause.blockers().chief())
                             .map(holder ->

@@ -245,6 +245,13 @@ public final class Layout {
     return fields;
   }
 
+  /** Some of the rows' fields, as a scan gives them. */
+  public Batch batchOf(List<Row> rows, int[] wanted) {
+    List<@Nullable Object[]> all = new ArrayList<>(rows.size());
+    rows.forEach(row -> all.add(fields(row)));
+    return Batches.select(Batches.of(fieldTypes, all), wanted);
+  }
+
   public Row row(Batch fields, int index, boolean deleted) {
     @Nullable Object[] values = new Object[columns()];
     for (int i = 0; i < values.length; i++) {

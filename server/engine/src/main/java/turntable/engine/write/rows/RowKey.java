@@ -11,7 +11,7 @@ import turntable.table.Snapshot;
  * A value of a table's primary key or of one of its unique keys: what is locked, looked up and
  * checked for conflicts.
  */
-public final class RowKey {
+public final class RowKey implements Comparable<RowKey> {
   public static final int PRIMARY = 0;
 
   private final int constraint;
@@ -75,6 +75,16 @@ public final class RowKey {
   /** Zero stands for no row. */
   public static long stampOf(@Nullable Row row) {
     return row == null ? 0 : row.stamp();
+  }
+
+  /** For keys of one constraint. */
+  @Override
+  public int compareTo(RowKey other) {
+    int order = 0;
+    for (int i = 0; order == 0 && i < codecs.length; i++) {
+      order = codecs[i].compare(values.get(i), other.values.get(i));
+    }
+    return order;
   }
 
   @Override

@@ -101,12 +101,23 @@ final class Predecessors {
     return answers.stream().map(Supplier::get).filter(Objects::nonNull).toList();
   }
 
+  private List<Member> peers(Fleet fleet, long tableId) {
+    List<Member> peers = nextInRank(fleet, tableId);
+    List<Member> homes = fleet.writersOfBothHomes(services.engine(), tableId);
+    if (homes.stream().anyMatch(node -> node.address().equals(self))) {
+      homes.stream()
+          .filter(node -> !node.address().equals(self) && !peers.contains(node))
+          .forEach(peers::add);
+    }
+    return peers;
+  }
+
   /**
    * A node that only stands in asks none, or two that both do would pass the locks to and fro.
    * During waves, or while it limps, it cannot tell, as a proxy may have heard of the next one, or
    * of its recovery, first.
    */
-  private List<Member> peers(Fleet fleet, long tableId) {
+  private List<Member> nextInRank(Fleet fleet, long tableId) {
     List<Member> peers = new ArrayList<>(PEERS_ASKED + 1);
     boolean limps = fleet.limpsAt(self);
     if (!isFor(fleet, tableId)

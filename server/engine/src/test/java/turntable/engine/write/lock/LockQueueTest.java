@@ -42,7 +42,8 @@ class LockQueueTest {
         } else if (obstacles(lock, holder, mode).isEmpty()) {
           lock.grant(holder, mode, step);
         } else {
-          waiting.put(holder, new Lock.Waiter(holder, mode, step, true, new CompletableFuture<>()));
+          waiting.put(
+              holder, new Lock.Waiter(holder, mode, step, true, 0, new CompletableFuture<>()));
           lock.enqueue(waiting.get(holder));
         }
         waiting.values().removeIf(each -> each.granted().isDone());

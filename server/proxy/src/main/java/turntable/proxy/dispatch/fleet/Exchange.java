@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Member;
-import turntable.engineapi.Ending;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
@@ -95,10 +94,7 @@ public final class Exchange {
     this.links = links;
     this.node = node;
     this.id = id;
-    this.mayCommit =
-        request instanceof Request run
-            && run.work() instanceof Request.Write write
-            && write.ending() instanceof Ending.Commit;
+    this.mayCommit = request instanceof Request run && run.mayCommit();
     this.limpedAtStart = links.nodes().limps(node);
     this.health = links.nodes().health(node);
     this.heardAtLastSlice = health.lastHeard();

@@ -1,0 +1,60 @@
+package turntable.engineapi;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
+import turntable.net.Method;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
+
+/**
+ * A whole transaction, of which its client has heard nothing yet. So its writer may run it at any
+ * moment, any number of times, and throw runs away.
+ *
+ * @param premises the conditions under which its plans and its rights hold
+ * @param tables all that it writes, reads or finds parents in, by rising id
+ */
+public record Piece(List<EntryChange> premises, List<Table> tables, List<Step> steps) {
+  /** Gives a proxy the answers of its pieces before they commit, as the writer may then die. */
+  public static final Method<Foretold, Method.Nothing> FORETELL =
+      Method.of("proxy.foretell", Foretold.class, Method.Nothing.class);
+
+  /** {@code definition} is null if the target may be old. No writer is then opened for it. */
+  public record Table(Request.Target target, Definition.@Nullable Table definition) {
+    public long id() {
+      return target.head().id();
+    }
+  }
+
+  /**
+   * A statement, or one step of a statement with writes in WITH.
+   *
+   * @param last whether its statement ends with it
+   */
+  public record Step(Call call, List<KeyCheck> checks, @Nullable Passing passing, boolean last) {}
+
+  /**
+   * One side of a foreign key that a step may affect.
+   *
+   * @param watch for a child, its columns are in the order of the parent's key
+   * @param constraint that key: 0 for the primary one, or one more than its place among the unique
+   */
+  public record KeyCheck(KeyWatch watch, long parentId, int constraint, boolean deferred) {}
+
+  /** Where a step's rows go, as in {@code WriteSteps.Step}. */
+  public record Passing(int feeds, int touches, int width, List<SqlType> types) {}
+
+  /** What one statement tells its client. */
+  public record Answer(long count, Reply.Rows rows) {
+    /** What a proxy assumes of each statement of a piece that commits without being foretold. */
+    public static final Answer USUAL = new Answer(1, Reply.Rows.NONE);
+
+    public boolean isUsual() {
+      return count == 1 && rows.count() == 0;
+    }
+  }
+
+  /** By the id of the request. */
+  public record Foretold(Map<Long, Reply.Ran> answers) {}
+}

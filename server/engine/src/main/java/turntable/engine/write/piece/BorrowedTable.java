@@ -1,0 +1,140 @@
+package turntable.engine.write.piece;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.AgainException;
+import turntable.engine.write.chain.Head;
+import turntable.engine.write.lock.Waiting;
+import turntable.engine.write.rows.RowKey;
+import turntable.engine.write.rows.Version;
+import turntable.engine.write.table.Locking;
+import turntable.engine.write.table.TableWriter;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.StagedPart;
+import turntable.table.Row;
+
+/** One table as a batch has it: its locks there, and the rows that its pieces have left so far. */
+final class BorrowedTable {
+  /** What the batch knows of one key. */
+  private static final class Slot {
+    /** The modes that its locks on the key keep off. */
+    int blocked;
+
+    boolean read;
+    @Nullable Row found;
+    boolean written;
+    @Nullable Row left;
+  }
+
+  private final Locking locking;
+  private final Head.Sight sight;
+  private final long since;
+  private final Slot whole = new Slot();
+  private final Map<RowKey, Slot> slots = new HashMap<>();
+  private final Map<RowKey, LockMode> kept = new HashMap<>(0);
+
+  BorrowedTable(Locking locking) {
+    this.locking = locking;
+    this.since = writer().head().version().position();
+    this.sight = writer().head().new Sight();
+  }
+
+  TableWriter writer() {
+    return locking.writer();
+  }
+
+  /** Locks a key, or with null the table, unless that would take a wait. */
+  boolean tryLock(@Nullable RowKey key, LockMode mode) {
+    return tryLock(key, key == null ? whole : slotOf(key), mode);
+  }
+
+  private Slot slotOf(RowKey key) {
+    return slots.computeIfAbsent(key, _ -> new Slot());
+  }
+
+  private boolean tryLock(@Nullable RowKey key, Slot slot, LockMode mode) {
+    if ((mode.blocked() & ~slot.blocked) == 0) {
+      return true;
+    }
+    try {
+      writer().locks().acquire(locking.holder(), key, mode, locking.step(), true, Waiting.NEVER);
+    } catch (AgainException _) {
+      // This throws if the cause was not another's lock, but the end of this writer.
+      var _ = tenure();
+      return false;
+    }
+    slot.blocked |= mode.blocked();
+    return true;
+  }
+
+  /** The newest row at a key. It stays so only if the key is locked, at least for a glance. */
+  @Nullable Row at(RowKey key) {
+    Slot slot = slotOf(key);
+    if (slot.written) {
+      return slot.left;
+    }
+    if (!slot.read) {
+      slot.found = writer().head().newest(key);
+      slot.read = (slot.blocked & LockMode.CHANGE.bit()) != 0;
+    }
+    return slot.found;
+  }
+
+  void put(RowKey key, @Nullable Row row) {
+    Slot slot = slotOf(key);
+    slot.written = true;
+    slot.left = row;
+  }
+
+  /** Before the batch runs again. Its locks stay. */
+  void forgetWrites() {
+    slots.values().forEach(slot -> slot.written = false);
+  }
+
+  /** Whether the table may have changed other than through the chain since the batch began. */
+  boolean isDisturbed() {
+    return !sight.undisturbed();
+  }
+
+  /** Throws if the locks may be lost. */
+  long tenure() {
+    return writer().locks().tenureOf(locking.holder());
+  }
+
+  /** The head had every commit up to this position before any row was read. */
+  long since() {
+    return since;
+  }
+
+  /** A link guards the rows that it writes. Any other lock must last until the outcome. */
+  void keepUntilOutcome(RowKey key, LockMode mode) {
+    kept.merge(key, mode, LockMode::and);
+  }
+
+  /** From now on the locks that are kept pass on at a flip. */
+  void prepareToCommit(LongSupplier ids) {
+    if (!kept.isEmpty()) {
+      Version base = writer().head().version();
+      locking.keep(
+          StagedPart.ofLocks(ids.getAsLong(), writer().epoch(), base.number(), base.position()),
+          kept,
+          true,
+          false);
+    }
+    if ((whole.blocked & LockMode.SHARE.bit()) != 0) {
+      writer().gate().enter(locking.transaction().id());
+    }
+  }
+
+  boolean keepsLocks() {
+    return !kept.isEmpty();
+  }
+
+  /** For when the batch's commits are on the chain. */
+  void giveBack() {
+    locking.keepOnly(kept);
+    writer().gate().leave(locking.transaction().id());
+  }
+}

@@ -1,0 +1,116 @@
+package turntable.engine.write.piece;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import turntable.engineapi.Reply;
+import turntable.net.EagerThreads;
+import turntable.net.RpcException;
+
+/**
+ * Runs the pieces of some tables, one batch at a time. Its monitor guards its fields and its
+ * vigils.
+ */
+final class Lane {
+  /** Others wait for a batch's locks while it runs, which this keeps to some milliseconds. */
+  private static final int MAX_BATCH = 256;
+
+  private final Workshop shop;
+  private final Consumer<Lane> onIdle;
+  private final Deque<Arrival> queue = new ArrayDeque<>();
+  private final Map<List<Need>, Vigil> vigils = new HashMap<>(0);
+
+  /** The locks that vigils have got since the last batch began. */
+  private final Deque<Loan> granted = new ArrayDeque<>(0);
+
+  private boolean running;
+  private boolean closed;
+
+  Lane(Workshop shop, Consumer<Lane> onIdle) {
+    this.shop = shop;
+    this.onIdle = onIdle;
+  }
+
+  /** False if the lane has just closed for lack of work. */
+  boolean offer(Arrival piece) {
+    synchronized (this) {
+      if (closed) {
+        return false;
+      }
+      queue.add(piece);
+    }
+    wake();
+    return true;
+  }
+
+  private void wake() {
+    synchronized (this) {
+      if (running) {
+        return;
+      }
+      running = true;
+    }
+    EagerThreads.start(this::drain);
+  }
+
+  private void drain() {
+    while (true) {
+      List<Arrival> batch = new ArrayList<>();
+      List<Loan> loans;
+      synchronized (this) {
+        while (batch.size() < MAX_BATCH && !queue.isEmpty()) {
+          batch.add(queue.remove());
+        }
+        loans = List.copyOf(granted);
+        granted.clear();
+        if (batch.isEmpty() && loans.isEmpty()) {
+          running = false;
+          closed = vigils.isEmpty();
+          if (closed) {
+            onIdle.accept(this);
+          }
+          return;
+        }
+      }
+      try {
+        // A batch has one owner, and would have to wait for the locks of any other.
+        loans.stream().skip(1).forEach(Loan::end);
+        new Round(shop, loans.isEmpty() ? new Loan(shop) : loans.getFirst(), batch)
+            .play()
+            .forEach(this::setAside);
+      } catch (RpcException noIds) {
+        batch.forEach(piece -> piece.reply().completeExceptionally(noIds));
+      }
+    }
+  }
+
+  private synchronized void setAside(Arrival piece, Verdict.Blocked blocked) {
+    List<Need> path = piece.pathPast(blocked);
+    if (path.isEmpty()) {
+      piece.sendBack(Reply.Why.WOULD_WAIT);
+      return;
+    }
+    Vigil vigil = vigils.get(path);
+    if (vigil == null || !vigil.join(piece)) {
+      Vigil fresh = new Vigil(shop, path, piece);
+      vigils.put(path, fresh);
+      Thread.startVirtualThread(() -> keep(fresh));
+    }
+  }
+
+  private void keep(Vigil vigil) {
+    Loan loan = vigil.awaitLocks();
+    synchronized (this) {
+      vigils.remove(vigil.path(), vigil);
+      vigil.dismiss().reversed().forEach(queue::addFirst);
+      if (loan != null) {
+        granted.add(loan);
+      }
+    }
+    wake();
+  }
+}

@@ -1,0 +1,41 @@
+package turntable.engine.write.piece;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Piece;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
+import turntable.sql.bind.WriteSteps;
+import turntable.sql.type.RowValue;
+
+/**
+ * The rows that the steps of one statement have handed on so far, as the parameters that hold them.
+ */
+final class PassedRows {
+  private final Map<Integer, List<RowValue>> parameters = new HashMap<>(0);
+
+  Map<Integer, List<RowValue>> parameters() {
+    return parameters;
+  }
+
+  void add(Piece.Passing passing, List<Batch> batches) {
+    List<@Nullable Object[]> rows = Batches.rows(Batches.stream(batches));
+    add(
+        passing.touches(),
+        WriteSteps.asPassed(rows, passing.types(), passing.width(), passing.types().size()));
+    add(passing.feeds(), WriteSteps.asPassed(rows, passing.types(), 0, passing.width()));
+  }
+
+  private void add(int parameter, List<RowValue> rows) {
+    if (parameter >= 0) {
+      parameters.computeIfAbsent(parameter, _ -> new ArrayList<>()).addAll(rows);
+    }
+  }
+
+  void clear() {
+    parameters.clear();
+  }
+}

@@ -1,0 +1,207 @@
+package turntable.engine.write.piece;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.LockTrace;
+import turntable.catalog.api.Part;
+import turntable.engine.run.AgainException;
+import turntable.engine.write.apply.LockedRows;
+import turntable.engine.write.chain.Head;
+import turntable.engine.write.rows.Changes;
+import turntable.engine.write.rows.Expectations;
+import turntable.engine.write.rows.RowKey;
+import turntable.engine.write.table.TableWriter;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.table.Change;
+import turntable.table.Row;
+
+/** What one run of a piece has seen of one table, and done to it. */
+final class PieceTable {
+  private final BorrowedTable table;
+  private final Request.Target target;
+  private final Expectations seen = new Expectations();
+  private final Map<RowKey, @Nullable Row> written = new HashMap<>();
+  private final Map<RowKey, LockMode> locks = new HashMap<>();
+
+  /** By key, the id of each row that it has locked as a parent. */
+  private final Map<RowKey, Long> parents = new HashMap<>(0);
+
+  private final List<Change> changes = new ArrayList<>();
+  private long rowDelta;
+  private String operation = StagedPart.LOCK;
+  private long shape;
+  private boolean inDoubt;
+
+  PieceTable(BorrowedTable table, Request.Target target) {
+    this.table = table;
+    this.target = target;
+  }
+
+  Request.Target target() {
+    return target;
+  }
+
+  TableWriter writer() {
+    return table.writer();
+  }
+
+  /** The row with this key, as the piece would find it now. */
+  @Nullable Row find(RowKey key) {
+    Row row = at(key);
+    // A unique key is not written again when other columns of its row change.
+    return row == null || key.primary() ? row : at(writer().layout().primaryKey(row));
+  }
+
+  private @Nullable Row at(RowKey key) {
+    if (written.containsKey(key)) {
+      return written.get(key);
+    }
+    inDoubt |= !table.tryLock(key, LockMode.GLANCE);
+    Row row = table.at(key);
+    if (row == null || key.primary()) {
+      seen.expect(key, RowKey.stampOf(row));
+    }
+    return row;
+  }
+
+  /** As {@link #find}, but only its key columns can be relied on, and only once it is locked. */
+  @Nullable Row findParent(RowKey key) {
+    return written.containsKey(key) ? written.get(key) : table.at(key);
+  }
+
+  /**
+   * Whether it read a row that another transaction has changed. That one's client may have heard of
+   * its commit already.
+   */
+  boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  boolean tryLock(@Nullable RowKey key, LockMode mode) {
+    if (key != null) {
+      locks.merge(key, mode, LockMode::and);
+    }
+    return table.tryLock(key, mode);
+  }
+
+  void add(LockedRows.Effect effect, String command, long statementShape) {
+    if (!effect.rows().isEmpty()) {
+      operation = changes.isEmpty() || operation.equals(command) ? command : StagedPart.MIXED;
+      shape = statementShape;
+      changes.add(new Change.Rows(effect.rows()));
+      written.putAll(effect.byKey());
+      rowDelta += effect.rowDelta();
+    }
+  }
+
+  boolean isWritten() {
+    return !changes.isEmpty();
+  }
+
+  /** After an error, only what it has seen counts. */
+  void rollBack() {
+    changes.clear();
+    written.clear();
+    locks.clear();
+  }
+
+  /** Shows its rows to the later pieces of its batch. */
+  void publish() {
+    written.forEach(table::put);
+  }
+
+  void keepUnwrittenLocks() {
+    locks.forEach((key, mode) -> {
+      if (!written.containsKey(key)) {
+        table.keepUntilOutcome(key, mode);
+      }
+    });
+  }
+
+  /** Whether it has seen or locked a row of a commit that is still on its way. */
+  boolean restsOnChain() {
+    Head head = writer().head();
+    return seen.keys().stream().anyMatch(head::isPending)
+        || parents.keySet().stream().anyMatch(key -> !hasParent(key, key.findIn(head.snapshot())));
+  }
+
+  void noteParent(RowKey key, Row row) {
+    if (!written.containsKey(key)) {
+      parents.put(key, row.id());
+    }
+  }
+
+  private boolean hasParent(RowKey key, @Nullable Row row) {
+    return row != null && row.id() == requireNonNull(parents.get(key));
+  }
+
+  /** Throws unless all that it has seen is still so, and still locked. */
+  void requireCurrent() {
+    Head head = writer().head();
+    var _ = table.tenure();
+    if (table.isDisturbed()
+        && !(seen.holdIn(head::newest)
+            && parents.keySet().stream().allMatch(key -> hasParent(key, head.newest(key))))) {
+      throw AgainException.overtaken();
+    }
+  }
+
+  /** With this the catalog rejects a commit if another writer has committed unseen. */
+  LockTrace trace() {
+    return new LockTrace(
+        writer().tableId(),
+        writer().definedAt(),
+        writer().epoch(),
+        table.tenure(),
+        Math.max(table.since(), target.position()),
+        !written.keySet().containsAll(locks.keySet()));
+  }
+
+  /** Its part of the commit, whose rows have these stamps. */
+  Head.Share share(LongPredicate stamps) {
+    TableWriter writer = writer();
+    Change change =
+        changes.isEmpty()
+            ? Changes.NONE
+            : changes.size() == 1
+                ? changes.getFirst()
+                : writer.changes().combine(changes, target.position());
+    byte[] encoded = writer.changes().encode(change);
+    long[] keys =
+        written.keySet().stream()
+            .filter(key -> !key.primary() || writer.layout().hasPrimaryKey())
+            .mapToLong(RowKey::hash)
+            .toArray();
+    return new Head.Share(
+        writer.head(),
+        stamps,
+        change,
+        written,
+        (base, chain, link) -> {
+          requireCurrent();
+          return new Part(
+              writer.tableId(),
+              target.head().route().engine(),
+              writer.epoch(),
+              writer.epoch(),
+              writer.definedAt(),
+              base,
+              chain,
+              link,
+              keys,
+              Long.MAX_VALUE,
+              rowDelta,
+              operation,
+              shape,
+              encoded);
+        });
+  }
+}

@@ -1,0 +1,49 @@
+package turntable.engine.write.piece;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.Job;
+import turntable.engine.run.Services;
+import turntable.engine.write.lock.Waits;
+import turntable.engine.write.table.Transactions;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.net.Address;
+
+/** Takes in the pieces that are sent to this node. */
+public final class Pieces {
+  private final Workshop shop;
+
+  /**
+   * By the lowest id among the tables that a piece writes. A lane is here only while it has work.
+   */
+  private final Map<Long, Lane> lanes = new ConcurrentHashMap<>();
+
+  public Pieces(Services services, Transactions transactions, Waits waits, Address self) {
+    this.shop = new Workshop(services, transactions, waits, self);
+  }
+
+  /** It blocks until the tables' writers are open. */
+  public CompletableFuture<Reply> run(Job job, Request.RunPiece request) {
+    if (shop.services().tables().filesOnly()) {
+      throw AgainException.stepByStep();
+    }
+    Arrival piece = new Arrival(job, request, shop);
+    long key = piece.lowestTarget();
+    Lane lane;
+    do {
+      lane = lanes.computeIfAbsent(key, _ -> new Lane(shop, idle -> lanes.remove(key, idle)));
+    } while (!lane.offer(piece));
+    return piece.reply();
+  }
+
+  /** A batch's locks may pass to another writer, which asks about them as it would ask a proxy. */
+  public EngineProtocol.StillOpen stillOpen(long[] owners) {
+    long[] open = Arrays.stream(owners).filter(shop.borrowers()::contains).toArray();
+    return new EngineProtocol.StillOpen(open, open);
+  }
+}

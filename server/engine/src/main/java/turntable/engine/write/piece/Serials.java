@@ -1,0 +1,184 @@
+package turntable.engine.write.piece;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.SequenceReply;
+import turntable.catalog.api.SequenceRequest;
+import turntable.catalog.api.SequenceState;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.Services;
+import turntable.engineapi.Reply;
+import turntable.engineapi.SequenceClient;
+import turntable.net.Transport;
+import turntable.sql.type.SequenceRef;
+
+/**
+ * The sequence values of one batch. Its pieces run on guessed values. It then draws exactly as many
+ * as they used, while it still has their locks, and runs again if the guess was wrong. So values
+ * follow the order of every locked row, and a piece that fails before its draw leaves no gap.
+ */
+final class Serials {
+  /** More values than other nodes draw between two batches. */
+  private static final long FAR = 1 << 20;
+
+  private static final class Supply {
+    final SequenceRef sequence;
+    final List<SequenceRef.Drawn> drawn = new ArrayList<>(1);
+    int drawnCount;
+    int used;
+    int usedAtMark;
+    long alterations;
+
+    /** Where the guesses go on from. Null if another transaction has the sequence. */
+    @Nullable SequenceState state;
+
+    Supply(SequenceRef sequence) {
+      this.sequence = sequence;
+    }
+  }
+
+  private final Workshop shop;
+  private final Map<Long, Supply> supplies = new HashMap<>(2);
+
+  private boolean guessesFar;
+  private boolean knownWrong;
+
+  Serials(Workshop shop) {
+    this.shop = shop;
+  }
+
+  SequenceRef.Drawn take(SequenceRef sequence, int count) {
+    if (sequence.cache() != 1) {
+      // The values that a session has in hand are at its proxy.
+      throw AgainException.stepByStep();
+    }
+    Supply supply = supplies.computeIfAbsent(sequence.id(), _ -> open(sequence));
+    SequenceRef.Drawn values = next(supply, count);
+    supply.used += values.count();
+    return values;
+  }
+
+  private Supply open(SequenceRef sequence) {
+    Supply supply = new Supply(sequence);
+    supply.state = shop.sequences().getIfPresent(sequence.id());
+    if (supply.state == null) {
+      takeIn(supply, Transport.await(ask(supply)));
+    }
+    return supply;
+  }
+
+  private SequenceRef.Drawn next(Supply supply, int count) {
+    int skipped = supply.used;
+    for (SequenceRef.Drawn values : supply.drawn) {
+      if (skipped < values.count()) {
+        return values.after(skipped).upTo(count);
+      }
+      skipped -= values.count();
+    }
+    SequenceState state = supply.state;
+    if (state == null || state.available((long) skipped + count) < (long) skipped + count) {
+      shop.sequences().invalidate(supply.sequence.id());
+      throw new AgainException(Reply.Why.WOULD_WAIT);
+    }
+    SequenceState after = state.after((long) skipped + count);
+    return endingAt(
+        guessesFar
+            ? after.after(Math.min(after.available(FAR), state.available(2 * FAR) / 2))
+            : after,
+        count);
+  }
+
+  private static SequenceRef.Drawn endingAt(SequenceState state, int count) {
+    return new SequenceRef.Drawn(
+        state.last() - (count - 1) * state.increment(), state.increment(), count);
+  }
+
+  /** Before each run of the whole batch. */
+  void rewind() {
+    knownWrong = false;
+    supplies.values().forEach(supply -> supply.used = 0);
+  }
+
+  /** Before each piece. */
+  void mark() {
+    knownWrong |= guessesFar;
+    guessesFar = false;
+    supplies.values().forEach(supply -> supply.usedAtMark = supply.used);
+  }
+
+  boolean hasGuessedSinceMark() {
+    return supplies.values().stream()
+        .anyMatch(supply -> supply.used > Math.max(supply.usedAtMark, supply.drawnCount));
+  }
+
+  /** Leaves the last piece's values to the next. */
+  void backToMark() {
+    guessesFar = false;
+    supplies.values().forEach(supply -> supply.used = supply.usedAtMark);
+  }
+
+  /** For another run of the last piece, on values that are surely wrong but that no row has. */
+  void guessFar() {
+    backToMark();
+    guessesFar = true;
+  }
+
+  /** Starts to draw the values that were guessed. The result waits, and tells if all were right. */
+  BooleanSupplier drawGuessed() {
+    Map<Supply, CompletableFuture<SequenceReply>> asked = new HashMap<>(2);
+    for (Supply supply : supplies.values()) {
+      if (supply.used > supply.drawnCount) {
+        asked.put(supply, ask(supply));
+      }
+    }
+    return () -> {
+      boolean right = !knownWrong && !guessesFar;
+      for (Map.Entry<Supply, CompletableFuture<SequenceReply>> each : asked.entrySet()) {
+        Supply supply = each.getKey();
+        SequenceState guessed = requireNonNull(supply.state).after(supply.used - supply.drawnCount);
+        takeIn(supply, Transport.await(each.getValue()));
+        right &= guessed.equals(supply.state) && supply.used == supply.drawnCount;
+      }
+      return right;
+    };
+  }
+
+  private CompletableFuture<SequenceReply> ask(Supply supply) {
+    return shop.services()
+        .catalog()
+        .useSequence(
+            SequenceClient.request(
+                supply.sequence,
+                0,
+                false,
+                new SequenceRequest.Draw(supply.used - supply.drawnCount)),
+            Services.catalogDeadline());
+  }
+
+  private void takeIn(Supply supply, SequenceReply reply) {
+    supply.state = null;
+    if (reply instanceof SequenceReply.Done done) {
+      if (supply.drawnCount == 0) {
+        supply.alterations = done.alterations();
+      }
+      supply.state = done.state();
+      supply.drawn.add(endingAt(done.state(), done.drawn()));
+      supply.drawnCount += done.drawn();
+      shop.sequences().put(supply.sequence.id(), done.state());
+    }
+  }
+
+  /** An alteration does not wait for a piece. If it comes first, this has the piece run again. */
+  EntryChange requirementOf(long sequenceId) {
+    return new EntryChange.RequireUnaltered(
+        sequenceId, requireNonNull(supplies.get(sequenceId)).alterations);
+  }
+}

@@ -1,0 +1,155 @@
+package turntable.engine.write.piece;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.Job;
+import turntable.engine.write.lock.Waiting;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.Terms;
+import turntable.sql.memory.Futures;
+
+/**
+ * The pieces that wait for the same locks. They hold nothing, and share one place in each lock's
+ * queue, so they all run in one batch when their turn comes. Its monitor guards the members.
+ */
+final class Vigil {
+  /** Longer than a transaction that is under way holds a row. */
+  private static final Duration BRIEF = Duration.ofMillis(50);
+
+  /**
+   * While no more than this wait, a piece does not wait long here. It runs statement by statement,
+   * and so holds its earlier locks as in PostgreSQL. A crowd that did so would take seconds to
+   * clear.
+   */
+  private static final int FEW = 4;
+
+  private final Workshop shop;
+  private final List<Need> path;
+  private final Request.Work work;
+  private final Map<Arrival, CompletableFuture<Void>> members = new LinkedHashMap<>();
+  private boolean over;
+  private @Nullable Job standIn;
+
+  /** The lock that is waited for now, and who is in the way. */
+  private volatile Need awaited;
+
+  private volatile Waiting.Cause cause = () -> new Waiting.Blockers(List.of(), List.of());
+
+  Vigil(Workshop shop, List<Need> path, Arrival first) {
+    this.shop = shop;
+    this.path = path;
+    this.work = first.request();
+    this.awaited = path.getFirst();
+    var _ = join(first);
+  }
+
+  List<Need> path() {
+    return path;
+  }
+
+  /** False if it is too late. */
+  synchronized boolean join(Arrival piece) {
+    if (!over) {
+      CompletableFuture<Void> dismissed = new CompletableFuture<>();
+      members.put(piece, dismissed);
+      Thread.startVirtualThread(() -> attend(piece, dismissed));
+    }
+    return !over;
+  }
+
+  /** Null if the locks could not be had. The members have then been sent back. */
+  @Nullable Loan awaitLocks() {
+    Loan loan = null;
+    try {
+      loan = new Loan(shop);
+      Job job = standInFor(loan);
+      for (Need need : path) {
+        awaited = need;
+        Waiting waiting = shop.waits().unlisted(job);
+        loan.await(
+            need,
+            (event, inTheWay) -> {
+              cause = inTheWay;
+              waiting.until(event, inTheWay);
+            });
+      }
+      return loan;
+    } catch (RuntimeException failure) {
+      // In the client's order, a deadlock is found again and blamed on a statement.
+      Reply.Why why = failure instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT;
+      dismiss().forEach(piece -> piece.sendBack(why));
+      if (loan != null) {
+        loan.end();
+      }
+      return null;
+    }
+  }
+
+  /** Each member has its own patience, so this one needs no end to its own. */
+  private synchronized Job standInFor(Loan loan) {
+    Job job =
+        new Job(new Request(loan.id(), loan.id(), shop.self(), work, Terms.NONE, Long.MAX_VALUE));
+    standIn = job;
+    if (over) {
+      job.cancel();
+    }
+    return job;
+  }
+
+  /** Returns the members that are left, in the order in which they came. */
+  synchronized List<Arrival> dismiss() {
+    over = true;
+    List<Arrival> left = List.copyOf(members.keySet());
+    members.values().forEach(dismissed -> dismissed.complete(null));
+    members.clear();
+    return left;
+  }
+
+  /** Waits as the piece's own request, which may be cancelled or run out of time. */
+  private void attend(Arrival piece, CompletableFuture<Void> dismissed) {
+    long since = System.nanoTime();
+    if (Futures.awaitFor(dismissed, BRIEF.toNanos())) {
+      return;
+    }
+    try {
+      if (!isCrowded() || piece.job().terms().lockTimeoutMillis() != 0) {
+        Need need = awaited;
+        need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), since);
+        throw new AgainException(Reply.Why.WOULD_WAIT);
+      }
+      shop.waits()
+          .of(piece.job(), awaited.writer().tableId())
+          .until(dismissed, () -> cause.blockers());
+    } catch (RuntimeException reason) {
+      if (leave(piece)) {
+        piece.reply().completeExceptionally(reason);
+      }
+    }
+  }
+
+  private boolean isCrowded() {
+    Need need = awaited;
+    int others = need.writer().locks().queueLength(need.key()) - 1;
+    synchronized (this) {
+      return members.size() + others > FEW;
+    }
+  }
+
+  /** False if the piece has been dismissed meanwhile, and so may be running. */
+  private synchronized boolean leave(Arrival piece) {
+    if (members.remove(piece) == null) {
+      return false;
+    }
+    over = members.isEmpty();
+    if (over && standIn != null) {
+      standIn.cancel();
+    }
+    return true;
+  }
+}

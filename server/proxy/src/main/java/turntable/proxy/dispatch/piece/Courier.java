@@ -1,0 +1,130 @@
+package turntable.proxy.dispatch.piece;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Piece;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.net.Method;
+import turntable.proxy.dispatch.fleet.Links;
+import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.dispatch.statement.EarlyOdds;
+
+/** Serves all of a proxy's sessions. */
+public final class Courier {
+  private static final int MAX_UNSUITED = 10_000;
+
+  private final Links links;
+
+  /** The shapes of piece that a writer has sent back, as when they scan a table. */
+  private final Cache<Long, EarlyOdds> unsuited =
+      Caffeine.newBuilder().maximumSize(MAX_UNSUITED).executor(Runnable::run).build();
+
+  /** By request, where the answers go that its writer sends ahead of the commit. */
+  private final Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold =
+      new ConcurrentHashMap<>();
+
+  private final Companions companions;
+
+  public Courier(Links links) {
+    this.links = links;
+    this.companions = new Companions(links.catalog()::askForOneWriter);
+    links.transport().serve(Piece.FORETELL, this::takeIn);
+  }
+
+  private CompletableFuture<Method.Nothing> takeIn(Piece.Foretold told) {
+    told.answers()
+        .forEach((request, answers) -> {
+          AtomicReference<Reply.@Nullable Ran> place = foretold.get(request);
+          if (place != null) {
+            place.set(answers);
+          }
+        });
+    return CompletableFuture.completedFuture(Method.NOTHING);
+  }
+
+  /**
+   * Null unless the tables, which are in rising order, have one writer.
+   *
+   * @param confirm whether to ask for a read point even if their routes are known
+   */
+  public @Nullable Delivery to(long[] tableIds, boolean confirm) {
+    if (writerOn(Engine.A, tableIds) == null && writerOn(Engine.B, tableIds) == null) {
+      companions.noteApart(tableIds);
+      return null;
+    }
+    List<Request.Target> targets = confirm ? null : known(tableIds);
+    ReadPoint point = null;
+    if (targets == null) {
+      try (RetryBudget budget = RetryBudget.resume()) {
+        point = links.readPoint(tableIds, budget);
+      }
+      targets = new ArrayList<>();
+      for (long id : tableIds) {
+        TableHead head = point.tables().get(id);
+        if (head == null) {
+          return null;
+        }
+        targets.add(new Request.Target(head, point.position()));
+        links.written().note(targets.getLast());
+      }
+    }
+    Engine engine = targets.getFirst().head().route().engine();
+    Member writer = writerOn(engine, tableIds);
+    if (writer == null) {
+      companions.noteApart(tableIds);
+    }
+    return writer != null
+            && targets.stream().allMatch(each -> each.head().route().engine() == engine)
+        ? new Delivery(links, foretold, writer, targets, point)
+        : null;
+  }
+
+  public boolean isWorthTrying(long shape) {
+    EarlyOdds odds = unsuited.getIfPresent(shape);
+    return odds == null || odds.worthTrying();
+  }
+
+  public void noteSuited(long shape, boolean suited) {
+    EarlyOdds odds = unsuited.getIfPresent(shape);
+    if (!suited) {
+      unsuited.get(shape, _ -> new EarlyOdds()).wasted();
+    } else if (odds != null) {
+      odds.used();
+    }
+  }
+
+  private @Nullable List<Request.Target> known(long[] tableIds) {
+    List<Request.Target> targets = new ArrayList<>(tableIds.length);
+    for (long id : tableIds) {
+      Request.Target target = links.written().of(id);
+      if (target == null) {
+        return null;
+      }
+      targets.add(target);
+    }
+    return links.positions().keepFresh() == 0 ? null : targets;
+  }
+
+  private @Nullable Member writerOn(Engine engine, long[] tableIds) {
+    Member first = links.nodes().writer(engine, tableIds[0]);
+    for (int i = 1; i < tableIds.length; i++) {
+      if (!Objects.equals(first, links.nodes().writer(engine, tableIds[i]))) {
+        return null;
+      }
+    }
+    return first;
+  }
+}

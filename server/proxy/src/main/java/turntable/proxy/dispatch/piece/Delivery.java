@@ -1,0 +1,188 @@
+package turntable.proxy.dispatch.piece;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Call;
+import turntable.engineapi.Piece;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Premises;
+import turntable.net.RpcException;
+import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.call.Scope;
+import turntable.proxy.dispatch.fleet.Exchange;
+import turntable.proxy.dispatch.fleet.Links;
+import turntable.proxy.dispatch.retry.Cancellation;
+import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.dispatch.staged.StagedTable;
+import turntable.proxy.dispatch.statement.Shipment;
+import turntable.proxy.dispatch.statement.Statement;
+
+/** One attempt to have a piece committed, which leaves no doubt about that or throws 08007. */
+public final class Delivery {
+  /** How it ended. */
+  public sealed interface Receipt {}
+
+  /** The piece has run. Unless it is {@code committed}, it changed nothing. */
+  public record Answered(Reply.Ran answers, boolean committed) implements Receipt {}
+
+  /** It has had no effect. */
+  public record Returned(Reply.Why why) implements Receipt {}
+
+  private final Links links;
+  private final Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold;
+  private final Member writer;
+  private final List<Request.Target> targets;
+  private final @Nullable ReadPoint confirmed;
+  private final List<Shipment> shipments = new ArrayList<>();
+
+  Delivery(
+      Links links,
+      Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold,
+      Member writer,
+      List<Request.Target> targets,
+      @Nullable ReadPoint confirmed) {
+    this.links = links;
+    this.foretold = foretold;
+    this.writer = writer;
+    this.targets = targets;
+    this.confirmed = confirmed;
+  }
+
+  public Engine engine() {
+    return targets.getFirst().head().route().engine();
+  }
+
+  /** Null if the tables' routes are only remembered. */
+  public @Nullable ReadPoint confirmed() {
+    return confirmed;
+  }
+
+  /** The tables as they were last seen, beside entries that are this new. */
+  public ReadPoint assumed(long definitionsAt) {
+    Map<Long, TableHead> heads = new HashMap<>();
+    targets.forEach(target -> heads.put(target.head().id(), target.head()));
+    return new ReadPoint(position(), definitionsAt, heads);
+  }
+
+  /** The commit's conditions settle it, but rows must never be read under the wrong definition. */
+  public boolean mayHaveAsIn(Entries entries) {
+    return targets.stream()
+        .allMatch(target -> {
+          Item table = entries.byId(target.head().id());
+          return table != null
+              && target.head().definedAt() <= table.entry().definedAt()
+              && table.entry().definedAt() <= target.position();
+        });
+  }
+
+  private long position() {
+    return targets.stream().mapToLong(Request.Target::position).max().orElseThrow();
+  }
+
+  /** Null if the engine has no form of the statement. With {@code resend} it carries its text. */
+  public @Nullable Call callOf(Statement statement, Invocation invocation, boolean resend) {
+    Shipment shipment =
+        engine() == Engine.A
+            ? links.shipments().forA(statement)
+            : links.shipments().forB(statement, invocation.zone()).shipment();
+    if (shipment == null) {
+      return null;
+    }
+    shipments.add(shipment);
+    // The writer has the tables' newest rows, so the call names no versions.
+    ReadPoint none = new ReadPoint(targets.getFirst().position(), 0, Map.of());
+    return new Scope(none, none, false, null, List.of())
+        .call(statement, shipment, invocation, writer, resend);
+  }
+
+  /** {@code entries} must have the tables' definitions as of any confirmed read point. */
+  public Receipt send(
+      List<Piece.Step> steps, Premises premises, Entries entries, Cancellation cancellation) {
+    List<Piece.Table> tables = new ArrayList<>(targets.size());
+    for (Request.Target target : targets) {
+      tables.add(
+          new Piece.Table(
+              target,
+              confirmed == null
+                  ? null
+                  : StagedTable.definitionOf(
+                      entries.asRelation(requireNonNull(entries.byId(target.head().id()))))));
+    }
+    long id = links.newId();
+    AtomicReference<Reply.@Nullable Ran> answers = new AtomicReference<>();
+    try (RetryBudget budget = RetryBudget.resume()) {
+      budget.requireTimeToCommit();
+      foretold.put(id, answers);
+      links.open().open(id, position(), budget);
+      Request.RunPiece request =
+          new Request.RunPiece(
+              new CommitId(Math.max(position(), links.positions().fresh()), id),
+              new Piece(premises.conditions(), tables, steps));
+      Reply reply = exchange(request, cancellation, budget);
+      if (reply instanceof Reply.Again(Reply.Why why)) {
+        return new Returned(why);
+      }
+      shipments.forEach(shipment -> shipment.noteCachedOn(writer));
+      return switch (reply) {
+        case Reply.Ran ran -> new Answered(ran, false);
+        case Reply.Written _ ->
+            new Answered(Objects.requireNonNullElseGet(answers.get(), () -> usualFor(steps)), true);
+        default -> throw Exchange.errorOf(reply, cancellation);
+      };
+    } finally {
+      foretold.remove(id);
+      links.open().close(id);
+    }
+  }
+
+  private static Reply.Ran usualFor(List<Piece.Step> steps) {
+    return new Reply.Ran(
+        steps.stream().filter(Piece.Step::last).map(_ -> Piece.Answer.USUAL).toList(),
+        null,
+        List.of());
+  }
+
+  private Reply exchange(Request.RunPiece work, Cancellation cancellation, RetryBudget budget) {
+    long id = work.id().unique();
+    Exchange exchange =
+        Exchange.start(
+            links,
+            writer,
+            new Request(
+                id,
+                id,
+                links.self(),
+                work,
+                cancellation.terms(),
+                budget.deadline().remainingNanos()));
+    try {
+      Reply reply = exchange.await(cancellation, budget);
+      if (!(reply instanceof Reply.InDoubt)) {
+        return reply;
+      }
+    } catch (RpcException failure) {
+      if (exchange.leavesCommit() || failure.reason() == RpcException.Reason.NOT_SENT) {
+        return new Reply.Again(Reply.Why.UNAVAILABLE);
+      }
+    }
+    return links.resolve(exchange.renewed(work.id()), budget) instanceof Outcome.Committed
+        ? new Reply.Written(0, Reply.Rows.NONE, null)
+        : new Reply.Again(Reply.Why.UNAVAILABLE);
+  }
+}

@@ -1,0 +1,178 @@
+package turntable.proxy.piece;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.engineapi.Piece;
+import turntable.metadata.Entries;
+import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.execution.Call;
+import turntable.proxy.execution.EngineCalls;
+import turntable.proxy.execution.StepRunner;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.planning.Planning;
+import turntable.proxy.session.Session;
+import turntable.sql.SqlException;
+import turntable.sql.bind.RowSteps;
+import turntable.sql.bind.WriteSteps;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+
+/** A piece's statements as the steps that a writer runs, under one state of the entries. */
+final class Blueprint {
+  /** {@code statement} is the place of the client's statement that it belongs to. */
+  record Step(
+      int statement,
+      CachedPlan plan,
+      Invocation invocation,
+      List<Piece.KeyCheck> checks,
+      Piece.@Nullable Passing passing,
+      boolean last) {}
+
+  private final Session session;
+  private final EngineCalls engines;
+  private final Entries entries;
+  private final List<CachedPlan> plans = new ArrayList<>();
+  private final List<Step> steps = new ArrayList<>();
+  private final SortedSet<Long> tableIds = new TreeSet<>();
+
+  private Blueprint(Session session, EngineCalls engines) {
+    this.session = session;
+    this.engines = engines;
+    this.entries = session.transaction().entries();
+  }
+
+  /** Null unless a writer can run them all. Any error is left for its own statement to report. */
+  static @Nullable Blueprint of(
+      List<Sent> statements, Session session, Planning planning, EngineCalls engines) {
+    Blueprint blueprint = new Blueprint(session, engines);
+    try {
+      for (Sent sent : statements) {
+        planning.fit(sent.statement(), sent.call().parameters());
+        CachedPlan plan = planning.current(sent.statement());
+        if (!blueprint.add(
+            plan, sent.statement().arguments(sent.call().parameters()), sent.call())) {
+          return null;
+        }
+      }
+    } catch (SqlException _) {
+      return null;
+    }
+    return blueprint.steps.stream().anyMatch(step -> changesRows(step.plan())) ? blueprint : null;
+  }
+
+  private static boolean changesRows(CachedPlan plan) {
+    return plan.bound().program() instanceof Program.Write<Plan> write
+        && !write.command().locksOnly();
+  }
+
+  Entries entries() {
+    return entries;
+  }
+
+  /** One for each of the client's statements. */
+  List<CachedPlan> plans() {
+    return plans;
+  }
+
+  List<Step> steps() {
+    return steps;
+  }
+
+  long[] tableIds() {
+    return tableIds.stream().mapToLong(Long::longValue).toArray();
+  }
+
+  /** The same for pieces that differ only in their parameters. */
+  long shape() {
+    long shape = tableIds.hashCode();
+    for (CachedPlan plan : plans) {
+      shape = HashCommon.murmurHash3(shape) + plan.statement().shape();
+    }
+    return shape;
+  }
+
+  private boolean add(CachedPlan plan, List<@Nullable Object> own, Call call) {
+    // A view's lock is not at the writer.
+    if (!plan.agreesWith(entries)
+        || plan.lookups().stream()
+            .anyMatch(name -> name.found() != null && name.found().kind() == Entry.Kind.VIEW)) {
+      return false;
+    }
+    plans.add(plan);
+    if (plan.steps().isEmpty()) {
+      return addStep(plan, own, call.binary(), null, true);
+    }
+    List<@Nullable Object> all = StepRunner.withNoRowsPassed(plan, own);
+    for (int i = 0; i < plan.steps().size(); i++) {
+      CachedPlan part = plan.steps().get(i).plan();
+      WriteSteps.Step step = plan.steps().get(i).step();
+      Piece.Passing passing =
+          new Piece.Passing(
+              step.feeds(),
+              step.touches(),
+              step.width(),
+              part.fields().stream().map(field -> field.type().plain()).toList());
+      if (!addStep(part, all, call.binary(), passing, i == plan.steps().size() - 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean addStep(
+      CachedPlan plan,
+      List<@Nullable Object> arguments,
+      List<Boolean> binary,
+      Piece.@Nullable Passing passing,
+      boolean last) {
+    List<Piece.KeyCheck> checks =
+        suits(plan) ? KeyChecks.of(plan, entries, session.transaction()) : null;
+    if (checks == null) {
+      return false;
+    }
+    plan.constantErrors().raise(arguments);
+    for (long id : plan.statement().tableIds()) {
+      tableIds.add(id);
+    }
+    for (Piece.KeyCheck check : checks) {
+      if (!check.watch().referenced()) {
+        tableIds.add(check.parentId());
+      }
+    }
+    steps.add(
+        new Step(
+            plans.size() - 1,
+            plan,
+            engines.invocation(arguments, binary, null),
+            checks,
+            passing,
+            last));
+    return true;
+  }
+
+  /** Not if it needs the session, or if its answer tells who else holds a lock. */
+  private boolean suits(CachedPlan plan) {
+    if (plan.needsProxy()
+        || plan.callsRoutines()
+        || !plan.sessionValues().calls().isEmpty()
+        || session.services().drift().verifies(plan.statement())) {
+      return false;
+    }
+    return switch (plan.bound().program()) {
+      case Program.Read<Plan> _ -> session.settings().values().forcedEngine() == null;
+      case Program.Write<Plan> write ->
+          waits(write.command())
+              && waits(write.subqueryLock())
+              && !(write.command().locksOnly() && RowSteps.areNeeded(plan.bound()));
+    };
+  }
+
+  private static boolean waits(Program.@Nullable Command command) {
+    return command != Program.Command.LOCK_NOWAIT && command != Program.Command.LOCK_SKIP_LOCKED;
+  }
+}

@@ -1,0 +1,183 @@
+package turntable.proxy.piece;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.Piece;
+import turntable.engineapi.Reply;
+import turntable.metadata.Premises;
+import turntable.proxy.constraint.KeySides;
+import turntable.proxy.dispatch.piece.Courier;
+import turntable.proxy.dispatch.piece.Delivery;
+import turntable.proxy.dispatch.result.HeldResult;
+import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.execution.Answer;
+import turntable.proxy.execution.Call;
+import turntable.proxy.execution.EngineCalls;
+import turntable.proxy.execution.Outcome;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.planning.EarlyPremises;
+import turntable.proxy.planning.Planned;
+import turntable.proxy.planning.Planning;
+import turntable.proxy.session.Session;
+import turntable.proxy.transaction.TransactionState;
+
+/** Commits one session's pieces, and keeps their answers until each statement's turn comes. */
+public final class OnePiece {
+  /** A longer transaction would hold up the short ones in its batch. */
+  public static final int MAX_STATEMENTS = 64;
+
+  /** A flip or a failure costs one or two. The ordinary path has more patience. */
+  private static final int MAX_ATTEMPTS = 12;
+
+  private final Session session;
+  private final TransactionState transaction;
+  private final Planning planning;
+  private final EngineCalls engines;
+  private final Courier courier;
+
+  /** What each statement that has run is yet to be told. The last may throw. */
+  private final Deque<Supplier<Answer>> owed = new ArrayDeque<>(0);
+
+  // Numbers of transactions.
+  private long triedIn = -1;
+  private long ranIn = -1;
+  private long committedIn = -1;
+
+  public OnePiece(Session session, Planning planning, EngineCalls engines) {
+    this.session = session;
+    this.transaction = session.transaction();
+    this.planning = planning;
+    this.engines = engines;
+    this.courier = session.services().dispatcher().courier();
+  }
+
+  /** Whether the rest of the transaction could be a piece, as it has done nothing so far. */
+  public boolean mayStart() {
+    return triedIn != transaction.number()
+        && transaction.isBlank()
+        && session.temporary().name() == null;
+  }
+
+  /** Whether the present transaction has run as a piece, so that it only remains to answer. */
+  public boolean hasRun() {
+    return ranIn == transaction.number() && !transaction.failed();
+  }
+
+  public boolean isCommitted() {
+    return committedIn == transaction.number();
+  }
+
+  /** The statement's answer, if it has run as part of a piece or now runs as a whole one. */
+  public @Nullable Answer answer(Planned statement, Call call) {
+    if (!statement.isQuery()
+        && transaction.isAlone(call.place())
+        && mayStart()
+        && isSeveral(statement)) {
+      run(List.of(new Sent(statement, call)));
+    }
+    triedIn = transaction.number();
+    return hasRun() ? owed.remove().get() : null;
+  }
+
+  /** Any other lone write is committed by its writer as it is. */
+  private boolean isSeveral(Planned statement) {
+    CachedPlan plan = planning.current(statement);
+    if (!plan.steps().isEmpty()) {
+      return true;
+    }
+    List<KeySides.Side> sides = KeySides.of(plan, transaction.entries(), transaction);
+    return !sides.isEmpty() && sides.stream().noneMatch(side -> side.watch().referenced());
+  }
+
+  /** Runs all that is left of the transaction and commits it, or else does nothing. */
+  public void run(List<Sent> statements) {
+    triedIn = transaction.number();
+    if (!transaction.modes().repeatable() && !transaction.modes().readOnly()) {
+      session.whileRunning(() -> deliver(statements));
+    }
+  }
+
+  private void deliver(List<Sent> statements) {
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      session.cancellation().throwIfCancelled();
+      Blueprint blueprint = Blueprint.of(statements, session, planning, engines);
+      Delivery delivery =
+          blueprint != null && courier.isWorthTrying(blueprint.shape())
+              ? courier.to(blueprint.tableIds(), attempt > 0)
+              : null;
+      if (blueprint == null || delivery == null) {
+        return;
+      }
+      if (!agree(blueprint, delivery)) {
+        continue;
+      }
+      Premises premises =
+          EarlyPremises.of(blueprint.plans(), blueprint.tableIds(), blueprint.entries(), session);
+      if (premises == null) {
+        return;
+      }
+      switch (new Attempt(blueprint, premises, delivery, engines, attempt > 0).make()) {
+        case Delivery.Answered answered -> {
+          courier.noteSuited(blueprint.shape(), true);
+          keep(answered, statements, blueprint, delivery.engine());
+          return;
+        }
+        case Delivery.Returned(Reply.Why why) when why == Reply.Why.STEP_BY_STEP -> {
+          courier.noteSuited(blueprint.shape(), false);
+          return;
+        }
+        case Delivery.Returned(Reply.Why why) when why == Reply.Why.WOULD_WAIT -> {
+          return;
+        }
+        case Delivery.Returned _ -> {
+          try (RetryBudget budget = RetryBudget.resume()) {
+            budget.backOff("the tables' writer could not commit in time");
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Whether the plans have the tables as the routes do. If not, a read point brings both up to
+   * date.
+   */
+  private boolean agree(Blueprint blueprint, Delivery delivery) {
+    ReadPoint confirmed = delivery.confirmed();
+    if (confirmed != null) {
+      var _ = transaction.view().entriesAt(confirmed);
+    }
+    return delivery.mayHaveAsIn(blueprint.entries());
+  }
+
+  private void keep(
+      Delivery.Answered answered, List<Sent> statements, Blueprint blueprint, Engine engine) {
+    ranIn = transaction.number();
+    committedIn = answered.committed() ? ranIn : -1;
+    Reply.Ran ran = answered.answers();
+    ran.drawn().forEach(last -> session.drawn().drew(last.sequenceId(), last.value()));
+    owed.clear();
+    for (Piece.Answer answer : ran.answers()) {
+      CachedPlan plan = blueprint.plans().get(owed.size());
+      Sent sent = statements.get(owed.size());
+      owed.add(() ->
+          Outcome.of(
+                  plan,
+                  sent.call().fieldsOf(sent.statement()),
+                  HeldResult.of(answer.rows(), answer.count(), engine))
+              .answer());
+    }
+    Reply.Failed failure = ran.failure();
+    if (failure != null) {
+      owed.add(() -> {
+        throw failure.toException();
+      });
+    }
+    statements.forEach(sent -> sent.statement().releasePlan());
+  }
+}
