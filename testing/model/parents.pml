@@ -1,5 +1,5 @@
 /*
- * A foreign key's check is skipped if the transaction has locked the parent already (proxy.transaction.LockedParents).
+ * A foreign key's check is skipped if the transaction has locked the parent already (proxy.dispatch.staged.GrantedRows).
  * See journal/decisions/fewer-trips.md.
  *
  * One transaction takes any five steps: it locks, deletes or inserts the parent, inserts a child, sets a savepoint or goes back

@@ -17,6 +17,7 @@ import turntable.catalog.api.EntryChange;
  * @param zone the session's time zone
  * @param alterations by sequence, the transaction's latest alteration of it
  * @param requirements for a write that its node may commit, those of the values drawn before it
+ * @param drawn what an earlier run of this statement drew, which this one takes in its place
  */
 public record Call(
     PlanHash hash,
@@ -32,7 +33,8 @@ public record Call(
     long position,
     Map<Long, Long> alterations,
     List<EntryChange> requirements,
-    List<Call.Table> tables) {
+    List<Call.Table> tables,
+    List<Reply.LastValue> drawn) {
 
   public Table table(long id) {
     return tables.stream().filter(table -> table.id() == id).findFirst().orElseThrow();

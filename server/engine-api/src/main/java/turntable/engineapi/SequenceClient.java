@@ -1,9 +1,11 @@
 package turntable.engineapi;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
@@ -41,6 +43,11 @@ public record SequenceClient(
 
     /** Takes note of time behind a client that keeps the sequence. Throws if its own is up. */
     void excuse(long nanos);
+
+    /** What its plan and its rights rest on, if no read point has confirmed them. */
+    default List<EntryChange> premises() {
+      return List.of();
+    }
   }
 
   /** Gives at least one value. {@code cache} reaches the values that the session has in hand. */
@@ -107,6 +114,9 @@ public record SequenceClient(
       if (reply instanceof SequenceReply.Lost) {
         throw passed();
       }
+      if (uses && reply instanceof SequenceReply.Moved) {
+        throw new SqlException(SqlState.UNDEFINED_OBJECT, "the statement's plan is out of date");
+      }
       if (!(reply instanceof SequenceReply.Held held)) {
         return reply;
       }
@@ -152,7 +162,8 @@ public record SequenceClient(
     try {
       return catalogWait.within(deadline ->
           Transport.await(
-              catalog.useSequence(request(sequence, alteration, ahead, action), deadline)));
+              catalog.useSequence(
+                  request(sequence, alteration, ahead, action), waiter.premises(), deadline)));
     } catch (RpcException failure) {
       throw action instanceof SequenceRequest.SetValue ? unknown(sequence) : failure;
     }

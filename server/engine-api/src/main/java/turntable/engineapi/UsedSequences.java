@@ -63,7 +63,7 @@ public final class UsedSequences {
     asked.remove(Long.valueOf(sequenceId));
     if (reply instanceof SequenceReply.Done done) {
       add(sequenceId, done.alterations());
-    } else if (!(reply instanceof SequenceReply.Held)) {
+    } else if (!(reply instanceof SequenceReply.Held || reply instanceof SequenceReply.Moved)) {
       used.add(sequenceId);
     }
   }

@@ -6,6 +6,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Room;
@@ -71,8 +72,13 @@ abstract class CommandCatalog implements Catalog {
   }
 
   @Override
-  public CompletableFuture<SequenceReply> useSequence(SequenceRequest request, Deadline deadline) {
-    return submit(new Command.UseCountedSequence(request), deadline)
+  public CompletableFuture<SequenceReply> useSequence(
+      SequenceRequest request, List<EntryChange> conditions, Deadline deadline) {
+    return submit(
+            conditions.isEmpty()
+                ? new Command.UseCountedSequence(request)
+                : new Command.UseSequenceIf(request, conditions),
+            deadline)
         .thenApply(result -> ((Result.OfSequence) result).reply());
   }
 

@@ -71,7 +71,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             call.position(),
             call.alterations(),
             call.requirements(),
-            call.tables())
+            call.tables(),
+            call.drawn())
         : call;
   }
 

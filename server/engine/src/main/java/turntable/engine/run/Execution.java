@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceReply;
 import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
@@ -53,6 +54,7 @@ public final class Execution {
   private final @Nullable View[] views;
   private final @Nullable Speculation speculation;
   private @Nullable Snapshot substitute;
+  private List<EntryChange> premises = List.of();
   private @Nullable Double fixedDraw;
   private final Map<Integer, SavedRows> saved = new HashMap<>(0);
 
@@ -252,6 +254,11 @@ public final class Execution {
         : services.tables().at(table.id(), table.version(), table.position(), definition);
   }
 
+  /** For a write without a read point. No rollback undoes a draw, so the catalog checks first. */
+  public void drawOnlyIf(List<EntryChange> conditions) {
+    premises = conditions;
+  }
+
   public BatchStream open(PlannedQuery query) {
     return open(query, this::rowsIn, false);
   }
@@ -398,6 +405,13 @@ public final class Execution {
       if (speculation != null) {
         return speculation.draw(sequence, count);
       }
+      for (Reply.LastValue kept : call.drawn()) {
+        if (kept.sequenceId() == sequence.id()) {
+          job.sequences().add(sequence.id(), kept.alterations());
+          job.noteDraw(sequence.id(), kept.value());
+          return new SequenceRef.Drawn(kept.value(), sequence.increment(), 1);
+        }
+      }
       SequenceRef.Drawn drawn =
           new SequenceClient(
                   services.catalog(),
@@ -411,6 +425,11 @@ public final class Execution {
                   this::cached);
       job.noteDraw(sequence.id(), drawn.last());
       return drawn;
+    }
+
+    @Override
+    public List<EntryChange> premises() {
+      return premises;
     }
 
     /** A proxy that does not answer only costs a gap. */

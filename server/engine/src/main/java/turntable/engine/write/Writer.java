@@ -88,6 +88,7 @@ public final class Writer {
         throw AgainException.overtaken();
       } else {
         execution.readInstead(writer.head().snapshot());
+        execution.drawOnlyIf(request.premises());
         WriteRun run = start(job, request, execution, writer.changes());
         reply = new KeyedPath(run, request, locking).reply();
       }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ import turntable.sql.schema.KeyRules.Action;
 import turntable.sql.schema.Partition;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
@@ -51,6 +53,11 @@ import turntable.sql.type.Types;
  * old ones.
  */
 final class KeyEnforcer implements AfterWrites.Queue {
+
+  /** Many keys are checked in one statement, and it is unlikely that all could be spared. */
+  private static final int MAX_KEYS_TO_SPARE = 16;
+
+  private static final Set<TypeKind> INTEGERS = Set.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8);
 
   private final Session session;
   private final TransactionState transaction;
@@ -259,9 +266,31 @@ final class KeyEnforcer implements AfterWrites.Queue {
         }
       }
     }
-    keys(link, change, requireNonNull(withNull.get(false)))
+    keys(link, change, withoutHeldParents(link, requireNonNull(withNull.get(false))))
         .batches()
         .forEach(batch -> requireParents(link, batch, only));
+  }
+
+  /** A parent that the transaction has locked, updated or inserted needs no further lock. */
+  private List<List<@Nullable Object>> withoutHeldParents(
+      Link link, List<List<@Nullable Object>> keys) {
+    if (keys.size() > MAX_KEYS_TO_SPARE || !haveLikeValues(link)) {
+      return keys;
+    }
+    List<Integer> columnIds = link.key().parent().columnIds();
+    return keys.stream()
+        .filter(key -> !transaction.work().holdsRow(link.parent().table().id(), columnIds, key))
+        .toList();
+  }
+
+  /** A date and a timestamp, say, can be the same number and still differ. */
+  private static boolean haveLikeValues(Link link) {
+    return IntStream.range(0, link.child().columns().size())
+        .allMatch(i -> {
+          TypeKind child = link.child().columns().get(i).type().kind();
+          TypeKind parent = link.parent().columns().get(i).type().kind();
+          return child == parent || (INTEGERS.contains(child) && INTEGERS.contains(parent));
+        });
   }
 
   private static Keys keys(Link link, KeyChange change, List<List<@Nullable Object>> values) {

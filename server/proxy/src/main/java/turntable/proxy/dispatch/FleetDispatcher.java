@@ -135,6 +135,7 @@ public final class FleetDispatcher implements Dispatcher {
     // A lone lock has no commit that would check it.
     return statement.bound().program() instanceof Program.Write<Plan> write
             && !write.command().locksOnly()
+            && statement.isKeyedWrite()
         ? EarlyWrite.of(
             links,
             statement,

@@ -201,6 +201,7 @@ public final class StagedTransaction implements Transaction {
       work.requireMemory();
       Writing.Done done =
           how.apply(new Writing(links, statement, invocation, scopeAt(point), owner, budget));
+      work.forgetDrawn();
       if (done.staged() != null) {
         budget.forgiveWork();
         stage(done.target(), done.definition(), done.staged(), done.writer())
@@ -351,6 +352,12 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public boolean holdsRow(long tableId, List<Integer> columnIds, List<@Nullable Object> values) {
+    StagedTable staged = work.table(tableId);
+    return staged != null && work.changes().isEmpty() && staged.holdsRow(columnIds, values);
+  }
+
+  @Override
   public void relyOnEpoch(long tableId, long epoch) {
     StagedTable staged = work.table(tableId);
     if (staged != null) {
@@ -456,6 +463,7 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public Runnable rollbackKeepingLocks(Savepoint savepoint) {
+    work.forgetDrawn();
     work.undoAfter(savepoint.step());
     int last = owner.step();
     return () -> owner.release(savepoint.step() + 1, last);

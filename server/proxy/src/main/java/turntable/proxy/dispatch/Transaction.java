@@ -85,6 +85,12 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   /** Whether it has such a lock on a table or a view, and will not commit without it. */
   boolean holds(long id, LockMode mode);
 
+  /**
+   * Whether it is known to have a row with this key, under a lock that keeps the key there. False
+   * says nothing.
+   */
+  boolean holdsRow(long tableId, List<Integer> columnIds, List<@Nullable Object> values);
+
   /** Makes the commit fail if a table that it holds has been moved by force since this epoch. */
   void relyOnEpoch(long tableId, long epoch);
 

@@ -9,7 +9,7 @@ import turntable.proxy.planning.Planning.Confirmed;
 
 /** The work that writes set off, such as the checks and actions of foreign keys. */
 public interface AfterWrites {
-  /** Whether this write may set any off. It then never commits at its writer, or starts early. */
+  /** Whether this write may set any off. It then never commits at its writer. */
   boolean follow(CachedPlan write, Entries entries);
 
   /** For one statement. The work runs through the executor, as {@link Execution.Inner}. */

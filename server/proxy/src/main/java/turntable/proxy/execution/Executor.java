@@ -112,9 +112,21 @@ public final class Executor {
     Planned statement = execution.source().statement();
     Call call = execution.call();
     planning.fit(statement, call.parameters());
+    try {
+      return startEarlyOrRepeat(
+          execution, statement, (planned, confirmed) -> attemptWhole(planned, confirmed, call));
+    } finally {
+      transaction.endLoneStatement();
+    }
+  }
+
+  /** A keyed write first tries to do without its read point. */
+  private Outcome startEarlyOrRepeat(Execution execution, Planned statement, Attempt attempt) {
+    Call call = execution.call();
     Confirmed assumed =
-        call.firstRows() == 0 ? null : planning.assume(statement, call.place(), after::follow);
-    Attempt attempt = (planned, confirmed) -> attemptWhole(planned, confirmed, call);
+        call.firstRows() == 0 || execution.snapshot() != Execution.Snapshot.OF_TRANSACTION
+            ? null
+            : planning.assume(statement, call.place(), after::follow);
     ReadPoint taken = null;
     if (assumed != null
         && mayWriteEarly(assumed)
@@ -134,11 +146,7 @@ public final class Executor {
         }
       }
     }
-    try {
-      return repeat(execution, taken, attempt);
-    } finally {
-      transaction.endLoneStatement();
-    }
+    return repeat(execution, taken, attempt);
   }
 
   private Outcome runLoad(Execution execution, Execution.Load load) {
@@ -181,9 +189,9 @@ public final class Executor {
   private Outcome runInner(Execution execution, AfterWrites.Queue queue) {
     Call call = execution.call();
     try {
-      return repeat(
+      return startEarlyOrRepeat(
           execution,
-          null,
+          Reruns.untilCurrent(() -> statementOf(execution.source())),
           (statement, confirmed) -> {
             Invocation invocation =
                 engines.invocation(
@@ -243,8 +251,7 @@ public final class Executor {
         }
         reruns.allow(cause);
       } catch (SqlException error) {
-        // A name that the proxy wrote may have failed only because of a rename.
-        if (!error.state().code().startsWith("42") || source.holdsUnder(transaction.entries())) {
+        if (!mayFollowRename(error, source)) {
           throw error;
         }
         reruns.allow(new StalePlanException());
@@ -252,6 +259,19 @@ public final class Executor {
         early.end();
       }
     }
+  }
+
+  private Planned statementOf(PlanSource source) {
+    try {
+      return source.statement();
+    } catch (SqlException error) {
+      throw mayFollowRename(error, source) ? new StalePlanException() : error;
+    }
+  }
+
+  /** A name that the proxy wrote may have failed only because of a rename. */
+  private boolean mayFollowRename(SqlException error, PlanSource source) {
+    return error.state().code().startsWith("42") && !source.holdsUnder(transaction.entries());
   }
 
   private static boolean isCuredByRerun(

@@ -5,6 +5,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
@@ -84,7 +85,9 @@ final class Writes {
               queue.watch(piece, rows, watched -> engines.dispatchPart(piece, watched)));
     }
     Confirmed staged =
-        new Confirmed(write.plan(), transaction.work(), write.point(), write.entries());
+        write.runner() instanceof EarlyWrite
+            ? write
+            : new Confirmed(write.plan(), transaction.work(), write.point(), write.entries());
     return queue.watch(
         staged,
         invocation,

@@ -3,6 +3,7 @@ package turntable.proxy.planning;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.metadata.Premises;
 import turntable.metadata.Rights;
 import turntable.proxy.drift.Quarantines;
@@ -25,12 +26,18 @@ public final class EarlyPremises {
         || !plan.sessionValues().calls().isEmpty()) {
       return Premises.allOf(entries);
     }
-    return of(List.of(plan), new long[0], entries, session);
+    // A key can be given another timing, or be validated, without a change to its tables.
+    long table = plan.statement().tableIds()[0];
+    long[] keys =
+        session.transaction().mayHoldLocks() && entries.hasForeignKeys(table)
+            ? entries.foreignKeys(table).mapToLong(Item::id).toArray()
+            : new long[0];
+    return of(List.of(plan), keys, entries, session);
   }
 
-  /** For several plans of the session's present scope, and the tables that they reach. */
+  /** For several plans of the session's present scope, and the further entries that they reach. */
   public static @Nullable Premises of(
-      List<CachedPlan> plans, long[] tableIds, Entries entries, Session session) {
+      List<CachedPlan> plans, long[] entryIds, Entries entries, Session session) {
     try {
       return Premises.of(
           entries,
@@ -42,7 +49,7 @@ public final class EarlyPremises {
               plan.lookups().forEach(name -> plan.scope().find(noted, name.schema(), name.name()));
               rights.requireAll(plan.bound().uses());
             }
-            for (long id : tableIds) {
+            for (long id : entryIds) {
               var _ = noted.byId(id);
             }
             Quarantines.recordIn(noted);

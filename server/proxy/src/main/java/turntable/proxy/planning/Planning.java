@@ -317,7 +317,9 @@ public final class Planning {
       return null;
     }
     CachedPlan plan = current(statement);
-    if (!plan.statement().isKeyedWrite() || setsOffWork.test(plan, transaction.entries())) {
+    // A lone write would commit before the work that it sets off.
+    if (!mayRunTwice(plan)
+        || (transaction.isAlone(place) && setsOffWork.test(plan, transaction.entries()))) {
       return null;
     }
     Entries entries = transaction.entries();
@@ -335,6 +337,14 @@ public final class Planning {
       return null;
     }
     return new Confirmed(plan, early, early.assumed(), entries);
+  }
+
+  /** Only values that the writer draws are kept for the second run. */
+  private static boolean mayRunTwice(CachedPlan plan) {
+    return plan.statement().isKeyedWrite()
+        || (plan.steps().isEmpty()
+            && !plan.callsRoutines()
+            && plan.statement().isKeyedInTransaction());
   }
 
   private boolean hasReusable() {

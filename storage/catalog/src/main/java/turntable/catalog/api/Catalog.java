@@ -75,7 +75,13 @@ public interface Catalog {
    */
   CompletableFuture<Long> reserve(long counter, long count, Deadline deadline);
 
-  CompletableFuture<SequenceReply> useSequence(SequenceRequest request, Deadline deadline);
+  default CompletableFuture<SequenceReply> useSequence(SequenceRequest request, Deadline deadline) {
+    return useSequence(request, List.of(), deadline);
+  }
+
+  /** Gives Moved, and does nothing, unless the entries meet the conditions. */
+  CompletableFuture<SequenceReply> useSequence(
+      SequenceRequest request, List<EntryChange> conditions, Deadline deadline);
 
   /** The tables whose tails most need flushing, largest first. */
   CompletableFuture<Tails> largestTails(int limit, Deadline deadline);

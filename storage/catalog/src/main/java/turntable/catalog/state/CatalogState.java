@@ -144,6 +144,11 @@ public final class CatalogState {
       case Command.UseCountedSequence(SequenceRequest request) ->
           new Result.OfSequence(use(request, true));
 
+      case Command.UseSequenceIf(SequenceRequest request, List<EntryChange> conditions) ->
+          new Result.OfSequence(
+              entries.apply(conditions, position, room) == null
+                  ? use(request, true)
+                  : new SequenceReply.Moved());
       case Command.SetRoom set -> {
         room = set.room();
         yield new Result.Value(position);

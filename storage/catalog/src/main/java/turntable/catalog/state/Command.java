@@ -5,6 +5,7 @@ import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Room;
@@ -65,6 +66,9 @@ public sealed interface Command {
   /** Flips only if the commit applies. {@code distrust} makes it a {@link ForceFlip}. */
   record WriteAndFlip(Commit commit, long[] tableIds, Engine to, boolean distrust)
       implements Command {}
+
+  /** As {@link UseCountedSequence} if a commit could require these. Otherwise it gives Moved. */
+  record UseSequenceIf(SequenceRequest request, List<EntryChange> conditions) implements Command {}
 
   /** What applying a command gave. */
   sealed interface Result {

@@ -58,6 +58,7 @@ public final class RoundTrips {
           new Work("read in a transaction", false, "BEGIN", READ, "COMMIT"),
           new Work("keyed write", false, DEBIT),
           new Work("insert with a serial and a foreign key", false, INSERT),
+          new Work("that insert in a transaction", false, "BEGIN", INSERT, "COMMIT"),
           new Work("transfer", true, "BEGIN", DEBIT, CREDIT, "COMMIT"),
           new Work("transfer between tables", true, "BEGIN", DEBIT, FEE, "COMMIT"),
           new Work("transfer in one piece", true, "BEGIN;" + DEBIT + ";" + CREDIT + ";COMMIT"),

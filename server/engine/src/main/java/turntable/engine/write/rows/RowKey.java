@@ -3,6 +3,7 @@ package turntable.engine.write.rows;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.GrantedKey;
 import turntable.sql.type.TypeCodec;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -12,7 +13,7 @@ import turntable.table.Snapshot;
  * checked for conflicts.
  */
 public final class RowKey implements Comparable<RowKey> {
-  public static final int PRIMARY = 0;
+  public static final int PRIMARY = GrantedKey.PRIMARY;
 
   private final int constraint;
   private final List<Object> values;

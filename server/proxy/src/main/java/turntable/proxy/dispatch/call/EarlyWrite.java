@@ -46,7 +46,7 @@ public final class EarlyWrite implements Runner {
   public static @Nullable EarlyWrite of(
       Links links, Statement statement, Premises premises, Sender sender) {
     Request.Target target =
-        statement.isKeyedWrite() ? links.written().of(statement.tableIds()[0]) : null;
+        statement.isKeyedInTransaction() ? links.written().of(statement.tableIds()[0]) : null;
     return target != null
             && links.positions().keepFresh() != 0
             && statement.earlyOdds().worthTrying()

@@ -131,7 +131,8 @@ public record Scope(
         snapshot.position(),
         work == null ? Map.of() : work.alterations(),
         work == null && statement.target() != null ? invocation.draws().requirements() : List.of(),
-        tables(statement, statement.target(), resend ? null : node));
+        tables(statement, statement.target(), resend ? null : node),
+        work == null ? List.of() : work.drawnFor(statement));
   }
 
   /**

@@ -78,7 +78,7 @@ public final class Committing {
               committed.position(),
               made,
               locked.stream()
-                  .allMatch(table -> made.containsKey(table.id()) && !table.trace().beyondRows()));
+                  .allMatch(table -> made.containsKey(table.id()) && table.writesAllItLocks()));
           return committed.position();
         }
         requireWorthRetrying((Outcome.Rejected) outcome);

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.LockTrace;
@@ -224,6 +225,21 @@ public final class StagedTable {
         locks().tenure(),
         locks().since(),
         grants().anyMatch(Grant::beyondRows));
+  }
+
+  /** Whether it surely holds a row whose primary key is these columns, with these values. */
+  public boolean holdsRow(List<Integer> columnIds, List<@Nullable Object> values) {
+    Definition.Key primary = definition.primaryKey();
+    if (primary == null || !Set.copyOf(primary.columnIds()).equals(Set.copyOf(columnIds))) {
+      return false;
+    }
+    List<@Nullable Object> key = new ArrayList<>();
+    primary.columnIds().forEach(id -> key.add(values.get(columnIds.indexOf(id))));
+    return GrantedRows.include(parts, key);
+  }
+
+  public boolean writesAllItLocks() {
+    return GrantedRows.areAllWritten(parts);
   }
 
   boolean changesRows() {

@@ -18,8 +18,10 @@ import turntable.catalog.api.Route;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.schema.Definition;
@@ -68,6 +70,24 @@ public final class StagedWork {
 
   private @Nullable NamedLocks guard;
   private @Nullable ReadPoint lastWritePoint;
+
+  private record Drawn(Statement statement, List<Reply.LastValue> values) {}
+
+  private @Nullable Drawn drawn;
+
+  /** Keeps the values of a run that is thrown away, so that the next leaves no gap. */
+  public void keepDrawn(Statement statement, List<Reply.LastValue> values) {
+    drawn = new Drawn(statement, values);
+  }
+
+  public List<Reply.LastValue> drawnFor(Statement statement) {
+    return drawn != null && drawn.statement().equals(statement) ? drawn.values() : List.of();
+  }
+
+  /** For when the statement has ended, well or not. */
+  public void forgetDrawn() {
+    drawn = null;
+  }
 
   public void noteWritePoint(ReadPoint point) {
     lastWritePoint = point;

@@ -33,6 +33,7 @@ public final class Statement {
   private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
+  private volatile @Nullable Boolean keyedInTransaction;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
   private volatile @Nullable PlanHash planHash;
@@ -157,6 +158,16 @@ public final class Statement {
    */
   public boolean isKeyedWrite() {
     return bound.volatility() != ScalarFunction.Volatility.VOLATILE && readsOnlyItsRows();
+  }
+
+  /** As {@link #isKeyedWrite}, in a transaction. That keeps what a first run has drawn. */
+  public boolean isKeyedInTransaction() {
+    Boolean known = keyedInTransaction;
+    if (known == null) {
+      keyedInTransaction =
+          known = isKeyedWrite() || (readsOnlyItsRows() && SerialInserts.include(bound));
+    }
+    return known;
   }
 
   public boolean namesSequence() {

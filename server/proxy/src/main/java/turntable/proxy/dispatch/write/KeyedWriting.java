@@ -3,6 +3,7 @@ package turntable.proxy.dispatch.write;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
@@ -51,6 +52,22 @@ final class KeyedWriting {
       askForOwnPoint();
     }
     Exchange exchange = attempt.send(request);
+    try {
+      return follow(attempt, request, exchange, node);
+    } catch (RerunException again) {
+      if (work != null
+          && exchange.reply().state() == Future.State.SUCCESS
+          && exchange.reply().resultNow().withoutTimes() instanceof Reply.Drew drew) {
+        work.keepDrawn(write.statement, drew.values());
+      }
+      throw again;
+    }
+  }
+
+  private Writing.@Nullable Done follow(
+      WriteAttempt attempt, KeyedWrite request, Exchange exchange, Member node) {
+    Request.Target target = request.target();
+    StagedWork work = write.scope().work();
     ReadPoint meanwhile = work == null ? null : confirm(exchange, work);
     attempt.whileWaiting(() -> withdrawIfFlipped(exchange));
     Reply reply = attempt.await(request, exchange);

@@ -1,0 +1,36 @@
+package turntable.engineapi;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the keys that a {@link Grant} lists.
+ *
+ * @param constraint {@link #PRIMARY}, or one more than an index into the table's unique keys
+ * @param value a list of values, or their bytes if they are long
+ */
+public record GrantedKey(int constraint, Object value, LockMode mode) {
+  public static final int PRIMARY = 0;
+
+  private static final List<LockMode> MODES = List.of(LockMode.values());
+
+  public static byte[] encode(List<GrantedKey> keys) {
+    List<@Nullable Object[]> rows = new ArrayList<>(keys.size());
+    keys.forEach(key ->
+        rows.add(new Object[] {(long) key.constraint, key.value, (long) MODES.indexOf(key.mode)}));
+    return Values.encodeRows(rows.iterator(), Integer.MAX_VALUE);
+  }
+
+  public static List<GrantedKey> decode(byte[] bytes) {
+    return Values.decodeRows(bytes).stream()
+        .map(row ->
+            new GrantedKey(
+                ((Long) requireNonNull(row[0])).intValue(),
+                requireNonNull(row[1]),
+                MODES.get(((Long) requireNonNull(row[2])).intValue())))
+        .toList();
+  }
+}
