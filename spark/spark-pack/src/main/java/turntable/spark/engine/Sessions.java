@@ -50,7 +50,8 @@ final class Sessions {
             .config(bounds())
             .withExtensions(hooks -> {
               hooks.injectColumnar(_ -> new Interruptible.Hook());
-              hooks.injectResolutionRule(_ -> new DropNullLimits());
+              hooks.injectColumnar(_ -> new BoundedBroadcasts.Hook());
+hooks.injectResolutionRule(_ -> new DropNullLimits());
               hooks.injectPreCBORule(_ -> new InferHarmlessFilters());
               return BoxedUnit.UNIT;
             })
@@ -58,7 +59,7 @@ final class Sessions {
     session
         .experimental()
         .extraOptimizations_$eq(
-            SparkValues.seq(List.of(new SinglePartitions(), new CopyKeptStrings())));
+            SparkValues.seq(List.of(new SinglePartitions(session.sparkContext()), new CopyKeptStrings())));
     SparkPack.install(session, () -> SparkRun.current().forTasks());
     return session;
   }

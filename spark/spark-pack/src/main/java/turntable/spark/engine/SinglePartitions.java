@@ -1,5 +1,6 @@
 package turntable.spark.engine;
 
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.V2Aggregator;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
@@ -27,15 +28,21 @@ final class SinglePartitions extends Rule<LogicalPlan> {
       new JoinHint(
           Option.apply(new HintInfo(Option.apply(SHUFFLE_MERGE$.MODULE$))), Option.empty());
 
+  private final SparkContext context;
+
+  SinglePartitions(SparkContext context) {
+ this.context = context;
+}
+
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
     return mark(plan, !plan.deterministic());
   }
 
-  private static LogicalPlan mark(LogicalPlan plan, boolean draws) {
+  private LogicalPlan mark(LogicalPlan plan, boolean draws) {
     return switch (plan) {
       case Repartition done -> done;
-      case Join join when !join.hint().equals(MERGE) && !hasPartitionedScan(join) ->
+      case Join join when !join.hint().equals(MERGE) && (!hasPartitionedScan(join) || BoundedBroadcasts.onlyIfNeeded(context)) ->
           mark(
               new Join(join.left(), join.right(), join.joinType(), join.condition(), MERGE), draws);
       case Aggregate aggregate

@@ -17,7 +17,7 @@ final class SparkErrors {
    * Data errors mostly have the same code in both systems. Any other failure is a limit of Spark's,
    * and makes the statement a blocker.
    */
-  static SqlException translate(Throwable failure) {
+  static RuntimeException translate(Throwable failure) {
     Throwable innermost = failure;
     String code = "";
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
@@ -25,7 +25,10 @@ final class SparkErrors {
         case SqlException own -> {
           return own;
         }
-        case SparkOutOfMemoryError _ -> {
+        case BoundedBroadcasts.TooLargeException tooLarge -> {
+ return tooLarge;
+}
+ case SparkOutOfMemoryError _ -> {
           return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory");
         }
         case IOException _ -> {

@@ -1,5 +1,6 @@
 package turntable.spark.engine;
 
+import turntable.sql.SqlState;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -120,10 +121,18 @@ final class SparkQuery implements PlannedQuery {
   @Override
   public BatchStream open(
       IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
+    try {
+      return open(slots, parameters, environment, false);
+    } catch (BoundedBroadcasts.TooLargeException _) {
+      return open(slots, parameters, environment, true);
+    }
+  }
+
+  private BatchStream open(IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment, boolean fewBroadcasts) {
     SparkRun run = new SparkRun(sources, types, environment, driver.resources());
     try {
       slotsRead.forEach(slot -> run.fill(slot, slots.apply(slot)));
-      compute(run, parameters, environment);
+      compute(run, parameters, environment, fewBroadcasts);
       return run.answer();
     } catch (RuntimeException | Error failure) {
       run.close();
@@ -131,13 +140,13 @@ final class SparkQuery implements PlannedQuery {
     }
   }
 
-  private void compute(SparkRun run, List<@Nullable Object> parameters, Environment environment) {
+  private void compute(SparkRun run, List<@Nullable Object> parameters, Environment environment, boolean fewBroadcasts) {
     try {
       driver.call(
           session ->
               run.asCurrent(() ->
                   SQLExecution.withSQLConfPropagated(
-                      session, () -> execute(session, run, parameters))),
+                      session, () -> execute(session, run, parameters, fewBroadcasts))),
           environment::checkCancelled);
     } catch (RuntimeException | Error failure) {
       RuntimeException own = run.abandon();
@@ -147,6 +156,9 @@ final class SparkQuery implements PlannedQuery {
       if (own != null) {
         throw own;
       }
+      if (fewBroadcasts && failure instanceof BoundedBroadcasts.TooLargeException) {
+        throw new SqlException(SqlState.BEYOND_ENGINE, "Spark cannot hold one side of this join in memory");
+      }
       if (failure instanceof SqlException error
           && (SparkErrors.isDataError(error.state().code()) || PutOffError.textOf(error) != null)) {
         throw errors.verdict(error, run::rowsIn, parameters, environment, run.drawn());
@@ -155,9 +167,10 @@ final class SparkQuery implements PlannedQuery {
     }
   }
 
-  private Object execute(SparkSession session, SparkRun run, List<@Nullable Object> parameters) {
+  private Object execute(SparkSession session, SparkRun run, List<@Nullable Object> parameters, boolean fewBroadcasts) {
     run.requireWanted();
     session.sparkContext().setJobGroup(run.id(), "", false);
+BoundedBroadcasts.allow(session.sparkContext(), fewBroadcasts);
     SparkPlan plan =
         session
             .sessionState()

@@ -91,6 +91,19 @@ class SparkEngineTest {
     assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("2");
   }
 
+  /** Spark takes the texts for 20 bytes each, and they would fill this process's heap. */
+  @Test
+  void aJoinWithWideTextKillsNoNode() {
+    one.must(
+        "CREATE TABLE few AS SELECT i AS id FROM generate_series(1, 40000) i",
+        "CREATE TABLE many AS SELECT i AS id FROM generate_series(1, 400000) i");
+    assertThat(
+            one.must(
+                "SELECT count(*), min(substr(wide, many.id, 1)) FROM many JOIN"
+                    + " (SELECT id, repeat('x', 100000 + id) AS wide FROM few) f USING (id)"))
+        .isEqualTo("40000|x");
+  }
+
   @Test
   void sparkReadsTheSnapshotWithTheSessionsOwnChanges() {
     String read = "SELECT id, v FROM t ORDER BY id";

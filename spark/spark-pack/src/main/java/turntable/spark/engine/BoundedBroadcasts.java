@@ -1,0 +1,136 @@
+package turntable.spark.engine;
+
+import org.apache.spark.unsafe.types.UTF8String;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.connector.catalog.functions.ScalarFunction;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.execution.FilterExec;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.types.DataTypes;
+import java.util.List;
+import org.apache.spark.sql.execution.ColumnarRule;
+import org.apache.spark.TaskContext;
+import scala.jdk.javaapi.CollectionConverters;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.execution.SparkPlan;
+import turntable.spark.SparkValues;
+import org.apache.spark.sql.catalyst.expressions.ApplyFunctionExpression;
+import org.jspecify.annotations.Nullable;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.execution.exchange.BroadcastExchangeExec;
+import org.apache.spark.sql.catalyst.expressions.UnsafeArrayData;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+
+/**
+ * Spark gathers one side of a join in the driver's heap if it guesses that the side is small, and
+ * it takes every text for 20 bytes. So those rows are weighed on their way. If they are too many,
+ * the query runs again with only the broadcasts that Spark cannot do without.
+ */
+final class BoundedBroadcasts extends Rule<SparkPlan> {
+  /** A local property, since those reach each thread and task that works for a query. */
+  private static final String ONLY_IF_NEEDED = "turntable.broadcastsOnlyIfNeeded";
+
+  /** Spark holds about three copies, and many queries run at once. */
+  private static final int HEAP_PARTS_IF_CHOSEN = 64;
+
+  private static final int HEAP_PARTS_IF_NEEDED = 10;
+
+  static final class Hook extends ColumnarRule {
+    @Override
+    public Rule<SparkPlan> preColumnarTransitions() {
+      return new BoundedBroadcasts();
+    }
+  }
+
+  /** Ends a task whose rows would not fit. */
+  static final class TooLargeException extends RuntimeException {
+    TooLargeException() {
+      super(null, null, false, false);
+    }
+  }
+
+  static void allow(SparkContext context, boolean onlyIfNeeded) {
+    context.setLocalProperty(ONLY_IF_NEEDED, Boolean.toString(onlyIfNeeded));
+  }
+
+  static boolean onlyIfNeeded(SparkContext context) {
+    return Boolean.parseBoolean(context.getLocalProperty(ONLY_IF_NEEDED));
+  }
+
+  @Override
+  public SparkPlan apply(SparkPlan plan) {
+    SparkPlan checked = plan.mapChildren(this::apply);
+    return checked instanceof BroadcastExchangeExec
+        ? checked.mapChildren(BoundedBroadcasts::weighed)
+        : checked;
+  }
+
+  private static SparkPlan weighed(SparkPlan rows) {
+    List<Expression> columns = List.copyOf(CollectionConverters.asJava(rows.output()));
+    Scales scales =
+        new Scales(
+            columns.stream().map(Expression::dataType).toList(), Runtime.getRuntime().maxMemory());
+    return new FilterExec(new ApplyFunctionExpression(scales, SparkValues.seq(columns)), rows);
+  }
+
+  /** Each task has its own copy, and an equal share of the limit. */
+  private static final class Scales implements ScalarFunction<Boolean> {
+    private final List<DataType> types;
+    private final long driverHeap;
+    private transient long bytes;
+
+    Scales(List<DataType> types, long driverHeap) {
+      this.types = types;
+      this.driverHeap = driverHeap;
+    }
+
+    @Override
+    public Boolean produceResult(InternalRow row) {
+      bytes += Long.BYTES * (types.size() + 2L);
+      for (int i = 0; i < types.size(); i++) {
+        bytes +=
+            switch (row.get(i, types.get(i))) {
+              case UTF8String text -> text.numBytes();
+              case byte[] binary -> binary.length;
+              case UnsafeArrayData array -> array.getSizeInBytes();
+              case UnsafeRow struct -> struct.getSizeInBytes();
+              case null, default -> 0;
+            };
+      }
+      TaskContext task = TaskContext.get();
+      long share = driverHeap / task.numPartitions();
+      if (bytes > share / HEAP_PARTS_IF_CHOSEN
+          && (bytes > share / HEAP_PARTS_IF_NEEDED
+              || !Boolean.parseBoolean(task.getLocalProperty(ONLY_IF_NEEDED)))) {
+        throw new TooLargeException();
+      }
+      return true;
+    }
+
+    @Override
+    public String name() {
+      return "fits_broadcast";
+    }
+
+    @Override
+    public DataType[] inputTypes() {
+      return types.toArray(DataType[]::new);
+    }
+
+    @Override
+    public DataType resultType() {
+      return DataTypes.BooleanType;
+    }
+
+    /** Spark makes equal broadcasts only once. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Scales scales && types.equals(scales.types);
+    }
+
+    @Override
+    public int hashCode() {
+      return types.hashCode();
+    }
+  }
+}
