@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
+      <artifactId>s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
       <artifactId>engine-api</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -71,6 +71,8 @@ public enum SqlState {
   SERIALIZATION_FAILURE("40001"),
   /** A table went after the statement's read point. Its name may now be another's. */
   TABLE_DROPPED("40001"),
+  /** The batch node wants a witness check of the statement first. */
+  UNCHECKED_FOR_BATCH("40001"),
   DEADLOCK_DETECTED("40P01"),
   INSUFFICIENT_PRIVILEGE("42501"),
   SYNTAX_ERROR("42601"),

@@ -84,6 +84,7 @@ final class UpCommand implements Callable<Integer> {
     if (s3 != null && directory.machine().isEmpty()) {
       new S3Access(directory, s3).takeKey(System.getenv());
     }
+    size.spark().applyTo(directory);
     if (!detach) {
       AtExit.run(cluster::down);
     }

@@ -67,7 +67,9 @@ public record Request(
     /** For a drift check. In place of rows, the reply's bytes are one {@code Sample}. */
     SAMPLE,
     /** For EXPLAIN. In place of rows, the reply's bytes are {@link EngineProtocol.IndexUses}. */
-    EXPLAIN
+    EXPLAIN,
+    /** Likewise, with one {@link BatchProtocol.Choice}. */
+    EXPLAIN_BATCH
   }
 
   /** Runs a write or a locking read. */

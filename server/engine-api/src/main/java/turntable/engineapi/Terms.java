@@ -18,23 +18,36 @@ import turntable.sql.SqlState;
  * @param companion another owner of locks in the same session, which waits whenever this one does;
  *     or zero
  * @param session the process id of the client's session, or zero
+ * @param batchRows a statement that scans this many rows goes to the Spark cluster
  */
 public record Terms(
-    int lockTimeoutMillis, long memoryBytes, @Nullable String trace, long companion, int session) {
+    int lockTimeoutMillis,
+    long memoryBytes,
+    @Nullable String trace,
+    long companion,
+    int session,
+    long batchRows) {
+  public static final long NEVER_BATCH = 0;
+  public static final long ALWAYS_BATCH = -1;
+
   public static final Terms NONE = new Terms(0, 0, null);
 
   private static final Logger LOG = LoggerFactory.getLogger("Trace");
 
   public Terms(int lockTimeoutMillis, long memoryBytes, @Nullable String trace) {
-    this(lockTimeoutMillis, memoryBytes, trace, 0, 0);
+    this(lockTimeoutMillis, memoryBytes, trace, 0, 0, NEVER_BATCH);
+  }
+
+  public Terms withBatchRows(long rows) {
+    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, session, rows);
   }
 
   public Terms forSession(int processId) {
-    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, processId);
+    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, processId, batchRows);
   }
 
   public Terms tracedAs(String name) {
-    return new Terms(lockTimeoutMillis, memoryBytes, name, companion, session);
+    return new Terms(lockTimeoutMillis, memoryBytes, name, companion, session, batchRows);
   }
 
   public Terms withLockTimeoutAtMost(int millis) {
@@ -43,13 +56,14 @@ public record Terms(
         memoryBytes,
         trace,
         companion,
-        session);
+        session,
+        batchRows);
   }
 
   public Terms withCompanion(long owner) {
     return owner == companion
         ? this
-        : new Terms(lockTimeoutMillis, memoryBytes, trace, owner, session);
+        : new Terms(lockTimeoutMillis, memoryBytes, trace, owner, session, batchRows);
   }
 
   public boolean traced() {

@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
+import turntable.engine.batch.BatchRouting;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
 import turntable.engine.run.IndexTrial;
@@ -20,6 +22,7 @@ import turntable.engine.run.StagedViews;
 import turntable.engine.write.Writer;
 import turntable.engine.write.apply.Preview;
 import turntable.engine.write.table.Transactions;
+import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
 import turntable.engineapi.EngineProtocol;
@@ -32,6 +35,7 @@ import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.SnapshotWrite;
 import turntable.engineapi.StagedPart;
 import turntable.engineapi.witness.Sample;
+import turntable.kernel.Resources;
 import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.Transport;
@@ -47,8 +51,17 @@ public final class EngineNode implements AutoCloseable {
    * @param self its role says which engine this is
    * @param cacheBytes for compiled statements and staged parts; the tables have a cache of their
    *     own
+   * @param batchAnswers as in {@link Services}
    */
-  public record Settings(Member self, long cacheBytes) {
+  public record Settings(Member self, long cacheBytes, @Nullable Resources batchAnswers) {
+    public Settings(Member self, long cacheBytes) {
+      this(self, cacheBytes, null);
+    }
+
+    public Settings withBatchAnswers(@Nullable Resources room) {
+      return new Settings(self, cacheBytes, room);
+    }
+
     public Settings {
       if (self.role() != Member.Role.ENGINE_A && self.role() != Member.Role.ENGINE_B) {
         throw new IllegalArgumentException(self.role() + " is not an engine");
@@ -83,7 +96,8 @@ public final class EngineNode implements AutoCloseable {
             tables,
             new IdSource(catalog),
             new PlanCache(queries, settings.cacheBytes() / 2),
-            new StagedViews(tables, settings.cacheBytes() / 2));
+            new StagedViews(tables, settings.cacheBytes() / 2),
+            settings.batchAnswers());
     writer = new Writer(services, settings.self().address());
     sweeper = new Sweeper(transport, catalog, writer.transactions(), jobs);
     serve(transport, tables);
@@ -207,6 +221,14 @@ public final class EngineNode implements AutoCloseable {
                   1,
                   false));
       case Request.Read(Call call, Request.Purpose purpose)
+          when purpose == Request.Purpose.EXPLAIN_BATCH ->
+          CompletableFuture.completedFuture(
+              new Reply.Rows(
+                  BatchProtocol.Choice.CODEC.toBytes(
+                      BatchRouting.explain(new Execution(services, job, call))),
+                  1,
+                  false));
+      case Request.Read(Call call, Request.Purpose purpose)
           when purpose == Request.Purpose.SAMPLE ->
           costs
               .sample(() ->
@@ -282,7 +304,7 @@ public final class EngineNode implements AutoCloseable {
           case Program.Read<PlannedQuery> read -> read.query();
           case Program.Write<PlannedQuery> write -> write.changes();
         };
-    return execution.answer(execution.open(query), query.types());
+    return execution.answer(BatchRouting.open(execution, query), query.types());
   }
 
   public Costs costs() {

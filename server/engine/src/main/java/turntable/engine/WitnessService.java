@@ -18,7 +18,7 @@ import turntable.sql.SqlState;
 import turntable.sql.plan.Rewritten;
 
 /** Engine B's part in drift checks. */
-final class WitnessService {
+public final class WitnessService {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessService.class);
 
   /** For an engine that is slow to start a query, as a statement may be waiting for the check. */
@@ -34,7 +34,7 @@ final class WitnessService {
         request -> costs.witness(() -> answers(engine, request.statement(), request.trial())));
   }
 
-  private static Trial.Answers answers(QueryEngine engine, Rewritten statement, Trial trial) {
+  public static Trial.Answers answers(QueryEngine engine, Rewritten statement, Trial trial) {
     try {
       Compiled compiled =
           engine.compile(PlanHash.of(statement), new StatementText.Spark(statement));

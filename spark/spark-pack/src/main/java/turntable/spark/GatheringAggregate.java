@@ -1,7 +1,5 @@
 package turntable.spark;
 
-import java.io.IOException;
-import java.io.ObjectOutputStream;
 import java.io.Serial;
 import java.io.Serializable;
 import java.util.AbstractList;
@@ -23,7 +21,7 @@ record GatheringAggregate(
     Routine<List<List<Expr.Constant>>> routine,
     List<DataType> operands,
     SparkPack.Surroundings statement)
-    implements AggregateFunction<GatheringAggregate.Group, @Nullable Object> {
+    implements AggregateFunction<Serializable, @Nullable Object> {
   /** A row is held, serialized into a buffer that doubles, and decoded. */
   private static final int COPIES = 4;
 
@@ -46,11 +44,14 @@ record GatheringAggregate(
       }
     }
 
-    /** Spark lets go of a group that it has serialized. */
+    /**
+     * Spark lets go of a group that it has serialized, and reads it back where only its own classes
+     * can be found.
+     */
     @Serial
-    private void writeObject(ObjectOutputStream out) throws IOException {
-      out.defaultWriteObject();
+    private Object writeReplace() {
       release();
+      return rows;
     }
   }
 
@@ -70,23 +71,42 @@ record GatheringAggregate(
   }
 
   @Override
-  public Group newAggregationState() {
+  public Serializable newAggregationState() {
     return new Group();
   }
 
   @Override
-  public Group update(Group group, InternalRow row) {
-    grow(group, ROW_BYTES + (long) COPIES * ((UnsafeRow) row).getSizeInBytes());
+  public Serializable update(Serializable state, InternalRow row) {
+    Group group = opened(state);
+    grow(group, bytesOf(row));
     group.rows.add(row.copy());
     return group;
   }
 
   @Override
-  public Group merge(Group group, Group later) {
+  public Serializable merge(Serializable state, Serializable laterState) {
+    Group group = opened(state);
+    Group later = opened(laterState);
     later.release();
     grow(group, later.bytes);
     group.rows.addAll(later.rows);
     return group;
+  }
+
+  private static Group opened(Serializable state) {
+    if (state instanceof Group open) {
+      return open;
+    }
+    Group group = new Group();
+    for (Object row : (List<?>) state) {
+      group.rows.add((InternalRow) row);
+      group.bytes += bytesOf((InternalRow) row);
+    }
+    return group;
+  }
+
+  private static long bytesOf(InternalRow row) {
+    return ROW_BYTES + (long) COPIES * ((UnsafeRow) row).getSizeInBytes();
   }
 
   private void grow(Group group, long bytes) {
@@ -99,7 +119,8 @@ record GatheringAggregate(
   }
 
   @Override
-  public @Nullable Object produceResult(Group group) {
+  public @Nullable Object produceResult(Serializable state) {
+    Group group = opened(state);
     List<List<Expr.Constant>> decodedAsRead =
         new AbstractList<>() {
           @Override

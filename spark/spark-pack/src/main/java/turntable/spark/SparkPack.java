@@ -232,7 +232,7 @@ public final class SparkPack {
             new WindowSpecDefinition(partition, seq(order), UnspecifiedFrame$.MODULE$)));
   }
 
-  private static SortOrder sortOrder(Expression key, boolean descending, boolean nullsFirst) {
+  public static SortOrder sortOrder(Expression key, boolean descending, boolean nullsFirst) {
     return new SortOrder(
         key,
         descending ? Descending$.MODULE$ : Ascending$.MODULE$,

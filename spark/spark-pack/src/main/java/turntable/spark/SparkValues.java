@@ -2,12 +2,14 @@ package turntable.spark;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.Decimal;
@@ -19,6 +21,7 @@ import org.apache.spark.unsafe.types.UTF8String;
 import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
+import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.pack.SparkType;
@@ -28,6 +31,7 @@ import turntable.sql.type.SqlType;
 
 /** Converts between our values and the ones inside Spark's rows. */
 public final class SparkValues {
+  private static final int BATCH_BYTES = 1 << 20;
   private static final DataType PACKED = StringType$.MODULE$.apply("UTF8_LCASE");
 
   private static final Map<DataType, SqlType> SIMPLE_TYPES =
@@ -98,6 +102,27 @@ public final class SparkValues {
       case Float number -> number.doubleValue();
       default -> value;
     };
+  }
+
+  /** The next batch of rows, as our values. Wide rows make it shorter. */
+  public static List<@Nullable Object[]> take(
+      scala.collection.Iterator<InternalRow> rows, StructType schema) {
+    StructField[] fields = schema.fields();
+    List<@Nullable Object[]> batch = new ArrayList<>();
+    for (long bytes = 0; batch.size() < Batches.ROWS && bytes < BATCH_BYTES && rows.hasNext(); ) {
+      InternalRow row = rows.next();
+      @Nullable Object[] values = new Object[fields.length];
+      for (int i = 0; i < values.length; i++) {
+        Object value = row.get(i, fields[i].dataType());
+        bytes +=
+            value instanceof UTF8String text
+                ? text.numBytes()
+                : value instanceof byte[] binary ? binary.length : 0;
+        values[i] = fromSpark(value, fields[i].dataType());
+      }
+      batch.add(values);
+    }
+    return batch;
   }
 
   /** A value with a type that orders it rightly. */

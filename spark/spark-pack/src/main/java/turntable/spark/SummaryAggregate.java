@@ -1,12 +1,8 @@
 package turntable.spark;
 
-import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.ObjectOutputStream;
 import java.io.Serial;
 import java.io.Serializable;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -15,17 +11,16 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.catalog.functions.AggregateFunction;
 import org.apache.spark.sql.types.DataType;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Values;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.AggregateFunction.Summary;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.pack.Signature;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.ValueBytes;
 
 /** An aggregate call of the pack that keeps a few values for each group, as avg does. */
-final class SummaryAggregate
-    implements AggregateFunction<SummaryAggregate.State, @Nullable Object> {
+final class SummaryAggregate implements AggregateFunction<Serializable, @Nullable Object> {
   private final String signature;
   private final DataType type;
   private final List<DataType> operands;
@@ -34,19 +29,20 @@ final class SummaryAggregate
 
   private record Resolved(Supplier<Accumulator> start, SqlType result, Environment environment) {}
 
-  /** One group. It goes from task to task as the bytes of its summary. */
-  static final class State implements Serializable {
-    private transient @Nullable Summary summary;
-    private byte @Nullable [] saved;
+  /**
+   * One group. It goes from task to task as an array of bytes, since Spark reads it back where only
+   * its own classes can be found.
+   */
+  private static final class State implements Serializable {
+    private final transient Summary summary;
+
+    State(Summary summary) {
+      this.summary = summary;
+    }
 
     @Serial
-    private void writeObject(ObjectOutputStream out) throws IOException {
-      if (summary != null) {
-        var bytes = new ByteArrayOutputStream();
-        ValueBytes.write(new DataOutputStream(bytes), summary.save());
-        saved = bytes.toByteArray();
-      }
-      out.defaultWriteObject();
+    private Object writeReplace() {
+      return Values.encode(new ArrayList<@Nullable Object>(summary.save()));
     }
   }
 
@@ -78,40 +74,34 @@ final class SummaryAggregate
   }
 
   @Override
-  public State newAggregationState() {
-    return new State();
+  public Serializable newAggregationState() {
+    return new State((Summary) resolved().start.get());
   }
 
   @Override
-  public State update(State state, InternalRow row) {
+  public Serializable update(Serializable group, InternalRow row) {
     @Nullable Object[] values = new Object[operands.size()];
     Arrays.setAll(values, i -> SparkValues.fromSpark(row.get(i, operands.get(i)), operands.get(i)));
-    summaryOf(state).add(values, resolved().environment);
+    State state = opened(group);
+    state.summary.add(values, resolved().environment);
     return state;
   }
 
   @Override
-  public State merge(State state, State later) {
-    summaryOf(state).merge(summaryOf(later).save());
+  public Serializable merge(Serializable group, Serializable later) {
+    State state = opened(group);
+    state.summary.merge(
+        later instanceof State open ? open.summary.save() : Values.decode((byte[]) later));
     return state;
   }
 
   @Override
-  public @Nullable Object produceResult(State state) {
-    return Bodies.toSpark(summaryOf(state).result(resolved().environment), resolved().result);
+  public @Nullable Object produceResult(Serializable group) {
+    return Bodies.toSpark(opened(group).summary.result(resolved().environment), resolved().result);
   }
 
-  private Summary summaryOf(State state) {
-    Summary summary = state.summary;
-    if (summary == null) {
-      summary = (Summary) resolved().start.get();
-      if (state.saved != null) {
-        summary.merge(
-            (List<?>) Objects.requireNonNull(ValueBytes.read(ByteBuffer.wrap(state.saved))));
-      }
-      state.summary = summary;
-    }
-    return summary;
+  private State opened(Serializable group) {
+    return (State) (group instanceof State ? group : merge(newAggregationState(), group));
   }
 
   private Resolved resolved() {

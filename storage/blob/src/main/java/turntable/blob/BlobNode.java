@@ -87,11 +87,8 @@ public final class BlobNode implements AutoCloseable {
     }
     placement = new PlacementEntry(catalog);
     repair = new BlobRepair(transport, catalog);
-    transport.serve(
-        BlobProtocol.PUT, put -> CompletableFuture.supplyAsync(() -> put(put), writers));
-    transport.serveBlocking(
-        BlobProtocol.GET,
-        get -> new BlobProtocol.Got(directory.get(get.name(), get.offsets(), get.lengths())));
+    transport.serve(BlobProtocol.PUT, this::startPut);
+    transport.serveBlocking(BlobProtocol.GET, this::get);
     transport.serveBlocking(
         BlobProtocol.LIST,
         list ->
@@ -129,10 +126,7 @@ public final class BlobNode implements AutoCloseable {
         BlobProtocol.PULL,
         pull ->
             new Puller(
-                    transport,
-                    fetching,
-                    directory::contains,
-                    put -> Transport.await(CompletableFuture.supplyAsync(() -> put(put), writers)))
+                    transport, fetching, directory::contains, put -> Transport.await(startPut(put)))
                 .pull(pull));
     starting = Thread.ofVirtual().name("blob-start").start(() -> found(catalog));
   }
@@ -172,6 +166,14 @@ public final class BlobNode implements AutoCloseable {
           .ifPresent(found -> map.accumulateAndGet(found.placement().version(), Math::max));
     }
     return map.get() > 0;
+  }
+
+  BlobProtocol.Got get(BlobProtocol.Get get) {
+    return new BlobProtocol.Got(directory.get(get.name(), get.offsets(), get.lengths()));
+  }
+
+  CompletableFuture<Stored> startPut(BlobProtocol.Put put) {
+    return CompletableFuture.supplyAsync(() -> put(put), writers);
   }
 
   private Stored put(BlobProtocol.Put put) {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Fleet;
@@ -29,8 +30,13 @@ final class Nodes {
 
   private static final Duration ROLL_CALL = Duration.ofSeconds(10);
 
-  private final Transport transport;
-  private final Catalog catalog;
+  /** The part of a transport that it needs. */
+  interface Caller {
+    <Q, R> CompletableFuture<R> call(Address to, Method<Q, R> method, Q request, Deadline deadline);
+  }
+
+  private final Caller transport;
+  private final Supplier<Fleet> fleets;
   private final Map<String, Deadline> suspects = new ConcurrentHashMap<>();
   private final Map<String, Address> outsiders = new ConcurrentHashMap<>();
   private final Map<Address, String> lastAt = new ConcurrentHashMap<>();
@@ -39,8 +45,12 @@ final class Nodes {
   private record Alive(Fleet fleet, Map<String, Address> addresses) {}
 
   Nodes(Transport transport, Catalog catalog) {
+    this(transport::call, catalog::fleet);
+  }
+
+  Nodes(Caller transport, Supplier<Fleet> fleets) {
     this.transport = transport;
-    this.catalog = catalog;
+    this.fleets = fleets;
   }
 
   <Q, R> CompletableFuture<R> call(
@@ -109,7 +119,7 @@ final class Nodes {
   }
 
   boolean isSound(String node) {
-    return isAlive(node) && !catalog.fleet().limping().contains(node);
+    return isAlive(node) && !fleets.get().limping().contains(node);
   }
 
   /** Those that the catalog holds to be alive, or all of them if that leaves too few. */
@@ -129,7 +139,7 @@ final class Nodes {
 
   @SuppressWarnings("ReferenceEquality") // A fleet is replaced whole.
   private Map<String, Address> alive() {
-    Fleet fleet = catalog.fleet();
+    Fleet fleet = fleets.get();
     Alive known = alive;
     if (known.fleet() != fleet) {
       known =

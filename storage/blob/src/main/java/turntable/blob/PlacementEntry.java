@@ -85,7 +85,7 @@ final class PlacementEntry {
         .array();
   }
 
-  private static Placement decode(byte[] stored) {
+  static Placement decode(byte[] stored) {
     byte[] body = Arrays.copyOfRange(stored, HEADER_BYTES, stored.length);
     if (stored[0] != FORMAT) {
       throw new IllegalStateException(

@@ -20,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -65,7 +66,7 @@ public final class ReplicatedStore implements BlobStore {
   private static final Duration LISTING_WAIT = PATIENCE.dividedBy(2);
 
   private final Nodes nodes;
-  private final PlacementEntry entry;
+  private final Function<Deadline, Optional<Placement>> newestPlacement;
   private final Map<String, AtomicLong> unanswered = new ConcurrentHashMap<>();
   private volatile @Nullable Placement placement;
 
@@ -73,8 +74,15 @@ public final class ReplicatedStore implements BlobStore {
   private final AtomicLong usualNanos = new AtomicLong();
 
   public ReplicatedStore(Transport transport, Catalog catalog) {
-    nodes = new Nodes(transport, catalog);
-    entry = new PlacementEntry(catalog);
+    this(
+        new Nodes(transport, catalog),
+        deadline ->
+            new PlacementEntry(catalog).read(deadline).map(PlacementEntry.Found::placement));
+  }
+
+  ReplicatedStore(Nodes nodes, Function<Deadline, Optional<Placement>> newestPlacement) {
+    this.nodes = nodes;
+    this.newestPlacement = newestPlacement;
   }
 
   @Override
@@ -366,7 +374,7 @@ public final class ReplicatedStore implements BlobStore {
   /** The placement as of now, or null if the catalog cannot say. */
   private @Nullable Placement refresh(Deadline deadline) {
     try {
-      Placement newest = entry.read(deadline).map(PlacementEntry.Found::placement).orElse(null);
+      Placement newest = newestPlacement.apply(deadline).orElse(null);
       if (newest != null) {
         placement = newest;
       }

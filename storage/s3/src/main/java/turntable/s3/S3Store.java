@@ -17,11 +17,13 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -32,6 +34,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
@@ -44,6 +47,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 import turntable.blob.BlobException;
 import turntable.blob.BlobException.Reason;
 import turntable.blob.BlobStore;
+import turntable.blob.FileToken;
 
 /**
  * Objects in a bucket. Each is one PUT, which S3 makes visible whole or not at all, so no upload is
@@ -102,6 +106,8 @@ public final class S3Store implements BlobStore {
 
   private static final int RANGES_AT_ONCE = 8;
 
+  private static final Key NO_KEY = new Key("", "");
+
   /** Bytes of an object from {@code start}. */
   private record Piece(int start, byte[] bytes) {}
 
@@ -118,6 +124,16 @@ public final class S3Store implements BlobStore {
 
   /** Makes no request. It asks {@code keys} now, and again whenever S3 refuses the key. */
   public S3Store(Bucket bucket, Supplier<Key> keys) {
+    this(bucket, keys, List.of());
+  }
+
+  /** For a process with no key. It can only get and put what {@code signer} allows. */
+  public static S3Store ofGuest(
+      Bucket bucket, Function<Presigning.Wish, Presigning.Signed> signer) {
+    return new S3Store(bucket, () -> NO_KEY, List.of(new Presigning.Asking(bucket, signer)));
+  }
+
+  private S3Store(Bucket bucket, Supplier<Key> keys, List<ExecutionInterceptor> signers) {
     this.bucket = bucket;
     this.keys = keys;
     key = keys.get();
@@ -125,7 +141,10 @@ public final class S3Store implements BlobStore {
         S3Client.builder()
             .endpointOverride(URI.create(bucket.endpoint()))
             .region(Region.of(bucket.region()))
-            .credentialsProvider(() -> key.credentials())
+            .credentialsProvider(() ->
+                signers.isEmpty()
+                    ? key.credentials()
+                    : AnonymousCredentialsProvider.create().resolveCredentials())
             // Each of these would otherwise come from the environment, and the mode could ask a
             // metadata service.
             .defaultsMode(DefaultsMode.STANDARD)
@@ -142,8 +161,21 @@ public final class S3Store implements BlobStore {
             .overrideConfiguration(calls ->
                 calls
                     .defaultProfileFile(ProfileFile.aggregator().build())
+                    .executionInterceptors(signers)
                     .retryStrategy(Attempts.retryStrategy()))
             .build();
+  }
+
+  public Bucket bucket() {
+    return bucket;
+  }
+
+  /** Signs a guest's request, if its rights cover that. */
+  public Presigning.Signed presign(Presigning.Wish wish, FileToken.Rights rights) {
+    if (!rights.allow(wish.name(), wish.sums() != null)) {
+      throw new BlobException(Reason.DENIED, "the job may not use this file");
+    }
+    return Presigning.sign(bucket, wish, keys.get().credentials());
   }
 
   /**
@@ -194,7 +226,7 @@ public final class S3Store implements BlobStore {
                     contents.length,
                     "application/octet-stream"));
           } catch (SdkClientException e) {
-            throw refusalBehind(e);
+            throw key.equals(NO_KEY) ? e : refusalBehind(e);
           }
         });
   }

@@ -40,6 +40,11 @@ public interface Snapshot extends DataSource {
    */
   List<Split> split(int[] fields, List<Restriction> restrictions, int maxSplits);
 
+  /**
+   * About how many rows a scan would read, after pruning. It may stop counting at {@code enough}.
+   */
+  long rowsToScan(List<Restriction> restrictions, long enough);
+
   /** Reads this snapshot's splits through the node's cache. */
   SplitReader splitReader();
 

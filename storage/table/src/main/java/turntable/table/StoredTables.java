@@ -44,6 +44,7 @@ import turntable.table.upkeep.FlushMemory;
 import turntable.table.upkeep.IndexUpkeep;
 import turntable.table.upkeep.Upkeep;
 import turntable.table.write.RunMerger;
+import turntable.table.write.RunPieces;
 import turntable.table.write.SortingWriter;
 
 /** Tables kept in the catalog's log and the blob store. */
@@ -208,6 +209,13 @@ public final class StoredTables implements Tables, AutoCloseable {
   @Override
   public ChangeWriter writer(long tableId, long position, Definition.Table definition) {
     return new SortingWriter(store, tableId, position, schemas.of(definition), settings);
+  }
+
+  @Override
+  public Change.@Nullable Files join(
+      long tableId, long position, List<byte[]> runs, Definition.Table definition) {
+    return Failures.<Change.@Nullable Files>translate(
+        () -> RunPieces.join(store, tableId, position, schemas.of(definition), runs));
   }
 
   @Override

@@ -55,6 +55,10 @@ public interface Tables {
    */
   ChangeWriter writer(long tableId, long position, Definition.Table definition);
 
+  /** One change of the runs that other processes wrote. Null if the ranges of two overlap. */
+  Change.@Nullable Files join(
+      long tableId, long position, List<byte[]> runs, Definition.Table definition);
+
   /** Whether even a change of one row must go through {@link #writer}, and not ride in the log. */
   boolean filesOnly();
 

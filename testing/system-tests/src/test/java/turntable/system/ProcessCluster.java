@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -12,6 +13,10 @@ import turntable.cli.cluster.FreePorts;
 
 /** A cluster of separate processes, driven by the turntable command as a user would drive it. */
 public final class ProcessCluster implements Server {
+  /** Where the build has put Spark, if it has. */
+  private static final String ENGINES =
+      "-Dturntable.engines=" + System.getProperty("turntable.engines", "engines");
+
   private final ClusterDirectory directory;
   private final Map<String, String> variables;
 
@@ -54,6 +59,7 @@ public final class ProcessCluster implements Server {
                 "--enable-native-access=ALL-UNNAMED",
                 "--add-opens=java.base/java.lang=ALL-UNNAMED",
                 "--add-opens=java.base/java.time.zone=ALL-UNNAMED",
+                ENGINES,
                 "-cp",
                 System.getProperty("java.class.path"),
                 "turntable.demo.Tools"),
@@ -63,8 +69,13 @@ public final class ProcessCluster implements Server {
 
   /** Runs a command with this cluster's --dir. */
   public Shell.Result turntable(String... arguments) {
+    Map<String, String> all = new HashMap<>(variables);
+    String options = "TURNTABLE_JAVA_OPTIONS";
+    all.put(
+        options,
+        all.getOrDefault(options, System.getenv().getOrDefault(options, "")) + " " + ENGINES);
     return Shell.run(
-        variables,
+        all,
         command(
             Stream.concat(Stream.of(arguments), Stream.of("--dir", directory.root().toString()))
                 .toArray(String[]::new)));

@@ -77,6 +77,7 @@ public record ClusterDescription(
     if (endpointHost != null) {
       NodeDescription.requireHostName("endpoint_host", endpointHost);
     }
+    SparkNodes.validate(nodes);
     nodes = List.copyOf(nodes);
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import turntable.engine.run.QueryEngine;
 
@@ -45,17 +46,31 @@ public final class InstalledEngines {
   }
 
   static QueryEngine start(String name, Path scratch) throws IOException {
+    return start(name, QueryEngine.Factory.class, factory -> factory.start(scratch));
+  }
+
+  /** The threads that the service starts find classes among the engine's jars. */
+  static <S, T> T start(String name, Class<S> service, Function<S, T> starter) throws IOException {
     List<URL> jars = new ArrayList<>();
     try (Stream<Path> files = Files.list(folder(name))) {
       for (Path jar : files.sorted().toList()) {
         jars.add(jar.toUri().toURL());
       }
     }
-    return ServiceLoader.load(QueryEngine.Factory.class, new OwnJarsFirst(jars))
-        .findFirst()
-        .orElseThrow(
-            () -> new IllegalArgumentException("no jar in " + folder(name) + " provides an engine"))
-        .start(scratch);
+    ClassLoader loader = new OwnJarsFirst(jars);
+    S provider =
+        ServiceLoader.load(service, loader)
+            .findFirst()
+            .orElseThrow(() ->
+                new IllegalArgumentException("no jar in " + folder(name) + " provides an engine"));
+    Thread thread = Thread.currentThread();
+    ClassLoader before = thread.getContextClassLoader();
+    thread.setContextClassLoader(loader);
+    try {
+      return starter.apply(provider);
+    } finally {
+      thread.setContextClassLoader(before);
+    }
   }
 
   /** Lets an engine bring its own versions of the libraries that the product also uses. */

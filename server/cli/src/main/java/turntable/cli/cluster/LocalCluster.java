@@ -41,7 +41,7 @@ public final class LocalCluster {
   private static final List<Set<Role>> STOP_ORDER =
       List.of(
           Set.of(Role.PROXY, Role.CONTROLLER),
-          Set.of(Role.ENGINE_A, Role.ENGINE_B),
+          Set.of(Role.ENGINE_A, Role.ENGINE_B, Role.BATCH, Role.SPARK_WORKER),
           Set.of(Role.BLOB, Role.RELAY, Role.CATALOG));
 
   private final ClusterDirectory directory;

@@ -58,8 +58,13 @@ public final class LocalSize {
 
   @Mixin private S3Options s3 = new S3Options();
 
+  @Mixin private SparkOptions spark = new SparkOptions();
+
   private record Group(Role role, int count, int memoryWeight) {
     int leastMb() {
+      if (role == Role.BATCH || role == Role.SPARK_WORKER) {
+        return SparkNodes.LEAST_MB;
+      }
       return role == Role.CATALOG
           ? CatalogNode.LEAST_HEAP_MB
           : role == Role.PROXY || role == Role.CONTROLLER ? LEAST_MIRROR_MB : LEAST_MB;
@@ -94,6 +99,10 @@ public final class LocalSize {
                 .formatted(neededMb));
   }
 
+  public SparkOptions spark() {
+    return spark;
+  }
+
   /** Null unless the options ask for S3. */
   public @Nullable Bucket bucket() {
     return s3.bucket();
@@ -114,6 +123,7 @@ public final class LocalSize {
       throw new IllegalArgumentException(
           "a cluster needs a proxy, an engine node, a blob node, and 1, 3 or 5 catalog members");
     }
+    boolean withSpark = spark.wanted();
     List<Group> groups =
         List.of(
             new Group(Role.CATALOG, catalogs, 3),
@@ -122,7 +132,9 @@ public final class LocalSize {
             new Group(Role.ENGINE_B, enginesB, 16),
             new Group(Role.PROXY, proxies, 8),
             new Group(Role.CONTROLLER, 1, 4),
-            new Group(Role.RELAY, relays, 1));
+            new Group(Role.RELAY, relays, 1),
+            new Group(Role.BATCH, withSpark ? 1 : 0, 8),
+            new Group(Role.SPARK_WORKER, spark.workers, 16));
     double totalMb =
         memoryMb > 0
             ? memoryMb
@@ -148,6 +160,7 @@ public final class LocalSize {
                 null,
                 group.heapMb(mbPerWeight),
                 null));
+        next += withSpark ? SparkNodes.portsOf(group.role()) - 1 : 0;
       }
     }
     return new ClusterDescription(

@@ -105,7 +105,7 @@ public final class Node implements AutoCloseable {
           case PROXY -> 2.5 * cores;
           case ENGINE_A, ENGINE_B -> 2.1 * cores;
           case CATALOG -> Math.min(cores, 2 + cores / 8);
-          case RELAY, BLOB, CONTROLLER -> cores / 4;
+          case RELAY, BLOB, CONTROLLER, BATCH, SPARK_WORKER -> cores / 4;
         };
     return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());
   }
@@ -151,6 +151,7 @@ public final class Node implements AutoCloseable {
                     catalog,
                     new BlobNode.Settings(data, cluster.withRole(Member.Role.BLOB).size())));
         catalog.join(member, () -> Long.MAX_VALUE);
+        spark().admitExecutors(node);
         Refill started = own(node.refill(member.name()));
         refill = started;
         monitor.refillingUntil(started.done());
@@ -170,7 +171,8 @@ public final class Node implements AutoCloseable {
                     catalog,
                     tables,
                     queryEngine(data),
-                    EngineNode.Settings.defaults(member)));
+                    EngineNode.Settings.defaults(member)
+                        .withBatchAnswers(spark().roomForAnswers())));
         monitor.add(page -> Metrics.ofEngine(page, engine));
       }
       case PROXY -> {
@@ -213,6 +215,11 @@ public final class Node implements AutoCloseable {
         ConsoleAccess access = new ConsoleAccess(directory, cluster, catalog);
         own(new Console(cluster.consolePort(), access::connect, access::health));
       }
+      case BATCH -> {
+        BlobStore store = own(directory.openStore(transport, catalog));
+        spark().startBatchNode(member, transport, catalog, store, tables(catalog, store));
+      }
+      case SPARK_WORKER -> spark().startWorker(member, catalog);
       case RELAY -> catalog.join(member, () -> Long.MAX_VALUE);
     }
     awaitFleet(catalog, member);
@@ -289,6 +296,10 @@ public final class Node implements AutoCloseable {
         LOG.info("waiting for the catalog: {}", e.getMessage());
       }
     }
+  }
+
+  private SparkNodes spark() {
+    return new SparkNodes(directory, cluster, self, this::own);
   }
 
   private QueryEngine queryEngine(Path scratch) throws IOException {

@@ -46,11 +46,11 @@ public final class NodeLauncher {
   private static List<String> jvmOptions(NodeDescription node, int nodesHere, Collector collector) {
     return Stream.of(
             List.of("-Xmx" + node.memoryMb() + "m", "-D" + Cores.NODES_HERE + "=" + nodesHere),
-            node.engine() != null
+            node.engine() != null || SparkNodes.isOne(node)
                 ? List.of("-XX:+UseG1GC")
                 : collector.options(node.memoryMb(), nodesHere == 1),
             JVM_OPTIONS,
-            node.engine() == null
+            node.engine() == null && !SparkNodes.isOne(node)
                 ? CodeCache.of(collector, node.memoryMb()).options()
                 : INSTALLED_ENGINE)
         .flatMap(List::stream)
@@ -71,7 +71,10 @@ public final class NodeLauncher {
     command.add("-Djdk.virtualThreadScheduler.parallelism=" + threads);
     command.add("-XX:ParallelGCThreads=" + threads);
     command.addAll(given);
-    return java(command, "run", node.name(), directory.root());
+    return Stream.concat(
+            SparkNodes.commandPrefix(directory, node).stream(),
+            java(command, "run", node.name(), directory.root()).stream())
+        .toList();
   }
 
   /**

@@ -56,7 +56,7 @@ final class Demand implements AutoCloseable {
           !filled.test(Role.PROXY)
               && filled.test(Role.CATALOG)
               && (filled.test(Role.ENGINE_A) || filled.test(Role.ENGINE_B));
-      case ENGINE_A, ENGINE_B, BLOB, CONTROLLER, RELAY ->
+      case ENGINE_A, ENGINE_B, BLOB, CONTROLLER, RELAY, BATCH, SPARK_WORKER ->
           !filled.test(self.memberRole()) && filled.test(Role.CATALOG) && filled.test(Role.PROXY);
     };
   }

@@ -55,7 +55,7 @@ public record NodeHealth(List<Node> nodes, boolean catalogAnswers) {
       case ENGINE_A, ENGINE_B -> " Writes to any table that is still on that engine fail.";
       case PROXY -> " No client can connect.";
       case BLOB -> " Tables that are not cached cannot be read.";
-      case CATALOG, RELAY, CONTROLLER -> "";
+      case CATALOG, RELAY, CONTROLLER, BATCH, SPARK_WORKER -> "";
     };
   }
 

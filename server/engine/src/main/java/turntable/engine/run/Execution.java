@@ -139,7 +139,19 @@ public final class Execution {
     saved.values().forEach(rows -> rows.lose(error));
   }
 
-  private DataSource rowsIn(int slot) {
+  public Services services() {
+    return services;
+  }
+
+  public Job job() {
+    return job;
+  }
+
+  public Call call() {
+    return call;
+  }
+
+  public DataSource rowsIn(int slot) {
     return statement.sources().get(slot).role() == Source.Role.SAVED
         ? requireNonNull(saved.get(slot))
         : speculation != null ? speculation.rowsOf(slots.get(slot)) : view(slot).own();
@@ -305,12 +317,13 @@ public final class Execution {
     return open(query, data, surroundings(recheck));
   }
 
-  BatchStream open(PlannedQuery query, IntFunction<DataSource> data, Environment environment) {
+  public BatchStream open(
+      PlannedQuery query, IntFunction<DataSource> data, Environment environment) {
     return query.open(data, parameters, environment);
   }
 
   /** The environment in which this engine runs queries. */
-  Environment surroundings(boolean recheck) {
+  public Environment surroundings(boolean recheck) {
     Environment own =
         new Surroundings(services.engine() == Engine.A ? sessionZone : ZoneOffset.UTC, recheck);
     return fixedDraw == null ? own : own.withFixedDraw(fixedDraw);

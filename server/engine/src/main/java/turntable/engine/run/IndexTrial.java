@@ -73,7 +73,8 @@ public final class IndexTrial {
         : new MemorySource(List.of());
   }
 
-  private record Harmless(Environment base, Deadline deadline) implements Environment.Forwarding {
+  /** Draws from no sequence, does not sleep, and ends at the deadline. */
+  public record Harmless(Environment base, Deadline deadline) implements Environment.Forwarding {
     @Override
     public void checkCancelled() {
       base.checkCancelled();

@@ -1,14 +1,20 @@
 package turntable.engine.run;
 
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
+import turntable.kernel.Resources;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.table.Tables;
 
-/** What the parts of one engine node share. */
+/**
+ * What the parts of one engine node share.
+ *
+ * @param batchAnswers where rows from the Spark cluster wait; null if there is no such cluster
+ */
 public record Services(
     Engine engine,
     Transport transport,
@@ -16,7 +22,8 @@ public record Services(
     Tables tables,
     IdSource ids,
     PlanCache plans,
-    StagedViews staged) {
+    StagedViews staged,
+    @Nullable Resources batchAnswers) {
 
   public static Deadline catalogDeadline() {
     return Deadline.after(TimeLimits.ENGINE_TO_CATALOG);

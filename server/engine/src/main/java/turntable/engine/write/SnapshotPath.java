@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engine.write.apply.WriteRun;
 import turntable.engine.write.bulk.BulkDraft;
 import turntable.engine.write.bulk.ChunkedWrite;
+import turntable.engine.write.bulk.ClusterDraft;
 import turntable.engine.write.bulk.Reordering;
 import turntable.engine.write.rows.Changes;
 import turntable.engineapi.BulkWrite;
@@ -113,10 +114,23 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
 
   private CompletableFuture<Reply> compute(boolean mayStream) {
     long busyBefore = run.job().busyNanos();
+    ClusterDraft draft;
+    try {
+      draft = ClusterDraft.of(run, mayStream ? this::bulkDraft : null);
+    } catch (BulkDraft.KeysChange _) {
+      return compute(false);
+    }
+    return switch (draft) {
+      case ClusterDraft.InFiles(Change.Files files) -> now(whenInFiles(files, files.rows()));
+      case ClusterDraft.InRows(BatchStream rows) -> take(rows, mayStream, busyBefore);
+    };
+  }
+
+  private CompletableFuture<Reply> take(BatchStream changes, boolean mayStream, long busyBefore) {
     boolean mayChunk = ChunkedWrite.suits(run.program());
     int maxHeld = maxHeldRows();
     List<Batch> batches = new ArrayList<>();
-    try (BatchStream stream = run.open()) {
+    try (BatchStream stream = changes) {
       long rows = 0;
       for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
         batches.add(batch);

@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Terms;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.Executor;
@@ -96,6 +99,9 @@ final class Explanation {
       describeTables(plan.bound(), point);
       if (routing != null && (routing.blocker() == null || routing.engine() == Engine.A)) {
         describeIndexes(plan, arguments, point);
+        if (routing.engine() == Engine.B) {
+          describeBatch(plan, executor.engines().invocation(arguments, List.of(), null), point);
+        }
       }
     }
     if (routing != null && routing.blocker() != null) {
@@ -131,6 +137,20 @@ final class Explanation {
                         + ", version "
                         + head.version()));
       }
+    }
+  }
+
+  private void describeBatch(CachedPlan plan, Invocation invocation, ReadPoint point) {
+    long limit = invocation.cancellation().terms().batchRows();
+    if (limit == Terms.NEVER_BATCH || session.transaction().changesSchema()) {
+      return;
+    }
+    BatchProtocol.Choice choice =
+        session.services().dispatcher().batchChoice(plan.statement(), invocation, point);
+    if (choice != null) {
+      add("Spark cluster: " + (choice.onCluster() ? "yes" : "no") + ", as " + choice.why());
+    } else if (limit == Terms.ALWAYS_BATCH) {
+      add("Spark cluster: no, as no batch node is running");
     }
   }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
+import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
@@ -72,6 +73,12 @@ public interface Dispatcher extends Runner {
 
   /** The index builds under way on the nodes that answer. */
   List<EngineProtocol.IndexBuild> indexBuilds();
+
+  /** Whether engine B would hand a statement to the Spark cluster. Null if none is running. */
+  BatchProtocol.@Nullable Choice batchChoice(
+      Statement statement, Invocation invocation, ReadPoint point);
+
+  List<BatchProtocol.Progress> batchJobs();
 
   /** Who is waiting for a lock on the nodes that answer. */
   List<EngineProtocol.LockWait> lockWaits();

@@ -22,6 +22,7 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
+import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
@@ -336,6 +337,33 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
+  public BatchProtocol.@Nullable Choice batchChoice(
+      Statement statement, Invocation invocation, ReadPoint point) {
+    if (links.catalog().fleet().withRole(Member.Role.BATCH).isEmpty()) {
+      return null;
+    }
+    try (Result result =
+        new Reading(
+                links,
+                statement,
+                invocation.guardedBy(invocation.guard(), Engine.B),
+                Scope.of(point))
+            .asA(Request.Purpose.EXPLAIN_BATCH)
+            .run()) {
+      return BatchProtocol.Choice.CODEC.fromBytes(requireNonNull(result.next()).dataRows());
+    }
+  }
+
+  @Override
+  public List<BatchProtocol.Progress> batchJobs() {
+    List<Member> nodes = links.catalog().fleet().withRole(Member.Role.BATCH);
+    return RetryBudget.waitFor(
+            deadline -> askAll(nodes, BatchProtocol.JOBS, deadline.atMost(QUESTION_WAIT)).stream())
+        .flatMap(node -> node.running().stream())
+        .toList();
+  }
+
+  @Override
   public IndexBuilding indexesOf(long tableId, Cancellation cancellation) {
     return new IndexBuilding(links, tableId, cancellation);
   }
@@ -355,8 +383,13 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   private <R> List<R> askAll(Engine engine, Method<Method.Nothing, R> question, Deadline deadline) {
+    return askAll(links.nodes().all(engine), question, deadline);
+  }
+
+  private <R> List<R> askAll(
+      List<Member> nodes, Method<Method.Nothing, R> question, Deadline deadline) {
     List<CompletableFuture<Stream<R>>> replies =
-        links.nodes().all(engine).stream()
+        nodes.stream()
             .map(node ->
                 links
                     .transport()

@@ -27,6 +27,7 @@ import turntable.controlapi.KnownShape.Verdict;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Runs;
+import turntable.engineapi.Terms;
 import turntable.engineapi.witness.Answer;
 import turntable.net.Method;
 import turntable.net.RpcException;
@@ -64,6 +65,7 @@ public final class DriftGuard implements AutoCloseable {
   private final NeedNotes needs;
   private final Meter meter = new Meter();
   private final WitnessCheck witnesses;
+  private final ClusterCheck onCluster;
   private final Shadow shadow;
   private final Sampler sampler;
   private final Rehearsal rehearsal;
@@ -88,6 +90,7 @@ public final class DriftGuard implements AutoCloseable {
     this.quarantines = quarantines;
     Findings findings = new Findings(quarantines, shapes, catalog);
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
+    onCluster = new ClusterCheck(transport, catalog, witnesses, findings);
     shadow = new Shadow(findings, meter);
     sampler = new Sampler(dispatcher, shadow, meter);
     rehearsal = new Rehearsal(dispatcher, meter);
@@ -233,7 +236,10 @@ public final class DriftGuard implements AutoCloseable {
     boolean uncounted =
         watch.known.verdict() != Verdict.PASSED && !notesNeed(watch, statement, caller);
     try {
-      return run(new Passage(runner, watch, statement, invocation), point, committedSchema);
+      return run(
+          new Passage(runner, watch, statement, insisting(statement, invocation, point)),
+          point,
+          committedSchema);
     } finally {
       if (uncounted) {
         shapes.called(watch, statement, caller.get(), counts);
@@ -246,6 +252,28 @@ public final class DriftGuard implements AutoCloseable {
       witnesses.rewrite(watch);
     }
     return watch.known.needsEngineA() && needs.note(watch.known, caller.get(), statement);
+  }
+
+  /** A statement that must run on the Spark cluster does not fall back on engine A either. */
+  private Invocation insisting(Statement statement, Invocation invocation, ReadPoint point) {
+    return invocation.cancellation().terms().batchRows() == Terms.ALWAYS_BATCH
+            && invocation.forced() == null
+            && mayReachB(statement, invocation, point)
+        ? invocation.guardedBy(invocation.guard(), Engine.B)
+        : invocation;
+  }
+
+  /** The statement then runs again. If the batch node was lost meanwhile, it meets that itself. */
+  private void checkOnCluster(Watch watch, Statement statement, Invocation invocation) {
+    try (RetryBudget budget = RetryBudget.resume()) {
+      WitnessCheck.awaitAtPaceOfB(
+          () -> onCluster.run(watch, statement, invocation.zone()),
+          watch,
+          budget,
+          invocation.cancellation());
+    } catch (RpcException e) {
+      LOG.debug("a check on the Spark cluster was cut short: {}", e.getMessage());
+    }
   }
 
   private Result run(Passage passage, ReadPoint point, boolean committedSchema) {
@@ -270,6 +298,10 @@ public final class DriftGuard implements AutoCloseable {
       return result;
     } catch (SqlException e) {
       boolean toB = passage.admitted;
+      if (e.state() == SqlState.UNCHECKED_FOR_BATCH) {
+        checkOnCluster(watch, statement, invocation);
+        throw new RerunException.TableMoved();
+      }
       if (e.state() == SqlState.BEYOND_ENGINE) {
         // It had no effect, and is now a blocker. Only rows that a client streamed cannot be sent
         // again.

@@ -22,6 +22,11 @@ final class Watch {
   final long key;
   final ReentrantLock checking = new ReentrantLock();
 
+  final ReentrantLock checkingOnCluster = new ReentrantLock();
+
+  /** Guarded by that lock. */
+  ClusterCheck.@Nullable Outcome onCluster;
+
   /** How long nodes of engine B have been heard to work on its checks. */
   final AtomicLong trialNanos = new AtomicLong();
 

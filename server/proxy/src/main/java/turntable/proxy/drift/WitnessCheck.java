@@ -164,14 +164,19 @@ final class WitnessCheck {
    * goes on.
    */
   void ensureWithin(Watch watch, Deadline deadline, Cancellation cancellation) {
-    ensureUnless(watch, deadline::passed, cancellation);
+    awaitUnless(() -> ensure(watch), deadline::passed, cancellation);
   }
 
   /** As {@link #ensureWithin}, for a client to whom engine B's work on the check is no wait. */
   void ensureAtPaceOfB(Watch watch, RetryBudget budget, Cancellation cancellation) {
+    awaitAtPaceOfB(() -> ensure(watch), watch, budget, cancellation);
+  }
+
+  static void awaitAtPaceOfB(
+      Runnable work, Watch watch, RetryBudget budget, Cancellation cancellation) {
     AtomicLong excused = new AtomicLong(watch.trialNanos.get());
-    ensureUnless(
-        watch,
+    awaitUnless(
+        work,
         () -> {
           long worked = watch.trialNanos.get();
           budget.excuse(worked - excused.getAndSet(worked));
@@ -180,9 +185,9 @@ final class WitnessCheck {
         cancellation);
   }
 
-  private void ensureUnless(Watch watch, BooleanSupplier overdue, Cancellation cancellation) {
-    CompletableFuture<Void> check =
-        CompletableFuture.runAsync(() -> ensure(watch), Thread::startVirtualThread);
+  private static void awaitUnless(
+      Runnable work, BooleanSupplier overdue, Cancellation cancellation) {
+    CompletableFuture<Void> check = CompletableFuture.runAsync(work, Thread::startVirtualThread);
     while (!Futures.awaitFor(check, FLEET_POLL.toNanos())) {
       cancellation.throwIfCancelled();
       if (overdue.getAsBoolean()) {
@@ -253,7 +258,7 @@ final class WitnessCheck {
     throw failure;
   }
 
-  private List<Answer> onNode(Member node, Watch watch, Trial.Request request) {
+  List<Answer> onNode(Member node, Watch watch, Trial.Request request) {
     CompletableFuture<Trial.Answers> reply =
         transport.call(node.address(), Trial.RUN, request, Deadline.after(LONGEST_CHECK));
     while (!awaitWhileInFleet(reply, node, Deadline.after(PROBE_EVERY))) {

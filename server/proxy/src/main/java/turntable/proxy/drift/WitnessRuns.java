@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.controlapi.DriftReport;
 import turntable.engineapi.witness.Answer;
@@ -35,6 +36,8 @@ final class WitnessRuns {
   /** Whether a fault could have hidden from the runs so far. */
   private boolean inDoubt;
 
+  private int maxRounds = Integer.MAX_VALUE;
+
   WitnessRuns(
       Watch watch, Findings findings, Function<Trial.Request, Stream<List<Answer>>> onEachBuild) {
     this.watch = watch;
@@ -48,17 +51,32 @@ final class WitnessRuns {
     inDoubt = !DrawnValues.areOnlyPassedOn(bound);
   }
 
+  /** Keeps to so many of each trial's rounds, evenly spread. */
+  WitnessRuns withAtMost(int rounds) {
+    maxRounds = rounds;
+    return this;
+  }
+
+  private Trial thinned(Trial trial) {
+    int all = trial.rounds().size();
+    int kept = Math.min(all, maxRounds);
+    return new Trial(
+        IntStream.range(0, kept).mapToObj(i -> trial.rounds().get(i * all / kept)).toList(),
+        trial.zone(),
+        trial.time());
+  }
+
   /** Reports the first difference, if there is one. */
   boolean agree(Rewritten whole) {
     Rewritten rewritten = Shapes.isBulk(example.statement()) ? rewrite(bound) : whole;
-    Trial usual = Witnesses.of(bound, example.parameters(), zone, watch.key);
+    Trial usual = thinned(Witnesses.of(bound, example.parameters(), zone, watch.key));
     if (!agreeAsWritten(rewritten, usual)) {
       return false;
     }
     if (!inDoubt) {
       return true;
     }
-    Trial single = Witnesses.ofSingleRows(bound, example.parameters(), zone, watch.key);
+    Trial single = thinned(Witnesses.ofSingleRows(bound, example.parameters(), zone, watch.key));
     return agreeAsWritten(rewritten, single) && agreeWhenSettled(usual.and(single));
   }
 

@@ -131,6 +131,11 @@ final class Parameters {
             Settings.TRACE_THRESHOLD,
             "0",
             "The least time for which a sampled transaction is logged."),
+        plain(Settings.BATCH, "auto", "Whether statements on engine B run on the Spark cluster."),
+        plain(
+            Settings.BATCH_ROWS,
+            "1000000000",
+            "The scanned rows from which they do so by themselves."),
         plain(Settings.RESULT_CACHE, "on", "Whether a read may be answered from the result cache."),
         plain(Settings.DEFAULT_ENGINE, "a", "The engine on which new tables start."));
   }

@@ -43,6 +43,8 @@ public final class Settings {
   static final String IDLE_IN_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
   public static final String ENGINE = "turntable.engine";
   static final String RESULT_CACHE = "turntable.result_cache";
+  static final String BATCH = "turntable.batch";
+  static final String BATCH_ROWS = "turntable.batch_rows";
   static final String TIME_LIMIT = "turntable.time_limit";
   static final String MEMORY_LIMIT = "turntable.memory_limit";
   static final String TRACE = "turntable.trace";

@@ -46,7 +46,13 @@ public final class Values {
     searchPath = NameLists.parse(Settings.SEARCH_PATH, get(Settings.SEARCH_PATH));
     String engine = get(Settings.ENGINE);
     forcedEngine = engine.equals("auto") ? null : Engine.valueOf(engine.toUpperCase(Locale.ROOT));
-    resultCache = isOn(Settings.RESULT_CACHE);
+    long batchRows =
+        switch (get(Settings.BATCH)) {
+          case "on" -> Terms.ALWAYS_BATCH;
+          case "off" -> Terms.NEVER_BATCH;
+          default -> Long.parseLong(get(Settings.BATCH_ROWS));
+        };
+    resultCache = isOn(Settings.RESULT_CACHE) && batchRows != Terms.ALWAYS_BATCH;
     timeLimitMillis = amount(Settings.TIME_LIMIT);
     statementMillis =
         LongStream.of(amount(Settings.STATEMENT_TIMEOUT), timeLimitMillis)
@@ -59,7 +65,8 @@ public final class Values {
     defaultReadOnly = isOn(Settings.DEFAULT_READ_ONLY);
     defaultDeferrable = isOn(Settings.DEFAULT_DEFERRABLE);
     terms =
-        new Terms((int) amount(Settings.LOCK_TIMEOUT), amount(Settings.MEMORY_LIMIT) << 10, null);
+        new Terms((int) amount(Settings.LOCK_TIMEOUT), amount(Settings.MEMORY_LIMIT) << 10, null)
+            .withBatchRows(batchRows);
     traced = isOn(Settings.TRACE);
     traceThresholdMillis = amount(Settings.TRACE_THRESHOLD);
     traceOneIn = Integer.parseInt(get(Settings.TRACE_ONE_IN));

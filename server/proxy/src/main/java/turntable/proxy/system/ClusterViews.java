@@ -17,6 +17,7 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
+import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
 import turntable.metadata.Entries;
 import turntable.metadata.PartitionTree;
@@ -87,6 +88,15 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
         new Contents<>(Contents.FEW, this::indexBuilds)
             .named("table_schema", "table_name", Building::table)
             .with("percent_done", b -> 100 * b.build().done() / Math.max(1, b.build().total())));
+    add.accept(
+        "batch_jobs",
+        new Contents<>(Contents.FEW, _ -> dispatcher.batchJobs().stream())
+            .with("pid", BatchProtocol.Progress::session)
+            .with("elapsed_ms", BatchProtocol.Progress::millis)
+            .with("tasks", BatchProtocol.Progress::tasks)
+            .with("tasks_done", BatchProtocol.Progress::tasksDone)
+            .with("tasks_failed", BatchProtocol.Progress::tasksFailed)
+            .with("executors", BatchProtocol.Progress::executors));
     add.accept(
         "nodes",
         new Contents<>(Contents.FEW, _ -> catalog.fleet().members().stream())

@@ -1,25 +1,25 @@
 package turntable.spark.engine;
 
-import org.apache.spark.unsafe.types.UTF8String;
-import org.apache.spark.sql.catalyst.rules.Rule;
-import org.apache.spark.sql.connector.catalog.functions.ScalarFunction;
-import org.apache.spark.SparkContext;
-import org.apache.spark.sql.execution.FilterExec;
-import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.types.DataTypes;
 import java.util.List;
-import org.apache.spark.sql.execution.ColumnarRule;
 import org.apache.spark.TaskContext;
-import scala.jdk.javaapi.CollectionConverters;
-import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.execution.SparkPlan;
-import turntable.spark.SparkValues;
-import org.apache.spark.sql.catalyst.expressions.ApplyFunctionExpression;
-import org.jspecify.annotations.Nullable;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.execution.exchange.BroadcastExchangeExec;
+import org.apache.spark.sql.catalyst.expressions.ApplyFunctionExpression;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeArrayData;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.connector.catalog.functions.ScalarFunction;
+import org.apache.spark.sql.execution.ColumnarRule;
+import org.apache.spark.sql.execution.FilterExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.exchange.BroadcastExchangeExec;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.unsafe.types.UTF8String;
+import org.jspecify.annotations.Nullable;
+import scala.jdk.javaapi.CollectionConverters;
+import turntable.spark.Shortcut;
+import turntable.spark.SparkValues;
 
 /**
  * Spark gathers one side of a join in the driver's heap if it guesses that the side is small, and
@@ -27,9 +27,6 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
  * the query runs again with only the broadcasts that Spark cannot do without.
  */
 final class BoundedBroadcasts extends Rule<SparkPlan> {
-  /** A local property, since those reach each thread and task that works for a query. */
-  private static final String ONLY_IF_NEEDED = "turntable.broadcastsOnlyIfNeeded";
-
   /** Spark holds about three copies, and many queries run at once. */
   private static final int HEAP_PARTS_IF_CHOSEN = 64;
 
@@ -40,21 +37,6 @@ final class BoundedBroadcasts extends Rule<SparkPlan> {
     public Rule<SparkPlan> preColumnarTransitions() {
       return new BoundedBroadcasts();
     }
-  }
-
-  /** Ends a task whose rows would not fit. */
-  static final class TooLargeException extends RuntimeException {
-    TooLargeException() {
-      super(null, null, false, false);
-    }
-  }
-
-  static void allow(SparkContext context, boolean onlyIfNeeded) {
-    context.setLocalProperty(ONLY_IF_NEEDED, Boolean.toString(onlyIfNeeded));
-  }
-
-  static boolean onlyIfNeeded(SparkContext context) {
-    return Boolean.parseBoolean(context.getLocalProperty(ONLY_IF_NEEDED));
   }
 
   @Override
@@ -101,8 +83,8 @@ final class BoundedBroadcasts extends Rule<SparkPlan> {
       long share = driverHeap / task.numPartitions();
       if (bytes > share / HEAP_PARTS_IF_CHOSEN
           && (bytes > share / HEAP_PARTS_IF_NEEDED
-              || !Boolean.parseBoolean(task.getLocalProperty(ONLY_IF_NEEDED)))) {
-        throw new TooLargeException();
+              || Shortcut.BROADCASTS.isAllowed(task::getLocalProperty))) {
+        throw new Shortcut.UnfitException(Shortcut.BROADCASTS);
       }
       return true;
     }

@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.classic.SparkSession;
@@ -24,7 +27,7 @@ import turntable.sql.memory.Futures;
  * The Spark session, and the threads that call it. Spark neither gives way nor suits the small
  * stacks of virtual threads, so callers only wait.
  */
-final class Driver implements AutoCloseable {
+public final class Driver implements AutoCloseable {
   /**
    * Queries that plan or run at once. More than there are cores, so that a few long ones hold up no
    * others.
@@ -39,10 +42,27 @@ final class Driver implements AutoCloseable {
   private final Path scratch;
   private final Resources resources;
   private final ExecutorService threads;
-  private final SparkSession session;
+  private final Supplier<SparkSession> starter;
+  private volatile SparkSession session;
   private final InlineTasks inline;
 
-  Driver(Path directory) {
+  static Driver local(Path directory) {
+    return new Driver(directory, Sessions::local);
+  }
+
+  /** {@code started} is told of each new context. */
+  public static Driver ofCluster(
+      Path directory, Map<String, String> settings, Consumer<SparkContext> started) {
+    return new Driver(
+        directory,
+        scratch -> {
+          SparkSession session = Sessions.onCluster(scratch, settings);
+          started.accept(session.sparkContext());
+          return session;
+        });
+  }
+
+  private Driver(Path directory, Function<Path, SparkSession> sessions) {
     scratch = directory.resolve("spark");
     // What a killed node left behind.
     FileUtils.deleteQuietly(scratch.toFile());
@@ -57,13 +77,21 @@ final class Driver implements AutoCloseable {
               thread.setContextClassLoader(Driver.class.getClassLoader());
               return thread;
             });
-    session =
-        Transport.await(CompletableFuture.supplyAsync(() -> Sessions.start(scratch), threads));
+    starter =
+        () ->
+            Transport.await(CompletableFuture.supplyAsync(() -> sessions.apply(scratch), threads));
+    session = starter.get();
     inline = new InlineTasks(context());
   }
 
+  /** For a cluster's driver. The queries under way fail with AgainException. */
+  public void restart() {
+    session.stop();
+    session = starter.get();
+  }
+
   /** For rows that wait to be read. */
-  Resources resources() {
+  public Resources resources() {
     return resources;
   }
 
@@ -71,7 +99,7 @@ final class Driver implements AutoCloseable {
     return inline;
   }
 
-  SparkContext context() {
+  public SparkContext context() {
     return session.sparkContext();
   }
 
@@ -80,11 +108,10 @@ final class Driver implements AutoCloseable {
    * throw.
    */
   <T> T call(Function<SparkSession, T> work, Runnable whileWaiting) {
+    SparkSession used = session;
     CompletableFuture<T> done;
     try {
-      done =
-          CompletableFuture.supplyAsync(
-              () -> session.withActive(() -> work.apply(session)), threads);
+      done = CompletableFuture.supplyAsync(() -> used.withActive(() -> work.apply(used)), threads);
     } catch (RejectedExecutionException _) {
       throw new AgainException(Reply.Why.UNAVAILABLE);
     }
@@ -94,7 +121,7 @@ final class Driver implements AutoCloseable {
     try {
       return done.join();
     } catch (CompletionException failure) {
-      throw context().isStopped()
+      throw used.sparkContext().isStopped()
           ? new AgainException(Reply.Why.UNAVAILABLE)
           : SparkErrors.translate(requireNonNull(failure.getCause()));
     }

@@ -1,12 +1,16 @@
 package turntable.spark.engine;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.apache.spark.SparkConf;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
 import scala.runtime.BoxedUnit;
+import turntable.spark.DateBounds;
+import turntable.spark.LongSums;
 import turntable.spark.SparkPack;
 import turntable.spark.SparkValues;
 
@@ -37,30 +41,57 @@ final class Sessions {
 
   private Sessions() {}
 
-  static SparkSession start(Path scratch) {
-    SparkSession session =
+  static SparkSession local(Path scratch) {
+    return start(
         SparkSession.builder()
-            .config(
-                new SparkConf(false)
-                    .setMaster("local[" + Driver.CONCURRENT_QUERIES + "]")
-                    .setAppName("turntable"))
-            .config(meaning())
-            .config(embedding(scratch))
+            .master("local[" + Driver.CONCURRENT_QUERIES + "]")
+            .config(embedding())
             .config(shortQueries())
-            .config(bounds())
             .withExtensions(hooks -> {
               hooks.injectColumnar(_ -> new Interruptible.Hook());
+              return BoxedUnit.UNIT;
+            }),
+        scratch,
+        List.of());
+  }
+
+  /** No given setting overrides one that the answers depend on. */
+  static SparkSession onCluster(Path scratch, Map<String, String> given) {
+    return start(
+        SparkSession.builder()
+            .config(longQueries())
+            .config(Map.<String, Object>copyOf(given))
+            .config("spark.sql.execution.topKSortFallbackThreshold", KeepOrder.MAX_FIRST_ROWS)
+            .withExtensions(hooks -> {
+              hooks.injectOptimizerRule(session -> new LongSums(session.sparkContext()));
+              return BoxedUnit.UNIT;
+            }),
+        scratch,
+        List.of(new KeepOrder()));
+  }
+
+  private static SparkSession start(
+      SparkSession.Builder builder, Path scratch, List<Rule<LogicalPlan>> moreRules) {
+    SparkSession session =
+        builder
+            .appName("turntable")
+            .config(meaning())
+            .config(housing(scratch))
+            .config(bounds())
+            .withExtensions(hooks -> {
               hooks.injectColumnar(_ -> new BoundedBroadcasts.Hook());
-hooks.injectResolutionRule(_ -> new DropNullLimits());
+              hooks.injectResolutionRule(_ -> new DropNullLimits());
+              hooks.injectOptimizerRule(_ -> new DateBounds());
               hooks.injectPreCBORule(_ -> new InferHarmlessFilters());
               return BoxedUnit.UNIT;
             })
             .create();
-    session
-        .experimental()
-        .extraOptimizations_$eq(
-            SparkValues.seq(List.of(new SinglePartitions(session.sparkContext()), new CopyKeptStrings())));
-    SparkPack.install(session, () -> SparkRun.current().forTasks());
+    List<Rule<LogicalPlan>> rules =
+        new ArrayList<>(
+            List.of(new SinglePartitions(session.sparkContext()), new CopyKeptStrings()));
+    rules.addAll(moreRules);
+    session.experimental().extraOptimizations_$eq(SparkValues.seq(rules));
+    SparkPack.install(session, () -> SparkRun.current().tasks().surroundings(SparkRun.current()));
     return session;
   }
 
@@ -84,11 +115,37 @@ hooks.injectResolutionRule(_ -> new DropNullLimits());
         SlotCatalog.class.getName(),
         "spark.sql.defaultCatalog",
         "slots",
+        // Rows that are in one partition stay there, and so keep their order.
+        "spark.sql.maxSinglePartitionBytes",
+        Long.MAX_VALUE,
+        "spark.sql.leafNodeDefaultParallelism",
+        1,
         "spark.sql.runSQLOnFiles",
         false);
   }
 
-  private static Map<String, Object> embedding(Path scratch) {
+  private static Map<String, Object> housing(Path scratch) {
+    return Map.of(
+        "spark.ui.enabled",
+        false,
+        "spark.local.dir",
+        scratch.toString(),
+        "spark.sql.warehouse.dir",
+        scratch.resolve("warehouse").toString(),
+        "spark.sql.artifact.isolation.enabled",
+        false);
+  }
+
+  private static Map<String, Object> longQueries() {
+    return Map.of(
+        "spark.sql.broadcastTimeout",
+        -1,
+        // Otherwise each task of a shuffle writes 200 files, however few its rows.
+        "spark.shuffle.sort.bypassMergeThreshold",
+        1);
+  }
+
+  private static Map<String, Object> embedding() {
     return Map.of(
         "spark.driver.bindAddress",
         LOOPBACK,
@@ -98,14 +155,6 @@ hooks.injectResolutionRule(_ -> new DropNullLimits());
         // ports.
         "spark.authenticate",
         true,
-        "spark.ui.enabled",
-        false,
-        "spark.local.dir",
-        scratch.toString(),
-        "spark.sql.warehouse.dir",
-        scratch.resolve("warehouse").toString(),
-        "spark.sql.artifact.isolation.enabled",
-        false,
         // The node's caches have the rest of the heap.
         "spark.memory.fraction",
         0.3,
@@ -117,14 +166,11 @@ hooks.injectResolutionRule(_ -> new DropNullLimits());
   /** Spark's defaults suit jobs that run for minutes. See journal/decisions/real-spark.md. */
   private static Map<String, Object> shortQueries() {
     return Map.of(
-        "spark.sql.maxSinglePartitionBytes",
-        Long.MAX_VALUE,
         "spark.sql.shuffle.partitions",
         1,
         "spark.sql.adaptive.enabled",
         false,
-        "spark.sql.leafNodeDefaultParallelism",
-        1,
+
         // Generated code holds the parameters' values, so each run would compile its own.
         "spark.sql.codegen.wholeStage",
         false,

@@ -16,6 +16,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.types.DoubleType;
 import org.apache.spark.sql.types.FloatType;
 import scala.Option;
+import turntable.spark.Shortcut;
 
 /**
  * Tells the planner which scans are one partition, which a DataSource V2 cannot, and not to
@@ -31,8 +32,8 @@ final class SinglePartitions extends Rule<LogicalPlan> {
   private final SparkContext context;
 
   SinglePartitions(SparkContext context) {
- this.context = context;
-}
+    this.context = context;
+  }
 
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
@@ -42,7 +43,10 @@ final class SinglePartitions extends Rule<LogicalPlan> {
   private LogicalPlan mark(LogicalPlan plan, boolean draws) {
     return switch (plan) {
       case Repartition done -> done;
-      case Join join when !join.hint().equals(MERGE) && (!hasPartitionedScan(join) || BoundedBroadcasts.onlyIfNeeded(context)) ->
+      case Join join
+          when !join.hint().equals(MERGE)
+              && (!hasPartitionedScan(join)
+                  || !Shortcut.BROADCASTS.isAllowed(context::getLocalProperty)) ->
           mark(
               new Join(join.left(), join.right(), join.joinType(), join.condition(), MERGE), draws);
       case Aggregate aggregate

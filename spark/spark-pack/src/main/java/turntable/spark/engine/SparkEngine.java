@@ -43,9 +43,13 @@ public final class SparkEngine implements QueryEngine {
 
   private final Driver driver;
 
-  /** Starts Spark, which keeps its temporary files under {@code scratch}. */
+  public SparkEngine(Driver driver) {
+    this.driver = driver;
+  }
+
+  /** Starts Spark in this process, which keeps its temporary files under {@code scratch}. */
   public SparkEngine(Path scratch) {
-    driver = new Driver(scratch);
+    driver = Driver.local(scratch);
     Source source = new Source(Source.Role.TABLE, List.of("n"), List.of(SqlType.INT8), List.of());
     DataSource row =
         MemorySource.ofRows(source.types(), Collections.singletonList(new Object[] {1L}));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Objects;
 import org.apache.spark.SparkThrowable;
 import org.apache.spark.memory.SparkOutOfMemoryError;
+import turntable.spark.Shortcut;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -25,10 +26,10 @@ final class SparkErrors {
         case SqlException own -> {
           return own;
         }
-        case BoundedBroadcasts.TooLargeException tooLarge -> {
- return tooLarge;
-}
- case SparkOutOfMemoryError _ -> {
+        case Shortcut.UnfitException unfit -> {
+          return unfit;
+        }
+        case SparkOutOfMemoryError _ -> {
           return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory");
         }
         case IOException _ -> {

@@ -1,14 +1,15 @@
 package turntable.spark.engine;
 
-import turntable.sql.SqlState;
-import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.apache.spark.TaskContext;
+import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.analysis.BindParameters;
@@ -25,20 +26,18 @@ import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.catalyst.trees.TreePattern;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
-import org.apache.spark.sql.types.StructField;
-import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
-import scala.Function2;
 import scala.jdk.javaapi.CollectionConverters;
-import scala.reflect.ClassTag$;
 import turntable.engine.run.PlannedQuery;
 import turntable.kernel.DataSource;
 import turntable.kernel.vector.BatchStream;
-import turntable.kernel.vector.Batches;
+import turntable.spark.Shortcut;
 import turntable.spark.SparkValues;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.PutOffError;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Source;
@@ -49,7 +48,7 @@ import turntable.sql.type.SqlType;
  * One query, parsed once. Spark needs the parameters' values to analyse it, so each run plans it
  * anew.
  */
-final class SparkQuery implements PlannedQuery {
+public final class SparkQuery implements PlannedQuery {
   private final Driver driver;
   private final List<Source> sources;
   private final List<SqlType> parameterTypes;
@@ -121,32 +120,54 @@ final class SparkQuery implements PlannedQuery {
   @Override
   public BatchStream open(
       IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
-    try {
-      return open(slots, parameters, environment, false);
-    } catch (BoundedBroadcasts.TooLargeException _) {
-      return open(slots, parameters, environment, true);
+    return open(slots, parameters, environment, new LocalTasks(driver.inline()), Map.of());
+  }
+
+  /** {@code labels} become local properties of the query's stages. */
+  public BatchStream open(
+      IntFunction<DataSource> slots,
+      List<@Nullable Object> parameters,
+      Environment environment,
+      Tasks tasks,
+      Map<String, String> labels) {
+    Set<Shortcut> unfit = EnumSet.noneOf(Shortcut.class);
+    while (true) {
+      SparkRun run = new SparkRun(sources, types, environment, driver.resources(), tasks);
+      try {
+        slotsRead.forEach(slot -> run.fill(slot, slots.apply(slot)));
+        compute(
+            run,
+            parameters,
+            context -> {
+              labels.forEach(context::setLocalProperty);
+              Shortcut.forgo(unfit, context);
+            });
+        return run.answer();
+      } catch (Shortcut.UnfitException e) {
+        run.close();
+        // Only a broadcast can be needed all the same.
+        if (!unfit.add(e.shortcut())) {
+          throw new SqlException(
+              SqlState.BEYOND_ENGINE, "Spark cannot hold one side of this join in memory");
+        }
+      } catch (RuntimeException | Error failure) {
+        run.close();
+        throw failure;
+      }
     }
   }
 
-  private BatchStream open(IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment, boolean fewBroadcasts) {
-    SparkRun run = new SparkRun(sources, types, environment, driver.resources());
-    try {
-      slotsRead.forEach(slot -> run.fill(slot, slots.apply(slot)));
-      compute(run, parameters, environment, fewBroadcasts);
-      return run.answer();
-    } catch (RuntimeException | Error failure) {
-      run.close();
-      throw failure;
-    }
-  }
-
-  private void compute(SparkRun run, List<@Nullable Object> parameters, Environment environment, boolean fewBroadcasts) {
+  private void compute(
+      SparkRun run, List<@Nullable Object> parameters, Consumer<SparkContext> setUp) {
+    Environment environment = run.environment();
     try {
       driver.call(
-          session ->
-              run.asCurrent(() ->
-                  SQLExecution.withSQLConfPropagated(
-                      session, () -> execute(session, run, parameters, fewBroadcasts))),
+          session -> {
+            setUp.accept(session.sparkContext());
+            return run.asCurrent(() ->
+                SQLExecution.withSQLConfPropagated(
+                    session, () -> execute(session, run, parameters)));
+          },
           environment::checkCancelled);
     } catch (RuntimeException | Error failure) {
       RuntimeException own = run.abandon();
@@ -156,34 +177,27 @@ final class SparkQuery implements PlannedQuery {
       if (own != null) {
         throw own;
       }
-      if (fewBroadcasts && failure instanceof BoundedBroadcasts.TooLargeException) {
-        throw new SqlException(SqlState.BEYOND_ENGINE, "Spark cannot hold one side of this join in memory");
-      }
       if (failure instanceof SqlException error
-          && (SparkErrors.isDataError(error.state().code()) || PutOffError.textOf(error) != null)) {
+          && (SparkErrors.isDataError(error.state().code()) || PutOffError.textOf(error) != null)
+          && run.tasks().mayRepeatHere(run.rowsInSlots())) {
         throw errors.verdict(error, run::rowsIn, parameters, environment, run.drawn());
       }
       throw failure;
     }
   }
 
-  private Object execute(SparkSession session, SparkRun run, List<@Nullable Object> parameters, boolean fewBroadcasts) {
+  private SparkRun execute(SparkSession session, SparkRun run, List<@Nullable Object> parameters) {
     run.requireWanted();
     session.sparkContext().setJobGroup(run.id(), "", false);
-BoundedBroadcasts.allow(session.sparkContext(), fewBroadcasts);
+    Function<LogicalPlan, QueryExecution> planner =
+        query -> session.sessionState().executePlan(query, CommandExecutionMode.SKIP());
+    QueryExecution asWritten = planner.apply(bound(parameters));
     SparkPlan plan =
-        session
-            .sessionState()
-            .executePlan(bound(parameters), CommandExecutionMode.SKIP())
-            .executedPlan();
+        run.tasks().rearrange(asWritten.analyzed()).map(planner).orElse(asWritten).executedPlan();
     RDD<InternalRow> rows = plan.execute();
     run.requireWanted();
-    Collector collector = new Collector(run.id(), plan.schema());
-    return InlineTasks.isOneTask(rows)
-        ? driver
-            .inline()
-            .run(rows, collector, task -> run.onAbandon(() -> task.markInterrupted("abandoned")))
-        : session.sparkContext().runJob(rows, collector, ClassTag$.MODULE$.apply(Boolean.class));
+    run.tasks().run(run, rows, plan.schema());
+    return run;
   }
 
   /**
@@ -203,32 +217,5 @@ BoundedBroadcasts.allow(session.sparkContext(), fewBroadcasts);
         ? parsed
         : BindParameters.apply(
             new NameParameterizedQuery(parsed, SparkValues.seq(names), SparkValues.seq(values)));
-  }
-
-  /**
-   * The last step of each task. Rows go straight to the run, where they may spill, and not through
-   * Spark's driver.
-   */
-  private record Collector(String runId, StructType schema)
-      implements Function2<TaskContext, scala.collection.Iterator<InternalRow>, Boolean>,
-          Serializable {
-    @Override
-    public Boolean apply(TaskContext task, scala.collection.Iterator<InternalRow> rows) {
-      SparkRun run = SparkRun.withId(runId);
-      StructField[] fields = schema.fields();
-      while (rows.hasNext()) {
-        List<@Nullable Object[]> batch = new ArrayList<>();
-        while (batch.size() < Batches.ROWS && rows.hasNext()) {
-          InternalRow row = rows.next();
-          @Nullable Object[] values = new Object[fields.length];
-          Arrays.setAll(
-              values,
-              i -> SparkValues.fromSpark(row.get(i, fields[i].dataType()), fields[i].dataType()));
-          batch.add(values);
-        }
-        run.collect(task.partitionId(), batch);
-      }
-      return true;
-    }
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.batch.SpooledAnswer;
 import turntable.kernel.DataSource;
 import turntable.kernel.Resources;
 import turntable.kernel.Restriction;
@@ -37,7 +39,7 @@ import turntable.sql.type.SqlType;
  * One run of a query: what its slots hold, and the rows that it has given. Shared by the caller,
  * the driver's thread and the tasks.
  */
-final class SparkRun {
+public final class SparkRun {
   private static final ScopedValue<SparkRun> CURRENT = ScopedValue.newInstance();
 
   /**
@@ -52,25 +54,33 @@ final class SparkRun {
   private final Environment environment;
   private final Map<Integer, DataSource> slots = new HashMap<>();
   private final Map<SequenceRef, SequenceRef.Drawn> drawn = new ConcurrentHashMap<>();
-  private final List<SlotScan> scans = new CopyOnWriteArrayList<>();
+  private final List<Supplier<BatchStream>> parts = new CopyOnWriteArrayList<>();
+  private final Tasks tasks;
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
   /** Holds the spools' memory and files. */
   private final Run scratch;
 
-  /** By partition. Guarded by this. */
-  private final Map<Integer, Spool> output = new TreeMap<>();
+  /** By partition, or by attempt until the successful ones are known. Guarded by this. */
+  private final Map<Long, Spool> output = new TreeMap<>();
 
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final GatheredRows gathered = new GatheredRows(this::requireWanted);
 
   SparkRun(
-      List<Source> sources, List<SqlType> types, Environment environment, Resources resources) {
+      List<Source> sources,
+      List<SqlType> types,
+      Environment environment,
+      Resources resources,
+      Tasks tasks) {
+    this.tasks = tasks;
     this.sources = sources;
     this.types = types;
     this.environment = environment;
     scratch = new Run(new Run.Inputs(this::rowsIn, List.of(), environment, resources), 0);
     UNDER_WAY.put(id, this);
+    onEnd(() -> UNDER_WAY.remove(id));
   }
 
   /** The run that this thread is planning. */
@@ -78,7 +88,7 @@ final class SparkRun {
     return CURRENT.get();
   }
 
-  static SparkRun withId(String id) {
+  public static SparkRun withId(String id) {
     SparkRun run = UNDER_WAY.get(id);
     if (run == null) {
       throw new CancellationException();
@@ -90,8 +100,25 @@ final class SparkRun {
     return ScopedValue.where(CURRENT, this).call(work::get);
   }
 
-  String id() {
+  public String id() {
     return id;
+  }
+
+  public Environment environment() {
+    return environment;
+  }
+
+  Tasks tasks() {
+    return tasks;
+  }
+
+  long rowsInSlots() {
+    return slots.values().stream().mapToLong(DataSource::estimatedRows).sum();
+  }
+
+  /** Runs the action once no task is wanted any more. */
+  public void onEnd(Runnable action) {
+    var _ = ended.thenRun(action);
   }
 
   /**
@@ -136,14 +163,14 @@ final class SparkRun {
     return requireNonNull(slots.get(slot));
   }
 
-  /** Returns the number by which tasks find the scan. */
-  int add(SlotScan scan) {
-    scans.add(scan);
-    return scans.indexOf(scan);
+  /** Returns the number by which a task of this process finds the part. */
+  synchronized int addPart(Supplier<BatchStream> opener) {
+    parts.add(opener);
+    return parts.size() - 1;
   }
 
-  SlotScan scan(int number) {
-    return scans.get(number);
+  Supplier<BatchStream> part(int number) {
+    return parts.get(number);
   }
 
   void onAbandon(Runnable stop) {
@@ -160,7 +187,7 @@ final class SparkRun {
    * Calls the node's own code. Its failure, such as that of a blob node, is kept as it is, and not
    * as Spark would report it.
    */
-  <T extends @Nullable Object> T outsideSpark(Supplier<T> work) {
+  public <T extends @Nullable Object> T outsideSpark(Supplier<T> work) {
     requireWanted();
     try {
       return work.get();
@@ -170,7 +197,7 @@ final class SparkRun {
     }
   }
 
-  synchronized void collect(int partition, List<@Nullable Object[]> rows) {
+  public synchronized void collect(long partition, List<@Nullable Object[]> rows) {
     outsideSpark(() -> {
       Spool spool = output.computeIfAbsent(partition, _ -> new Spool(scratch));
       spool.add(Rows.of(Batches.of(types, rows)));
@@ -178,24 +205,20 @@ final class SparkRun {
     });
   }
 
+  /** Makes the rows of these attempts the partitions, in this order, and drops all others. */
+  public synchronized void keepOnly(List<Long> attempts) {
+    List<Spool> kept = attempts.stream().map(output::get).filter(Objects::nonNull).toList();
+    // An attempt that Spark has given up on may still be sending rows.
+    abandoned.complete(null);
+    output.clear();
+    kept.forEach(spool -> output.put((long) output.size(), spool));
+  }
+
   /** Ends Spark's part, and gives the partitions' rows in their order. */
   synchronized BatchStream answer() {
-    UNDER_WAY.remove(id);
+    ended.complete(null);
     gathered.close();
-    RowStream stream =
-        RowStream.concat(output.values().stream().map(Spool::read).toList()).then(scratch::close);
-    return new BatchStream() {
-      @Override
-      public @Nullable Batch next() {
-        Rows rows = stream.next();
-        return rows == null ? null : rows.toBatch();
-      }
-
-      @Override
-      public void close() {
-        scratch.close();
-      }
-    };
+    return new SpooledAnswer(List.copyOf(output.values()), scratch);
   }
 
   /**
@@ -205,13 +228,13 @@ final class SparkRun {
   synchronized @Nullable RuntimeException abandon() {
     RuntimeException first = failure.get();
     abandoned.complete(null);
-    UNDER_WAY.remove(id);
+    ended.complete(null);
     return first;
   }
 
   /** Frees what a run that gave no answer holds. */
   synchronized void close() {
-    UNDER_WAY.remove(id);
+    ended.complete(null);
     gathered.close();
     scratch.close();
   }
@@ -221,7 +244,7 @@ final class SparkRun {
     return drawn;
   }
 
-  SparkPack.Surroundings forTasks() {
+  SparkPack.Surroundings forLocalTasks() {
     return new InTask(
         id, environment.transactionTime(), environment.statementTime(), environment.fixedDraw());
   }

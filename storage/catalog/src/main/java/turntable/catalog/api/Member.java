@@ -11,6 +11,8 @@ public record Member(String name, Role role, Address address, String zone, long 
     ENGINE_A,
     ENGINE_B,
     BLOB,
-    CONTROLLER
+    CONTROLLER,
+    BATCH,
+    SPARK_WORKER
   }
 }

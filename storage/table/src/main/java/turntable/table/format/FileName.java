@@ -41,15 +41,20 @@ public record FileName(long tableId, long position, long unique, Kind kind) {
         : null;
   }
 
+  /** How the names of a table's files start. */
+  public static String folderOf(long tableId) {
+    return PREFIX + HexFormat.of().toHexDigits(tableId) + "/";
+  }
+
+  /** Likewise, for those named by one position. */
+  public static String startOf(long tableId, long position) {
+    return folderOf(tableId) + HexFormat.of().toHexDigits(position) + "-";
+  }
+
   @Override
   public String toString() {
-    HexFormat hex = HexFormat.of();
-    return PREFIX
-        + hex.toHexDigits(tableId)
-        + "/"
-        + hex.toHexDigits(position)
-        + "-"
-        + hex.toHexDigits(unique)
+    return startOf(tableId, position)
+        + HexFormat.of().toHexDigits(unique)
         + "."
         + kind.name().toLowerCase(Locale.ROOT);
   }

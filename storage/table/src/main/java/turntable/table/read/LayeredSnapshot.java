@@ -270,6 +270,16 @@ public final class LayeredSnapshot implements Snapshot {
   }
 
   @Override
+  public long rowsToScan(List<Restriction> restrictions, long enough) {
+    AccessPaths.Found found =
+        byIndex(new int[0], restrictions, KeyRanges.of(KeyRange.covering(schema, restrictions)));
+    return found != null
+        ? found.keys().size()
+        : base.read(contents ->
+            new ScanSize(store, schema, restrictions).upTo(staged.over(contents), enough));
+  }
+
+  @Override
   public SplitReader splitReader() {
     return new SplitReader(store, split -> split.in(base.reloaded()));
   }

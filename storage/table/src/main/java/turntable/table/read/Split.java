@@ -42,14 +42,16 @@ public record Split(
    * @param filters they let a reader skip files and pages
    */
   public record Wanted(byte[] table, int[] fields, List<Filter> filters) {
-    static Wanted of(Definition.Table whole, int[] fields, Pruner pruner) {
-      Definition.Table table =
+    /** A definition with only what reading or writing its rows needs. */
+    public static byte[] tableOf(Definition.Table whole) {
+      return StoredObject.tableBytes(
           new Definition.Table(
-              whole.columns(), whole.primaryKey(), List.of(), List.of(), whole.nextColumnId());
+              whole.columns(), whole.primaryKey(), List.of(), List.of(), whole.nextColumnId()));
+    }
+
+    static Wanted of(Definition.Table whole, int[] fields, Pruner pruner) {
       return new Wanted(
-          StoredObject.tableBytes(table),
-          fields,
-          pruner.restrictions().stream().map(Filter::of).toList());
+          tableOf(whole), fields, pruner.restrictions().stream().map(Filter::of).toList());
     }
   }
 

@@ -27,7 +27,7 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
   private static final int SIZE_RATIO = 4;
 
   /** A run or file this small is cheaper to rewrite than to keep apart. */
-  private static final int TINY_ROWS = 8192;
+  static final int TINY_ROWS = 8192;
 
   private static final long GUESSED_ROW_BYTES = 200;
   private static final int COPIES_OF_A_FILE = 4;

@@ -17,6 +17,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.Node;
 import turntable.engineapi.witness.Trial;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -25,16 +27,19 @@ import turntable.net.Transport;
 import turntable.sql.plan.Rewritten;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
+import turntable.system.ProcessCluster;
 import turntable.system.Server;
 
 /**
  * The generated statements, with real Spark as engine B. It runs with -Pspark and {@code
- * -Dturntable.spark.statements}; {@code .seed} and {@code .threads} are optional.
+ * -Dturntable.spark.statements}; {@code .seed} and {@code .threads} are optional. With {@code
+ * .workers}, the queries run on a Spark cluster.
  */
 @EnabledIfSystemProperty(named = "turntable.spark.statements", matches = "[0-9]+")
 class GeneratedOnSparkTest {
   private static final int STATEMENTS = Integer.getInteger("turntable.spark.statements", 0);
   private static final int THREADS = Integer.getInteger("turntable.spark.threads", 2);
+  private static final int WORKERS = Integer.getInteger("turntable.spark.workers", 0);
   private static final long SEED = Long.getLong("turntable.spark.seed", 1);
   private static final Set<String> NO_ANSWER = Set.of("57014", "40001");
 
@@ -63,8 +68,18 @@ class GeneratedOnSparkTest {
   void sparkGivesNoWrongAnswer(@TempDir Path root) throws Exception {
     Grammar grammar = new Grammar();
     try (Postgres postgres = new Postgres();
-        EmbeddedCluster cluster =
-            new EmbeddedCluster(root, (_, network) -> new WithoutWitnesses(network), "spark")) {
+        Server cluster =
+            WORKERS == 0
+                ? new EmbeddedCluster(root, (_, network) -> new WithoutWitnesses(network), "spark")
+                : new ProcessCluster(
+                    root,
+                    "--proxies=1",
+                    "--engines-a=1",
+                    "--engines-b=1",
+                    "--catalogs=1",
+                    "--blobs=1",
+                    "--spark-workers=" + WORKERS);
+        Node _ = cluster instanceof ProcessCluster processes ? proxyHere(processes, root) : null) {
       sideBySide(
           postgres,
           cluster,
@@ -100,6 +115,17 @@ class GeneratedOnSparkTest {
           });
     }
     assertThat(counts).doesNotContainKeys(Outcome.WRONG, Outcome.UNANSWERED);
+  }
+
+  /** Moves the proxy into this process, and sends every query to the Spark cluster. */
+  private Node proxyHere(ProcessCluster cluster, Path root) throws Exception {
+    try (var connection = cluster.connect()) {
+      ThreeWays.require(connection, "ALTER ROLE admin SET turntable.batch = on");
+    }
+    cluster.turntable("node", "stop", "proxy-1").checked();
+    Node proxy = new Node(new ClusterDirectory(root), "proxy-1", WithoutWitnesses::new);
+    proxy.start();
+    return proxy;
   }
 
   private static Outcome judge(ThreeWays ways, Grammar.Node statement) {

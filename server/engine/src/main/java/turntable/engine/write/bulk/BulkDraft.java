@@ -117,18 +117,15 @@ public final class BulkDraft implements AutoCloseable {
     if (batch.size() == 0) {
       return;
     }
-    int start = Proposal.firstColumn(layout);
-    Vector[] columns = Arrays.copyOfRange(batch.columns(), start, start + layout.columns() + 2);
-    columns[layout.columns()] = inserts() ? newIds(batch.size()) : batch.columns()[Proposal.ID];
-    columns[layout.columns() + 1] = Vectors.constant(SqlType.INT8, run.stamp(), batch.size());
-    Batch fields = new Batch(columns, batch.size());
+    Batch fields =
+        fieldsOf(
+            batch,
+            layout,
+            inserts() ? newIds(batch.size()) : batch.columns()[Proposal.ID],
+            run.stamp());
     boolean deletes = run.program().command() == Program.Command.DELETE;
     if (!deletes) {
-      Constraints.check(
-          run,
-          new Batch(
-              Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()),
-          rows);
+      Constraints.check(run, changedOf(batch, layout), rows);
       if (inserts()) {
         sortsStoredValues |= rows > MAX_ROWS_LOOKED_UP && outgrowsCache() && !isBehind();
         requireVacant(fields);
@@ -142,6 +139,35 @@ public final class BulkDraft implements AutoCloseable {
       throw blameDuplicate(error, writer);
     }
     rows += batch.size();
+  }
+
+  /** The new rows, laid out as a snapshot's fields. */
+  static Batch fieldsOf(Batch proposals, Layout layout, Vector ids, long stamp) {
+    Vector[] columns = Arrays.copyOf(changedOf(proposals, layout).columns(), layout.columns() + 2);
+    columns[layout.columns()] = ids;
+    columns[layout.columns() + 1] = Vectors.constant(SqlType.INT8, stamp, proposals.size());
+    return new Batch(columns, proposals.size());
+  }
+
+  /** The new rows, laid out as the CHANGED slot. */
+  static Batch changedOf(Batch proposals, Layout layout) {
+    Vector[] all = proposals.columns();
+    return new Batch(
+        Arrays.copyOfRange(all, Proposal.firstColumn(layout), all.length), proposals.size());
+  }
+
+  static boolean keepPrimaryKeys(Batch proposals, Layout layout) {
+    int[] key = layout.keyColumns(RowKey.PRIMARY);
+    for (int i = 0; i < key.length; i++) {
+      Vector before = proposals.columns()[Proposal.OLD_KEY + i];
+      Vector after = proposals.columns()[Proposal.firstColumn(layout) + key[i]];
+      for (int row = 0; row < proposals.size(); row++) {
+        if (!Objects.deepEquals(before.get(row), after.get(row))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private static Batch firstMeetings(Batch batch, MetRows met) {
@@ -206,23 +232,16 @@ public final class BulkDraft implements AutoCloseable {
   }
 
   private void requireSameKeys(Batch proposals, Batch fields) {
-    int[] key = layout.keyColumns(RowKey.PRIMARY);
-    for (int row = 0; row < fields.size(); row++) {
-      for (int i = 0; i < key.length; i++) {
-        if (!Objects.deepEquals(
-            proposals.columns()[Proposal.OLD_KEY + i].get(row),
-            fields.columns()[key[i]].get(row))) {
-          throw new KeysChange();
-        }
-      }
-      if (layout.constraints() > 1) {
-        Row updated = layout.row(fields, row, false);
-        if (!layout
-            .keys(updated)
-            .equals(
-                layout.keys(requireNonNull(layout.primaryKey(updated).findIn(run.view().own()))))) {
-          throw new KeysChange();
-        }
+    if (!keepPrimaryKeys(proposals, layout)) {
+      throw new KeysChange();
+    }
+    for (int row = 0; layout.constraints() > 1 && row < fields.size(); row++) {
+      Row updated = layout.row(fields, row, false);
+      if (!layout
+          .keys(updated)
+          .equals(
+              layout.keys(requireNonNull(layout.primaryKey(updated).findIn(run.view().own()))))) {
+        throw new KeysChange();
       }
     }
   }

@@ -56,6 +56,11 @@ public final class Changes {
     return tables.decode(change, layout.definition());
   }
 
+  /** One change of the runs that executors wrote. Null if the ranges of two overlap. */
+  public Change.@Nullable Files join(List<byte[]> runs, long position) {
+    return tables.join(tableId, position, runs, layout.definition());
+  }
+
   public Snapshot at(Version version) {
     return tables.at(tableId, version.number(), version.position(), layout.definition());
   }

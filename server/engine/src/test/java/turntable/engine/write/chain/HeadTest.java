@@ -80,7 +80,8 @@ class HeadTest {
           tables,
           new IdSource(catalog),
           new PlanCache(new StandInA(Resources.serial()), 1),
-          new StagedViews(tables, 1));
+          new StagedViews(tables, 1),
+          null);
   private final Layout layout = new Layout(DEFINITION);
   private final Changes changes = new Changes(tables, TABLE, layout);
   private final long definedAt = createTable();

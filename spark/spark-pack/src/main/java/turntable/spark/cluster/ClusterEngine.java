@@ -1,0 +1,220 @@
+package turntable.spark.cluster;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.apache.spark.SparkContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.dialectb.DialectB;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.Compiled;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.QueryEngine;
+import turntable.engine.standin.StandInB;
+import turntable.engineapi.PlanHash;
+import turntable.engineapi.StatementText;
+import turntable.kernel.DataSource;
+import turntable.kernel.eval.Compiler;
+import turntable.kernel.vector.BatchStream;
+import turntable.net.Deadline;
+import turntable.spark.engine.Driver;
+import turntable.spark.engine.SparkEngine;
+import turntable.spark.engine.SparkQuery;
+import turntable.spark.engine.Tasks;
+import turntable.sql.SqlException;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Rewritten;
+import turntable.sql.plan.Ties;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/**
+ * The Spark cluster behind the engine interface. It keeps the driver going, and repeats lost work.
+ */
+final class ClusterEngine implements QueryEngine {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterEngine.class);
+
+  /** With no executor for this long, a job gives up and the driver registers anew. */
+  private static final Duration WAIT_FOR_EXECUTORS = Duration.ofSeconds(60);
+
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final int MAX_ATTEMPTS = 4;
+
+  /** The cluster cannot run anything just now. */
+  static final class UnavailableException extends RuntimeException {
+    UnavailableException(String why) {
+      super(why, null, false, false);
+    }
+  }
+
+  private final Events events = new Events();
+  private final Door door;
+  private final Driver driver;
+  private final SparkEngine spark;
+  private volatile int executors;
+  private volatile boolean closed;
+
+  ClusterEngine(Path scratch, Map<String, String> settings, Door door) {
+    this.door = door;
+    driver =
+        Driver.ofCluster(
+            scratch, settings, context -> context.listenerBus().addToQueue(events, "turntable"));
+    spark = new SparkEngine(driver);
+    Thread.ofPlatform().daemon().name("spark-watch").start(this::watch);
+  }
+
+  /** A master that has lost its memory of the driver never gives it another executor. */
+  private void watch() {
+    for (Deadline patience = Deadline.after(WAIT_FOR_EXECUTORS); !closed; ) {
+      try {
+        SparkContext context = driver.context();
+        executors = context.isStopped() ? 0 : context.getExecutorIds().size();
+        if (context.isStopped() || patience.passed()) {
+          LOG.warn("the Spark cluster has no executor for this node, which registers again");
+          driver.restart();
+        }
+        if (executors > 0 || context.isStopped()) {
+          patience = Deadline.after(WAIT_FOR_EXECUTORS);
+        }
+      } catch (RuntimeException e) {
+        LOG.warn("could not start Spark's driver: {}", e.toString());
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  Events events() {
+    return events;
+  }
+
+  Door door() {
+    return door;
+  }
+
+  int executors() {
+    return executors;
+  }
+
+  int cores() {
+    return driver.context().taskScheduler().defaultParallelism();
+  }
+
+  void awaitExecutors(Runnable checkCancelled) {
+    Deadline patience = Deadline.after(WAIT_FOR_EXECUTORS);
+    while (executors == 0 || driver.context().isStopped()) {
+      checkCancelled.run();
+      if (patience.passed()) {
+        throw new UnavailableException("it has no executor");
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  /** The cluster runs only a statement's first query: a read's only one, or a write's changes. */
+  @Override
+  public Compiled compile(PlanHash hash, StatementText text) {
+    Rewritten statement = ((StatementText.Spark) text).rewritten();
+    Plan plan = DialectB.compile(statement).queries().getFirst();
+    Query first =
+        new Query(
+            (SparkQuery) spark.compile(hash, text).program().queries().getFirst(),
+            new Ties(statement.sources()).mayVaryAnywhere(plan)
+                || Plans.anyExpression(plan, Compiler::isVolatile));
+    Compiled others = new StandInB(driver.resources()).compile(hash, text);
+    AtomicInteger place = new AtomicInteger();
+    return new Compiled(
+        others.program().map(query -> place.getAndIncrement() == 0 ? first : query),
+        others.sources());
+  }
+
+  final class Query implements PlannedQuery {
+    private final SparkQuery query;
+    private final boolean varies;
+
+    /** It {@code varies} if a task may give other rows when it runs again. */
+    private Query(SparkQuery query, boolean varies) {
+      this.query = query;
+      this.varies = varies;
+    }
+
+    @Override
+    public List<SqlType> types() {
+      return query.types();
+    }
+
+    @Override
+    public boolean joins() {
+      return query.joins();
+    }
+
+    @Override
+    public BatchStream open(
+        IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
+      return open(
+          slots, parameters, environment, () -> new ClusterTasks(door, cores(), List.of()), "");
+    }
+
+    /**
+     * Spark computes a lost executor's rows again. If they vary, some tasks would have read the old
+     * ones and some the new, so then the whole query starts over.
+     */
+    BatchStream open(
+        IntFunction<DataSource> slots,
+        List<@Nullable Object> parameters,
+        Environment environment,
+        Supplier<Tasks> tasks,
+        String job) {
+      for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+        awaitExecutors(environment::checkCancelled);
+        long before = events.losses();
+        try {
+          BatchStream rows =
+              query.open(slots, parameters, environment, tasks.get(), Map.of(Events.JOB, job));
+          if (!varies || !lostSince(before)) {
+            return rows;
+          }
+          rows.close();
+        } catch (AgainException _) {
+          environment.checkCancelled();
+        } catch (SqlException error) {
+          environment.checkCancelled();
+          if (!lostSince(before)) {
+            throw error;
+          }
+        }
+        LOG.info("a job starts over, as Spark lost some of its work");
+      }
+      throw new UnavailableException(
+          "executors were lost in each of " + MAX_ATTEMPTS + " attempts");
+    }
+  }
+
+  private boolean lostSince(long before) {
+    try {
+      driver.context().listenerBus().waitUntilEmpty();
+      return events.losses() != before;
+    } catch (TimeoutException _) {
+      return true;
+    }
+  }
+
+  @Override
+  public long version() {
+    return spark.version();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    spark.close();
+  }
+}

@@ -1,0 +1,131 @@
+package turntable.spark.cluster;
+
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.SparkConf;
+import turntable.catalog.api.Member;
+import turntable.engine.batch.SparkRoles;
+import turntable.net.Secrets;
+
+/**
+ * Where the cluster's processes listen, and whom they trust. By default Spark opens its pages and a
+ * port for submitting programs to the whole network, with no secret.
+ */
+record SparkSettings(SparkRoles.Host host) {
+  // After the batch node's own port and its door.
+  static final int DRIVER_PORT = 2;
+  static final int DRIVER_BLOCKS_PORT = 3;
+  static final int MASTER_PORT = 4;
+  static final int MASTER_PAGES_PORT = 5;
+
+  // After a worker node's own port.
+  static final int WORKER_PORT = 1;
+  static final int WORKER_PAGES_PORT = 2;
+  static final int EXECUTOR_BLOCKS_PORT = 3;
+
+  private static final String MASTER = "spark.master";
+  private static final String EXECUTOR_OPTIONS = "spark.executor.extraJavaOptions";
+
+  /** The pack and the table format need these, and tasks recurse over deep plans. */
+  private static final String OWN_EXECUTOR_OPTIONS =
+      "-Xss16m -XX:-UsePerfData --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow"
+          + " --add-opens=java.base/java.time.zone=ALL-UNNAMED ";
+
+  int port(int offset) {
+    return host.self().address().port() + offset;
+  }
+
+  boolean hasOutsideMaster() {
+    return host.settings().containsKey(MASTER);
+  }
+
+  static String masterOf(Member batchNode) {
+    return "spark://"
+        + batchNode.address().host()
+        + ":"
+        + (batchNode.address().port() + MASTER_PORT);
+  }
+
+  private String secret(String purpose) {
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(Secrets.derive(host.secret(), purpose));
+  }
+
+  private Map<String, String> shared() {
+    Map<String, String> settings = new HashMap<>();
+    settings.put("spark.authenticate", "true");
+    settings.put("spark.network.crypto.enabled", Boolean.toString(host.encrypted()));
+    // A frozen executor holds up its tasks for this long.
+    settings.put("spark.network.timeout", "30s");
+    settings.put("spark.network.timeoutInterval", "5s");
+    settings.put("spark.executor.heartbeatInterval", "5s");
+    if (!hasOutsideMaster()) {
+      settings.put("spark.authenticate.secret", secret("spark"));
+      settings.put("spark.network.crypto.cipher", "AES/GCM/NoPadding");
+      settings.put("spark.network.crypto.authEngineVersion", "2");
+      settings.put("spark.network.crypto.saslFallback", Boolean.toString(!host.encrypted()));
+      // A taken port is an error, where Spark would try the next ones.
+      settings.put("spark.port.maxRetries", "0");
+    }
+    return settings;
+  }
+
+  /** For the master and the workers. Their pages cannot be turned off, so they are locked. */
+  SparkConf ofDaemon() {
+    SparkConf conf = new SparkConf(false);
+    shared().forEach(conf::set);
+    return conf.set("spark.master.rest.enabled", "false")
+        .set("spark.ui.killEnabled", "false")
+        .set("spark.ui.filters", "org.apache.spark.ui.JWSFilter")
+        .set("spark.org.apache.spark.ui.JWSFilter.param.secretKey", secret("spark pages"))
+        .set("spark.deploy.maxExecutorRetries", "-1")
+        .set("spark.local.dir", host.scratch().resolve("work/local").toString());
+  }
+
+  Map<String, String> ofDriver(int executorMb) {
+    Map<String, String> settings = shared();
+    if (!hasOutsideMaster()) {
+      settings.put(MASTER, masterOf(host.self()));
+      settings.put("spark.executor.memory", executorMb + "m");
+      settings.put("spark.executor.logs.rolling.strategy", "size");
+      settings.put("spark.executor.logs.rolling.maxRetainedFiles", "4");
+    }
+    // A cancelled task that is deep in a join notices nothing, so its executor is replaced.
+    settings.put("spark.task.reaper.enabled", "true");
+    settings.put("spark.task.reaper.threadDump", "false");
+    settings.put("spark.task.reaper.pollingInterval", "5s");
+    settings.put("spark.task.reaper.killTimeout", "15s");
+    settings.put("spark.shuffle.io.retryWait", "1s");
+    settings.put("spark.locality.wait", "0");
+    settings.putAll(host.settings());
+    settings.put(
+        EXECUTOR_OPTIONS, OWN_EXECUTOR_OPTIONS + settings.getOrDefault(EXECUTOR_OPTIONS, ""));
+    settings.put("spark.driver.bindAddress", host.host());
+    settings.put("spark.driver.host", host.self().address().host());
+    settings.put("spark.driver.port", Integer.toString(port(DRIVER_PORT)));
+    settings.put("spark.driver.blockManager.port", Integer.toString(port(DRIVER_BLOCKS_PORT)));
+    // Executors get the driver's own build, whatever is installed where they run.
+    settings.put(
+        "spark.jars",
+        Stream.concat(Stream.of(packJar()), host.jars().stream())
+            .map(jar -> jar.toUri().toString())
+            .collect(Collectors.joining(",")));
+    return settings;
+  }
+
+  /** It lies among Spark's own jars. */
+  static Path packJar() {
+    try {
+      return Path.of(
+          SparkSettings.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,282 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.system.Postgres;
+import turntable.system.ProcessCluster;
+
+/** A cluster of processes with two Spark workers, beside PostgreSQL. It runs with -Pspark. */
+@EnabledIfSystemProperty(named = "turntable.engines", matches = ".+")
+class SparkClusterTest {
+  private static final int ROWS = 800_000;
+
+  /** True of every row, at a cost. With {@code -Dspark.slowness} a job can last 40 minutes. */
+  private static final String SLOWLY =
+      "length(md5(repeat(s, " + 500 * Integer.getInteger("spark.slowness", 1) + "))) = 32";
+
+  private static ProcessCluster cluster;
+  private static Postgres postgres;
+
+  private final String schema = "batch_" + UUID.randomUUID().toString().substring(0, 8);
+  private Connection connection;
+  private Client batch;
+  private Client other;
+  private Client oracle;
+
+  @BeforeAll
+  static void start(@TempDir Path root) {
+    postgres = new Postgres();
+    cluster =
+        new ProcessCluster(
+            root,
+            "--proxies=1",
+            "--engines-a=1",
+            "--engines-b=1",
+            "--catalogs=1",
+            "--blobs=1",
+            "--spark-workers=2");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+    postgres.close();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    connection = cluster.connect();
+    batch = new Client(connection, schema);
+    other = new Client(cluster.connect(), schema);
+    oracle = new Client(postgres.connect(), schema);
+    both(
+        "CREATE TABLE t (id int PRIMARY KEY, v numeric(12,2) NOT NULL CHECK (v >= 0), s text)",
+        "INSERT INTO t SELECT i, i % 1000, i::text FROM generate_series(1, " + ROWS + ") i");
+    batch.must("ALTER TABLE t SET ENGINE b", "SET turntable.batch = on");
+    other.must("SET turntable.engine = a");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    batch.close();
+    other.close();
+    oracle.close();
+  }
+
+  private void both(String... statements) {
+    for (String sql : statements) {
+      CompletableFuture<String> expected = oracle.start(sql);
+      assertThat(batch.run(sql)).as(sql).isEqualTo(expected.join());
+    }
+  }
+
+  /** Engine A reads it, so that the cluster does not vouch for itself. */
+  private void requireSameRows(String table) {
+    String sql =
+        "SELECT count(*), count(DISTINCT id), sum(v * id), sum(length(s)::bigint * id) FROM "
+            + table;
+    assertThat(other.must(sql)).isEqualTo(oracle.must(sql));
+  }
+
+  private CompletableFuture<String> startLong(String sql) {
+    return CompletableFuture.supplyAsync(() -> batch.run(sql), Thread::startVirtualThread);
+  }
+
+  private void awaitJob(String condition) {
+    await("SELECT EXISTS (SELECT FROM turntable.batch_jobs WHERE " + condition + ")");
+  }
+
+  private void await(String question) {
+    Deadline deadline = Deadline.after(Duration.ofMinutes(3));
+    while (!other.must(question).equals("t")) {
+      assertThat(deadline.passed()).as(question).isFalse();
+      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+    }
+  }
+
+  private static int portOf(String node) {
+    return Address.parse(cluster.node(node).get("address").asText()).port();
+  }
+
+  private static void killExecutor() {
+    List<ProcessHandle> executors =
+        ProcessHandle.of(cluster.node("spark-worker-1").get("pid").asLong())
+            .orElseThrow()
+            .children()
+            .toList();
+    assertThat(executors).isNotEmpty();
+    executors.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  @Test
+  void readsSeeTheTailAndTheSessionsOwnChanges() {
+    both(
+        "UPDATE t SET v = 5000 WHERE id = 700000",
+        "BEGIN",
+        "DELETE FROM t WHERE id IN (1, 400001)",
+        "INSERT INTO t VALUES (-1, 7, 'new')",
+        "UPDATE t SET s = NULL WHERE id = 3",
+        "SELECT id % 3, count(s), avg(v), max(v), min(s COLLATE \"C\") FROM t GROUP BY 1 ORDER BY 1",
+        "SELECT string_agg(s, ',') FROM (SELECT s FROM t ORDER BY v, id DESC OFFSET 799990) o",
+        "DECLARE c CURSOR FOR SELECT a.id, b.s FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.v = 7 ORDER BY 1 DESC",
+        "FETCH 3 FROM c",
+        "FETCH ALL FROM c",
+        "ROLLBACK",
+        "SELECT sum(1 / (id - 654321)) FROM t");
+  }
+
+  @Test
+  void executorsWriteFilesAndKeepTheConstraints() {
+    both(
+        "CREATE INDEX ON t (s)",
+        "INSERT INTO t SELECT -id, v, 'n' || s FROM t WHERE id % 2 = 0",
+        "UPDATE t SET v = t.v + 1 FROM t o WHERE t.id = o.id / 4",
+        "DELETE FROM t WHERE id % 7 = 0",
+        "SELECT id FROM t WHERE s = 'n5000'");
+    String insert =
+        "INSERT INTO t SELECT CASE id WHEN 600000 THEN %d ELSE id + 1000000 END, v, s FROM t WHERE id > 0";
+    both(insert.formatted(5), insert.formatted(1_000_001));
+    String update = "UPDATE t SET v = CASE id WHEN %d THEN NULL WHEN %d THEN -1 ELSE v END";
+    both(update.formatted(600_000, 0), update.formatted(0, 600_000));
+    both("UPDATE t SET id = id + 2000000 WHERE id BETWEEN 1 AND 3000");
+    requireSameRows("t");
+  }
+
+  @Test
+  void aTableWithNoKeyIsWrittenToo() {
+    both("CREATE TABLE heap (id int, v numeric(12,2), s text)");
+    batch.must("ALTER TABLE heap SET ENGINE b");
+    both(
+        "BEGIN",
+        "INSERT INTO heap SELECT * FROM t",
+        "UPDATE heap SET v = v + 1 WHERE id IN (SELECT id * 2 FROM t)",
+        "DELETE FROM heap WHERE v > 900",
+        "COMMIT");
+    requireSameRows("heap");
+  }
+
+  @Test
+  void statementsGoByWhatTheyScan() {
+    batch.must("SET turntable.batch = auto", "SET turntable.batch_rows = 500000");
+    for (String large :
+        List.of(
+            "SELECT sum(v) FROM t WHERE id > 100000",
+            "DELETE FROM t",
+            "UPDATE t SET v = 0 WHERE length(s) = 9")) {
+      assertThat(batch.must("EXPLAIN " + large)).contains("Spark cluster: yes");
+    }
+    for (String small :
+        List.of(
+            "SELECT sum(v) FROM t WHERE id < 100000",
+            "SELECT * FROM t LIMIT 9",
+            "DELETE FROM t WHERE id = 4")) {
+      assertThat(batch.must("EXPLAIN " + small)).contains("Spark cluster: no");
+    }
+    String sql = "SELECT count(*) FROM t WHERE " + SLOWLY;
+    CompletableFuture<String> count = startLong(sql);
+    awaitJob("tasks > 0");
+    assertThat(count.join()).isEqualTo(String.valueOf(ROWS));
+
+    both("CREATE SEQUENCE q", "SELECT nextval('q'), count(*) FROM t");
+    batch.must("SET turntable.batch = on");
+    assertThat(batch.run("SELECT nextval('q'), count(*) FROM t")).contains("0A000");
+  }
+
+  @Test
+  void cancellingStopsTheJob() throws SQLException {
+    CompletableFuture<String> endless =
+        startLong("SELECT count(*) FROM t WHERE length(md5(repeat(s, id % 2 * 50000))) = 0");
+    awaitJob("tasks > 0");
+    connection.unwrap(PGConnection.class).cancelQuery();
+    assertThat(endless.join()).contains("57014");
+    await("SELECT count(*) = 0 FROM turntable.batch_jobs");
+    both("SELECT count(*) FROM t");
+  }
+
+  @Test
+  void aLostDriverCostsOnlyTime() {
+    CompletableFuture<String> write = startLong("UPDATE t SET v = v + 1 WHERE " + SLOWLY);
+    awaitJob("tasks > 0");
+    cluster.signal("KILL", "batch-1");
+    cluster.turntable("node", "start", "batch-1").checked();
+    assertThat(write.join()).isEqualTo(oracle.must("UPDATE t SET v = v + 1"));
+    requireSameRows("t");
+  }
+
+  @Test
+  void sparksPagesNeedASecret() throws Exception {
+    both("SELECT count(*) FROM t");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (int port : List.of(portOf("batch-1") + 5, portOf("spark-worker-1") + 2)) {
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/json/")).build();
+        assertThat(http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+            .isEqualTo(403);
+      }
+    }
+  }
+
+  /** Neither starts over: each has lost tasks, and still gives what its first snapshot held. */
+  @Test
+  void longJobsOutlastAFlipACompactionAndAnExecutor() throws Exception {
+    String read = "SELECT count(*), sum(v) FROM t";
+    String before = oracle.must(read);
+    CompletableFuture<String> longRead = startLong(read + " WHERE " + SLOWLY);
+    awaitJob("tasks > 0 AND executors = 2");
+    String rewrite = "UPDATE t SET s = s || '.' WHERE id % 3 = 0";
+    disturb(longRead, () -> assertThat(other.must(rewrite)).isEqualTo(oracle.must(rewrite)));
+    assertThat(longRead.join()).isEqualTo(before);
+
+    other.must("ALTER TABLE t SET ENGINE b");
+    String write = "UPDATE t SET v = v + 1000";
+    CompletableFuture<String> longWrite = startLong(write + " WHERE " + SLOWLY);
+    awaitJob("tasks > 0 AND executors = 2");
+    disturb(longWrite, () -> {});
+    assertThat(longWrite.join()).isEqualTo(oracle.must(write));
+    requireSameRows("t");
+    assertThat(
+            other.must(
+                "SELECT engine FROM turntable.commits WHERE computed_epoch < epoch AND shape NOT IN"
+                    + " (SELECT shape FROM turntable.commits WHERE computed_epoch = epoch AND shape IS NOT NULL)"
+                    + " AND operation = 'update' AND table_schema = '"
+                    + schema
+                    + "'"))
+        .isEqualTo("a");
+  }
+
+  /** Kills an executor and flips the table, then sends short writes until the job ends. */
+  private void disturb(CompletableFuture<String> job, Runnable more) {
+    killExecutor();
+    other.must("ALTER TABLE t SET ENGINE a");
+    awaitJob("tasks_failed > 0");
+    more.run();
+    SplittableRandom random = new SplittableRandom(1);
+    while (!job.isDone()) {
+      String sql = "UPDATE t SET v = v + 1 WHERE id = " + random.nextInt(1, ROWS);
+      assertThat(other.must(sql)).isEqualTo(oracle.must(sql));
+    }
+  }
+}
