@@ -43,6 +43,11 @@ final class Traffic implements AutoCloseable {
 
   private static final double HIGH_RATE = 5_000;
 
+  /**
+   * At high rates one wake-up sends all that fell due in this time, which counts in their waits.
+   */
+  private static final long TICK_NANOS = 400_000;
+
   /** Enough threads sleep to cover this much of the traffic, which is time to start another. */
   private static final double SECONDS_AHEAD = 0.002;
 
@@ -178,7 +183,7 @@ final class Traffic implements AutoCloseable {
         early > 0;
         early = nanoTime - System.nanoTime()) {
       if (early > spin) {
-        LockSupport.parkNanos(early - spin);
+        LockSupport.parkNanos(rate > HIGH_RATE ? Math.max(early, TICK_NANOS) : early - spin);
       }
     }
   }

@@ -45,16 +45,18 @@ enum Grouping {
 
   LongUnaryOperator of(LedgerTable table, LedgerTable joined, ZoneId sessionZone) {
     WallClock clock = new WallClock(this == NEW_YORK_DAY ? NEW_YORK : sessionZone);
-    return switch (this) {
-      case STATUS -> table::status;
-      case QTY_BAND -> id -> divide(table.qty(id), 3);
-      case UNPRICED -> id -> table.fee(id) == NULL ? 1 : 0;
-      case REF_DIGIT -> id -> table.ref(id) % 10;
-      case NEW_YORK_DAY, LOCAL_DAY -> id -> clock.at(table.bookedAt(id)) / DAY;
-      case LOCAL_HOUR -> id -> clock.at(table.bookedAt(id)) % DAY / 3_600;
-      case JOINED_STATUS -> id -> joined.status(table.ref(id));
-      case JOINED_QTY_BAND -> id -> divide(joined.qty(table.ref(id)), 5);
-    };
+    // One lambda for all, so that the compiler inlines it and computes each row's noise once.
+    return id ->
+        switch (this) {
+          case STATUS -> table.status(id);
+          case QTY_BAND -> divide(table.qty(id), 3);
+          case UNPRICED -> table.fee(id) == NULL ? 1 : 0;
+          case REF_DIGIT -> table.ref(id) % 10;
+          case NEW_YORK_DAY, LOCAL_DAY -> clock.at(table.bookedAt(id)) / DAY;
+          case LOCAL_HOUR -> clock.at(table.bookedAt(id)) % DAY / 3_600;
+          case JOINED_STATUS -> joined.status(table.ref(id));
+          case JOINED_QTY_BAND -> divide(joined.qty(table.ref(id)), 5);
+        };
   }
 
   long read(ResultSet row, ZoneId sessionZone) throws SQLException {
