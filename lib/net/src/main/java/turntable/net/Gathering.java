@@ -1,57 +1,66 @@
 package turntable.net;
 
+import java.util.Arrays;
+
 /**
  * Decides on how many of a node's loops its patient clients are gathered. A loop is added at once
- * when the others fill, and given up only after a while.
+ * when the others fill, and given up only after a while. Hurried clients always keep the loops that
+ * they need. If too few are left, no one is gathered: full loops make batches by themselves.
  */
 final class Gathering implements Seating.Policy {
   /** With fewer requests a second, a round would seldom hold two. */
-  static final double LEAST_RATE = 2_000;
+  private static final double LEAST_RATE = 2_000;
 
-  /** What has begun goes on down to this share of that rate. */
-  static final double SLACK = 0.75;
+  /** What has begun goes on down to this rate. */
+  private static final double LEAST_RATE_TO_STAY = 1_500;
 
-  private static final double FULL = 0.75;
-  private static final double ROOMY = 0.5;
+  /** Shares of a loop's time. It is given work up to the first, and keeps it up to the second. */
+  private static final double ROOMY = 0.55;
+
+  private static final double FULL = 0.85;
 
   /** The time over which rates and loads are averaged. */
   private static final double MEMORY_SECONDS = 1;
 
   private final int loops;
   private double rate;
-  private double load;
+  private double patientLoad;
+  private double hurriedLoad;
   private int width;
 
   Gathering(int loops) {
     this.loops = loops;
   }
 
-  static double averaged(double before, double latest, double seconds) {
-    return before + Math.min(1, seconds / MEMORY_SECONDS) * (latest - before);
-  }
-
   @Override
-  public int after(LoopLoads.Window window, long patientRequests) {
-    rate = averaged(rate, patientRequests / window.seconds(), window.seconds());
-    double busy = 0;
-    for (int i = 0; i < (width == 0 ? loops : width); i++) {
-      busy += window.busy()[i];
+  public int after(LoopLoads.Window window, long patient, long hurried) {
+    double all = Arrays.stream(window.busy()).sum();
+    double ofPatient =
+        width > 0
+            ? Arrays.stream(window.busy(), 0, width).sum()
+            : all * patient / Math.max(1, patient + hurried);
+    double weight = Math.min(1, window.seconds() / MEMORY_SECONDS);
+    rate += weight * (patient / window.seconds() - rate);
+    patientLoad += weight * (ofPatient - patientLoad);
+    hurriedLoad += weight * (all - ofPatient - hurriedLoad);
+    int room = loops - loopsFor(hurriedLoad);
+    if (width == 0) {
+      patientLoad = Math.max(patientLoad, ofPatient);
+      width = rate >= LEAST_RATE && loopsFor(patientLoad) <= room ? loopsFor(patientLoad) : 0;
+      return width;
     }
-    load = averaged(load, busy, window.seconds());
-    if (rate < (width == 0 ? 1 : SLACK) * LEAST_RATE) {
-      width = 0;
-    } else if (width == 0 || busy > FULL * width) {
-      load = Math.max(load, busy);
-      width = widthFor(load);
-    } else {
-      width = Math.min(width, widthFor(load));
+    boolean full = ofPatient > FULL * width;
+    if (full) {
+      patientLoad = Math.max(patientLoad, ofPatient);
     }
+    width =
+        rate < LEAST_RATE_TO_STAY || patientLoad > FULL * room
+            ? 0
+            : Math.min(loopsFor(patientLoad), full ? room : Math.min(width, room));
     return width;
   }
 
-  /** Hurried clients get at least half of the loops, or share all. */
-  private int widthFor(double cores) {
-    int needed = Math.max(1, (int) Math.ceil(cores / ROOMY));
-    return 2 * needed > loops ? loops : needed;
+  private static int loopsFor(double cores) {
+    return Math.max(1, (int) Math.ceil(cores / ROOMY));
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the loop of each client of a proxy. Wake-ups and small packets cost more than short
@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  *
  * <p>Only patient clients are gathered: those that rest between transactions for much longer than a
  * round lasts. A hurried one sends its next as soon as it has an answer, so any wait would lower
- * its rate. It gets one of the other loops.
+ * its rate. It gets one of the other loops, as does any client while it holds locks.
  */
 public final class Seating {
   /** With zero, clients are still gathered. See journal/decisions/rounds.md. */
@@ -31,18 +31,12 @@ public final class Seating {
     /**
      * How many loops, from the first on, take patient clients from now on. Zero leaves all alone.
      */
-    int after(LoopLoads.Window window, long patientRequests);
-  }
-
-  /** The requests that began on one loop. */
-  private static final class Arrivals {
-    final LongAdder patient = new LongAdder();
-    final LongAdder hurried = new LongAdder();
-    double surplusRate;
+    int after(LoopLoads.Window window, long patient, long hurried);
   }
 
   private final List<Loop> loops;
-  private final List<Arrivals> arrivals;
+  private final LongAdder patientArrivals = new LongAdder();
+  private final LongAdder hurriedArrivals = new LongAdder();
   private final LoopLoads loads;
   private final Policy policy;
   private final AtomicInteger seats = new AtomicInteger();
@@ -55,7 +49,7 @@ public final class Seating {
   Seating(List<Loop> loops, long windowNanos, Policy policy) {
     this.loops = loops;
     this.policy = policy;
-    this.arrivals = Stream.generate(Arrivals::new).limit(loops.size()).toList();
+
     this.loads = new LoopLoads(loops, windowNanos, this::adjust);
   }
 
@@ -64,64 +58,65 @@ public final class Seating {
   }
 
   private void adjust(LoopLoads.Window window) {
-    long patientInAll = 0;
-    for (Arrivals each : arrivals) {
-      long patient = each.patient.sumThenReset();
-      double surplus = (patient - each.hurried.sumThenReset()) / window.seconds();
-      each.surplusRate = Gathering.averaged(each.surplusRate, surplus, window.seconds());
-      patientInAll += patient;
-    }
-    int gathered = policy.after(window, patientInAll);
+    int gathered =
+        policy.after(window, patientArrivals.sumThenReset(), hurriedArrivals.sumThenReset());
     for (int i = 0; i < loops.size(); i++) {
       loops
           .get(i)
           .setPace(
-              i < gathered && arrivals.get(i).surplusRate > 0
+              i < gathered
                   ? new Loop.Pace(ROUND_NANOS, loops.size() / gathered, Deadline.after(ROUNDS_LAST))
                   : null);
     }
     width = gathered;
   }
 
-  /** One client's place. Only the eager thread that serves the client uses it. */
+  /** One client's place. Its socket and its eager thread move together. */
   public final class Seat {
     private final Channel client;
     private final int number;
     private long usualRestNanos;
+    private volatile @Nullable Thread server;
 
     private Seat(Channel client, int number) {
       this.client = client;
       this.number = number;
     }
 
-    /**
-     * Says that the client begins a transaction, so long after its last answer. Its socket and the
-     * calling thread may move to another loop.
-     */
+    /** Says that the client begins a transaction, so long after its last answer. */
     public void returnAfter(long restNanos) {
-      Loop home = EagerThreads.home();
-      int own = home == null ? -1 : loops.indexOf(home);
-      if (own < 0) {
-        return;
+      if (server == null) {
+        server = Thread.currentThread();
       }
       usualRestNanos += (Math.clamp(restNanos, 0, 8 * PATIENT_NANOS) - usualRestNanos) / 4;
       boolean patient = usualRestNanos >= PATIENT_NANOS;
+      (patient ? patientArrivals : hurriedArrivals).increment();
       loads.measureIfDue();
-      int chosen = choose(patient);
-      (patient ? arrivals.get(chosen).patient : arrivals.get(chosen).hurried).increment();
-      if (chosen != own) {
-        move(loops.get(own), loops.get(chosen));
+      int gathered = width;
+      if (patient && gathered > 0) {
+        moveAmong(0, gathered);
+      } else {
+        moveAmong(gathered, loops.size());
       }
     }
 
-    private int choose(boolean patient) {
-      int gathered = width % loops.size();
-      return patient && gathered > 0
-          ? number % gathered
-          : gathered + number % (loops.size() - gathered);
+    /** Spares the rest of its transaction the rounds. Only its own thread's call has an effect. */
+    public void hurry() {
+      int gathered = width;
+      if (gathered > 0 && Thread.currentThread().equals(server)) {
+        moveAmong(gathered, loops.size());
+      }
     }
 
-    private void move(Loop from, Loop to) {
+    private void moveAmong(int first, int end) {
+      Loop from = EagerThreads.home();
+      if (from == null || first == end) {
+        return;
+      }
+      Loop to = loops.get(first + number % (end - first));
+      if (to.equals(from)) {
+        return;
+      }
       CompletableFuture<Boolean> moved = new CompletableFuture<>();
       // As a task, so that it comes after all that this thread has written.
       from.execute(() -> to.takeOver(client, moved::complete));

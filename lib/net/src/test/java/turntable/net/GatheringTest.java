@@ -21,7 +21,7 @@ class GatheringTest {
       Arrays.fill(busy, 0, used, served * SECONDS_PER_REQUEST / used);
       width =
           gathering.after(
-              new LoopLoads.Window(WINDOW_SECONDS, busy), (long) (served * WINDOW_SECONDS));
+              new LoopLoads.Window(WINDOW_SECONDS, busy), (long) (served * WINDOW_SECONDS), 0);
     }
     return width;
   }
@@ -36,9 +36,16 @@ class GatheringTest {
   @Test
   void loopsAreAddedAtOnceAndGivenUpSlowly() {
     assertThat(offer(8_000, 200)).isEqualTo(1);
-    assertThat(offer(150_000, 3)).isEqualTo(LOOPS);
-    assertThat(offer(8_000, 3)).isEqualTo(LOOPS);
+    assertThat(offer(60_000, 3)).isGreaterThanOrEqualTo(4);
+    assertThat(offer(8_000, 3)).isGreaterThanOrEqualTo(4);
     assertThat(offer(8_000, 200)).isEqualTo(1);
+  }
+
+  @Test
+  void aNodeThatNeedsEveryLoopGathersNoOne() {
+    assertThat(offer(8_000, 200)).isEqualTo(1);
+    assertThat(offer(150_000, 4)).isZero();
+    assertThat(offer(150_000, 200)).isZero();
   }
 
   @Test

@@ -22,6 +22,8 @@ class SeatingTest {
   private static final int LOOPS = 4;
   private static final long LONG_REST = 1_000_000_000;
 
+  private static final long HURRY = -1;
+
   private record Request(int number, long restNanos) {}
 
   @AutoClose
@@ -29,7 +31,7 @@ class SeatingTest {
 
   private final List<Loop> loops = Loop.allOf(network.loops());
   private volatile int width;
-  private final Seating seating = new Seating(loops, 1_000_000, (_, _) -> width);
+  private final Seating seating = new Seating(loops, 1_000_000, (_, _, _) -> width);
 
   private final Channel port =
       new ServerBootstrap()
@@ -59,7 +61,11 @@ class SeatingTest {
                   LockSupport.park();
                   continue;
                 }
-                seat.returnAfter(next.restNanos());
+                if (next.restNanos() == HURRY) {
+                  seat.hurry();
+                } else {
+                  seat.returnAfter(next.restNanos());
+                }
                 var _ =
                     channel.writeAndFlush(
                         Unpooled.copyInt(
@@ -136,8 +142,17 @@ class SeatingTest {
     width = 1;
     assertThat(loopsOfClients(LONG_REST)).containsOnly(0);
     assertThat(loopsOfClients(0)).containsOnly(1, 2, 3);
-    width = LOOPS;
-    assertThat(loopsOfClients(0)).hasSize(LOOPS);
+  }
+
+  @Test
+  void aClientThatHurriesLeavesTheRoundsUntilItsNextTransaction() throws Exception {
+    width = 1;
+    Thread.sleep(2);
+    try (Client client = new Client()) {
+      assertThat(client.ask(2, LONG_REST)).isZero();
+      assertThat(client.ask(1, HURRY)).isPositive();
+      assertThat(client.ask(1, LONG_REST)).isZero();
+    }
   }
 
   @Test

@@ -64,6 +64,9 @@ public final class Executor {
   }
 
   public Outcome run(Execution execution) {
+    if (transaction.mayHoldLocks()) {
+      session.client().hurry();
+    }
     return switch (execution.snapshot()) {
       case OF_TRANSACTION -> runByKind(execution);
       case NEWEST -> transaction.work().pastSnapshot(() -> runByKind(execution));

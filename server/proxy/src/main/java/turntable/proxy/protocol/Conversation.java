@@ -223,6 +223,10 @@ final class Conversation {
       memory.rest();
     }
     boolean inBlock = session.transaction().inBlock();
+    boolean holdsLocks = session.transaction().mayHoldLocks();
+    if (holdsLocks) {
+      connection.seat().hurry();
+    }
     long millis = idle ? session.settings().values().idleMillis(inBlock) : 0;
     if (millis > 0 && !connection.await(Deadline.after(Duration.ofMillis(millis)))) {
       throw new ConnectionEnded(
@@ -235,7 +239,7 @@ final class Conversation {
                   "terminating connection due to idle-session timeout"));
     }
     long arrivedAt = inbox.peek().arrivedAt();
-    if (idle && !inBlock) {
+    if (idle && !inBlock && !holdsLocks) {
       connection.seat().returnAfter(arrivedAt - answeredAt);
     }
     return connection.take();

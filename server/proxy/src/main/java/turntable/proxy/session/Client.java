@@ -13,6 +13,9 @@ public interface Client {
   /** How many of those have been taken up, the present one included. */
   long taken();
 
+  /** Says that others may be waiting for its locks. */
+  void hurry();
+
   void notice(String severity, SqlException notice);
 
   /** Ends the session, from any thread. */

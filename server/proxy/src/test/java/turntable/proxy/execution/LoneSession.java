@@ -182,6 +182,9 @@ final class LoneSession implements AutoCloseable {
 
   private static final class NoClient implements Client {
     @Override
+    public void hurry() {}
+
+    @Override
     public InetSocketAddress address() {
       return new InetSocketAddress(0);
     }
