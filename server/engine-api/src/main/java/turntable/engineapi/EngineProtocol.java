@@ -43,6 +43,10 @@ public final class EngineProtocol {
   public static final Method<Successor, HandOver> HAND_OVER =
       Method.of("engine.handOver", Successor.class, HandOver.class);
 
+  /** Has a table's new writer ask for its locks now, as the last one is about to stop. */
+  public static final Method<Takeover, Nothing> TAKE_OVER =
+      Method.of("engine.takeOver", Takeover.class, Nothing.class);
+
   /** Passes a proxy's word on to the writer that the locks were handed over to. */
   public static final Method<Forwarded, Nothing> FORWARD =
       Method.of("engine.forward", Forwarded.class, Nothing.class);
@@ -87,8 +91,15 @@ public final class EngineProtocol {
 
   public record Id(long request) {}
 
-  /** {@code stalled} are those of the open owners that a fault or a moving queue is holding up. */
-  public record StillOpen(long[] open, long[] stalled) {}
+  /**
+   * A proxy's word on its owners.
+   *
+   * @param stalled those of the open ones that a fault or a moving queue is holding up
+   * @param moved for those whose sessions have gone to another proxy, where to ask from now on
+   */
+  public record StillOpen(long[] open, long[] stalled, Map<Long, Address> moved) {}
+
+  public record Takeover(Request.Target target, Definition.Table definition) {}
 
   public record Renewal(long transaction, List<Tenure> tables) {}
 

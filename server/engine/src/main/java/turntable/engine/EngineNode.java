@@ -81,6 +81,7 @@ public final class EngineNode implements AutoCloseable {
   private final Jobs jobs = new Jobs();
   private final Sweeper sweeper;
   private final Costs costs;
+  private final Departure departure;
 
   /** The node closes {@code queries} when it is closed. */
   public EngineNode(
@@ -100,6 +101,7 @@ public final class EngineNode implements AutoCloseable {
             settings.batchAnswers());
     writer = new Writer(services, settings.self().address());
     sweeper = new Sweeper(transport, catalog, writer.transactions(), jobs);
+    departure = new Departure(services, settings.self(), writer.transactions().writers(), jobs);
     serve(transport, tables);
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);
@@ -138,6 +140,9 @@ public final class EngineNode implements AutoCloseable {
     transport.serveBlocking(EngineProtocol.LOCKED_TABLES, _ -> transactions.lockedTables());
     transport.serveBlocking(EngineProtocol.RENEW, transactions::renew);
     transport.serveBriefly(EngineProtocol.HAND_OVER, transactions::handOver);
+    transport.serveBlocking(
+        EngineProtocol.TAKE_OVER,
+        silently(table -> transactions.writers().of(table.target(), table.definition())));
     transport.serveBlocking(EngineProtocol.FORWARD, silently(transactions::forwarded));
     transport.serveBriefly(EngineProtocol.RELEASE, silently(transactions::release));
     transport.serve(
@@ -305,6 +310,11 @@ public final class EngineNode implements AutoCloseable {
           case Program.Write<PlannedQuery> write -> write.changes();
         };
     return execution.answer(BatchRouting.open(execution, query), query.types());
+  }
+
+  /** Hands its work over, and returns once closing it would fail no statement and lose no lock. */
+  public void leave(Consumer<String> waitingFor) {
+    departure.run(waitingFor);
   }
 
   public Costs costs() {

@@ -166,6 +166,10 @@ final class Jobs {
     running.values().forEach(job -> stop(job, Job::abandon));
   }
 
+  Set<Long> ids() {
+    return Set.copyOf(running.keySet());
+  }
+
   CompletableFuture<Long> countLasting() {
     List<Long> ids = List.copyOf(running.keySet());
     return CompletableFuture.supplyAsync(

@@ -38,6 +38,9 @@ public final class Joining {
   private final long since = System.nanoTime();
   private final CompletableFuture<Long> before;
 
+  /** Guarded by this. */
+  private boolean stopped;
+
   /** Starts to watch the peers. */
   public Joining(Transport transport, Catalog catalog, Member self) {
     this.transport = transport;
@@ -68,7 +71,7 @@ public final class Joining {
 
   private List<Member> peers() {
     return catalog.fleet().withRole(self.role()).stream()
-        .filter(other -> !other.name().equals(self.name()))
+        .filter(other -> !other.address().equals(self.address()))
         .toList();
   }
 
@@ -95,12 +98,27 @@ public final class Joining {
       alone = peers().isEmpty() ? alone : Deadline.after(PEER_AWAITED);
       int had = waves.share();
       waves.note(now - start, now - sent);
-      catalog.askForShare(waves.share());
+      if (!askFor(waves.share())) {
+        return;
+      }
       if (waves.share() < had) {
         LOG.info("This node falls behind, and keeps {} sixteenths of its tables", waves.share());
       }
     }
-    catalog.askForShare(Fleet.SETTLED);
-    LOG.info("This node has taken all its tables");
+    if (askFor(Fleet.SETTLED)) {
+      LOG.info("This node has taken all its tables");
+    }
+  }
+
+  private synchronized boolean askFor(int share) {
+    if (!stopped) {
+      catalog.askForShare(share);
+    }
+    return !stopped;
+  }
+
+  /** For a node that is about to leave. It asks for no more tables. */
+  public synchronized void stop() {
+    stopped = true;
   }
 }

@@ -95,6 +95,8 @@ final class Sweeper implements AutoCloseable {
         owners.remove(open);
         transactions.noteOpen(open, stalled.contains(open));
       }
+      answer.moved().forEach(transactions::noteMoved);
+      owners.removeAll(answer.moved().keySet());
       silent.remove(proxy);
     } catch (RpcException failure) {
       LOG.debug("Proxy {} does not answer: {}", proxy, failure.getMessage());

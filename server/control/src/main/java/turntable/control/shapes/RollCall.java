@@ -3,10 +3,10 @@ package turntable.control.shapes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -57,16 +57,16 @@ public record RollCall(Transport transport, Catalog catalog) {
   private <R> List<String> ask(
       Member.Role role, Method<Method.Nothing, R> question, BiConsumer<String, R> onAnswer) {
     Deadline deadline = Deadline.after(MAX_WAIT);
-    Map<String, CompletableFuture<R>> answers = new TreeMap<>();
+    Map<Member, CompletableFuture<R>> answers = new LinkedHashMap<>();
     for (Member node : catalog.fleet().withRole(role)) {
-      answers.put(node.name(), transport.call(node.address(), question, Method.NOTHING, deadline));
+      answers.put(node, transport.call(node.address(), question, Method.NOTHING, deadline));
     }
     List<String> silent = new ArrayList<>();
     answers.forEach((node, answer) -> {
       try {
-        onAnswer.accept(node, Transport.await(answer));
+        onAnswer.accept(node.name(), Transport.await(answer));
       } catch (RpcException _) {
-        silent.add(node);
+        silent.add(node.name());
       }
     });
     return silent;

@@ -91,4 +91,7 @@ public interface Dispatcher extends Runner {
 
   /** For Catalog.join: the oldest position in use, or Long.MAX_VALUE. */
   long oldestOpenPosition();
+
+  /** Whether an engine may still ask here about the locks of a session that has moved away. */
+  boolean isForwarding();
 }

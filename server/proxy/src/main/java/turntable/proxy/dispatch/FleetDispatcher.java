@@ -444,4 +444,9 @@ public final class FleetDispatcher implements Dispatcher {
   public long oldestOpenPosition() {
     return links.open().oldestPosition();
   }
+
+  @Override
+  public boolean isForwarding() {
+    return links.open().isForwarding();
+  }
 }

@@ -13,8 +13,8 @@ import turntable.net.Address;
  *
  * @param limping the names of those that are far slower than their peers, and get work only when no
  *     other can
- * @param shares by name, how many sixteenths of its tables each engine node has that is still
- *     taking them over, or may yet give some back
+ * @param shares by {@link Member#key}, how many sixteenths of its tables each engine node has that
+ *     is taking them over or giving them up. A proxy that is leaving has none.
  * @param homes by id, the tables that share another's writer, or are about to
  */
 public record Fleet(
@@ -36,6 +36,9 @@ public record Fleet(
   /** The share of a node that has all its tables for good, and is not listed. */
   public static final int SETTLED = WHOLE_SHARE + 1;
 
+  /** A node that asks for this share is taken out of the fleet. */
+  public static final int GONE = -1;
+
   public Fleet(long version, List<Member> members) {
     this(version, members, List.of(), Map.of());
   }
@@ -46,7 +49,12 @@ public record Fleet(
   }
 
   public int shareOf(Member member) {
-    return shares.getOrDefault(member.name(), SETTLED);
+    return shares.getOrDefault(member.key(), SETTLED);
+  }
+
+  /** Whether it wants no work: it is leaving, or has only just come. */
+  public boolean standsAside(Member member) {
+    return !shares.isEmpty() && shareOf(member) == 0;
   }
 
   /** As it will be once every node has taken its tables. */
@@ -67,6 +75,13 @@ public record Fleet(
   public boolean limpsAt(Address address) {
     return !limping.isEmpty()
         && members.stream().anyMatch(member -> member.address().equals(address) && limps(member));
+  }
+
+  public List<Member> engines() {
+    return members.stream()
+        .filter(member ->
+            member.role() == Member.Role.ENGINE_A || member.role() == Member.Role.ENGINE_B)
+        .toList();
   }
 
   public List<Member> withRole(Member.Role role) {
@@ -131,11 +146,17 @@ public record Fleet(
         continue;
       }
       long score = HashCommon.murmurHash3(tableId * 0x9E3779B97F4A7C15L + member.name().hashCode());
-      if (score >= bestScore && usable.test(member)) {
+      if ((best == null || score > bestScore || (score == bestScore && replaces(member, best)))
+          && usable.test(member)) {
         best = member;
         bestScore = score;
       }
     }
     return best;
+  }
+
+  /** Of two nodes with one name, the one that is taking its tables over. */
+  private boolean replaces(Member one, Member other) {
+    return !standsAside(one) && (standsAside(other) || shareOf(one) < shareOf(other));
   }
 }

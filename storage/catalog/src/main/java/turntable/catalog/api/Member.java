@@ -4,6 +4,11 @@ import turntable.net.Address;
 
 /** A running node. {@code incarnation} differs each time that it starts. */
 public record Member(String name, Role role, Address address, String zone, long incarnation) {
+  /** Tells nodes apart. While one replaces another, both run under one name. */
+  public String key() {
+    return name + " " + address;
+  }
+
   public enum Role {
     CATALOG,
     RELAY,

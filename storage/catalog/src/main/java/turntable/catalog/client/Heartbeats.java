@@ -105,7 +105,7 @@ public final class Heartbeats {
   /** Answers another node's heartbeat at once, and passes it on with this node's next. */
   synchronized Reply carry(Request.Heartbeat heartbeat) {
     Stream.concat(Stream.ofNullable(heartbeat.own()), heartbeat.carried().stream())
-        .forEach(beat -> carried.put(beat.member().name(), beat));
+        .forEach(beat -> carried.put(beat.member().key(), beat));
     Fleet known = fleet;
     if (!isInTouch()) {
       return new Reply.Unavailable();

@@ -32,10 +32,10 @@ public record FleetUpdate(
           current.homes());
     }
     Map<String, Member> gone = new TreeMap<>();
-    known.members().forEach(member -> gone.put(member.name(), member));
+    known.members().forEach(member -> gone.put(member.key(), member));
     List<Member> joined = new ArrayList<>();
     for (Member member : current.members()) {
-      if (!member.equals(gone.remove(member.name()))) {
+      if (!member.equals(gone.remove(member.key()))) {
         joined.add(member);
       }
     }
@@ -52,10 +52,10 @@ public record FleetUpdate(
   public Fleet appliedTo(Fleet known) {
     Map<String, Member> members = new TreeMap<>();
     if (!complete) {
-      known.members().forEach(member -> members.put(member.name(), member));
+      known.members().forEach(member -> members.put(member.key(), member));
     }
     left.forEach(members::remove);
-    joined.forEach(member -> members.put(member.name(), member));
+    joined.forEach(member -> members.put(member.key(), member));
     return new Fleet(
         version,
         List.copyOf(members.values()),

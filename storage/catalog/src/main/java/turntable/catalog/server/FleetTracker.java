@@ -116,8 +116,8 @@ final class FleetTracker {
           known.members().stream().anyMatch(member -> member.role() == Member.Role.RELAY);
       for (Member member : known.members()) {
         long open = member.role() == Member.Role.PROXY ? 0 : Long.MAX_VALUE;
-        if (!silent.containsKey(member.name())
-            && alive.putIfAbsent(member.name(), new Heard(member, ticks, open, relayed, null))
+        if (!silent.containsKey(member.key())
+            && alive.putIfAbsent(member.key(), new Heard(member, ticks, open, relayed, null))
                 == null) {
           published = null;
           noteShare(member, known.shareOf(member));
@@ -153,16 +153,23 @@ final class FleetTracker {
 
   private void note(Request.Beat beat, String via) {
     Member member = beat.member();
+    if (beat.share() == Fleet.GONE) {
+      shares.remove(member.key());
+      if (alive.remove(member.key()) != null) {
+        published = null;
+      }
+      return;
+    }
     Heard before =
         alive.put(
-            member.name(),
+            member.key(),
             new Heard(
                 member,
                 ticks,
                 beat.oldestOpenPosition(),
                 !via.isEmpty(),
                 new LimpingNodes.Report(beat, via)));
-    silent.remove(member.name());
+    silent.remove(member.key());
     noteShare(member, beat.share());
     if (before == null || !before.member().equals(member)) {
       published = null;
@@ -171,7 +178,7 @@ final class FleetTracker {
 
   private void noteShare(Member member, int share) {
     Integer before =
-        share < Fleet.SETTLED ? shares.put(member.name(), share) : shares.remove(member.name());
+        share < Fleet.SETTLED ? shares.put(member.key(), share) : shares.remove(member.key());
     sharesChanged |= share != Objects.requireNonNullElse(before, Fleet.SETTLED);
   }
 
@@ -261,10 +268,10 @@ final class FleetTracker {
 
   /** Does nothing if the node has been heard from since. */
   private synchronized void evict(Heard last, String why) {
-    if (alive.remove(last.member().name(), last)) {
+    if (alive.remove(last.member().key(), last)) {
       LOG.info("{} {}, and leaves the fleet", last.member().name(), why);
-      silent.put(last.member().name(), last);
-      shares.remove(last.member().name());
+      silent.put(last.member().key(), last);
+      shares.remove(last.member().key());
       published = null;
     }
   }

@@ -46,7 +46,7 @@ class FleetTest {
     Member joining = whole.members().getFirst();
     List<Long> last = List.of();
     for (int share = 0; share <= Fleet.WHOLE_SHARE; share++) {
-      Fleet fleet = new Fleet(1, whole.members(), List.of(), Map.of(joining.name(), share));
+      Fleet fleet = new Fleet(1, whole.members(), List.of(), Map.of(joining.key(), share));
       List<Long> own =
           LongStream.range(0, 3_200)
               .filter(table -> joining.equals(fleet.writer(Engine.A, table)))

@@ -28,7 +28,9 @@ public final class Holder {
   private static final int LOCK_GROWTH = 9;
 
   final long transaction;
-  final Address caller;
+
+  /** Its proxy. That of a session's advisory locks changes when the session moves. */
+  volatile Address caller;
 
   /** In the order of their steps. */
   final List<Use> uses = new ArrayList<>(2);
@@ -219,5 +221,9 @@ public final class Holder {
     List<Use> removed = List.copyOf(uses.subList(start, end));
     uses.subList(start, end).clear();
     return removed;
+  }
+
+  public void moveTo(Address proxy) {
+    caller = proxy;
   }
 }

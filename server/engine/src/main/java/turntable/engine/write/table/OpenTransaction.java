@@ -19,7 +19,7 @@ public final class OpenTransaction {
   record Seal(long id, Change change) {}
 
   private final long id;
-  private final Address caller;
+  private volatile Address caller;
   private final long since = System.nanoTime();
   private volatile boolean takenOver;
   private volatile Deadline vouchedFor = Deadline.after(Duration.ZERO);
@@ -41,6 +41,11 @@ public final class OpenTransaction {
 
   Address caller() {
     return caller;
+  }
+
+  synchronized void moveTo(Address proxy) {
+    caller = proxy;
+    holders.values().forEach(holder -> holder.moveTo(proxy));
   }
 
   /** It began on another node, which may have missed its end. */

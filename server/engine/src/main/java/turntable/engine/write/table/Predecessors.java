@@ -135,7 +135,10 @@ final class Predecessors {
                   tableId,
                   node -> !node.address().equals(self) && !peers.contains(node));
       if (next != null) {
-        peers.add(next);
+        // Nodes that replace one another have the same rank.
+        fleet.members().stream()
+            .filter(node -> node.name().equals(next.name()) && !node.address().equals(self))
+            .forEach(peers::add);
       }
     }
     peers.removeIf(peer -> !limps && !mayHaveLocks(fleet, peer, tableId));

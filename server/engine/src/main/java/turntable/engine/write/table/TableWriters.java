@@ -350,4 +350,9 @@ public final class TableWriters {
   private synchronized void drop(long tableId, TableWriter writer) {
     current.remove(tableId, writer);
   }
+
+  /** Those that have not been handed over. */
+  public List<TableWriter> all() {
+    return List.copyOf(current.values());
+  }
 }

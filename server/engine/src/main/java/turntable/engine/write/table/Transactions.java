@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Member;
@@ -19,6 +21,7 @@ import turntable.engine.write.rows.Version;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Releases;
 import turntable.net.Address;
+import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.memory.Futures;
@@ -33,11 +36,13 @@ public final class Transactions {
   private static final int SWEEPS_FOR_A_FINISH = 25;
 
   private final Services services;
+  private final Address self;
   private final TableWriters writers;
   private final Map<Long, OpenTransaction> open = new ConcurrentHashMap<>();
 
   public Transactions(Services services, Address self) {
     this.services = services;
+    this.self = self;
     this.writers = new TableWriters(services, self, this::of, this::lapse);
   }
 
@@ -66,7 +71,12 @@ public final class Transactions {
         }
       }
       case EngineProtocol.Release release ->
-          release(release, writer -> writer.id() == to.writerId());
+          release(
+              release,
+              writer ->
+                  to.address().equals(self)
+                      ? writer.id() == to.writerId()
+                      : writer.tableId() == to.tableId() && writer.successor() == null);
     }
   }
 
@@ -94,16 +104,31 @@ public final class Transactions {
     for (TableWriter writer : from) {
       EngineProtocol.Successor to = writer.successor();
       if (to != null) {
-        Futures.awaitFor(
-            Releases.deliver(
-                services.transport(),
-                to.address(),
-                EngineProtocol.FORWARD,
-                new EngineProtocol.Forwarded(to, freeing),
-                () -> open.containsKey(freeing.transaction()) && isInFleet(to.address())),
-            TimeLimits.RELEASE.toNanos());
+        Deadline patience = Deadline.after(TimeLimits.RELEASE);
+        heirsOf(to.address())
+            .map(node -> tell(node, new EngineProtocol.Forwarded(to, freeing)))
+            .toList()
+            .forEach(told -> Futures.awaitFor(told, patience.remainingNanos()));
       }
     }
+  }
+
+  /** A writer that has left the fleet may have passed the locks on to any node. */
+  private Stream<Address> heirsOf(Address writer) {
+    return isInFleet(writer)
+        ? Stream.of(writer)
+        : services.catalog().fleet().engines().stream()
+            .map(Member::address)
+            .filter(node -> !node.equals(self));
+  }
+
+  private CompletableFuture<?> tell(Address node, EngineProtocol.Forwarded word) {
+    return Releases.deliver(
+        services.transport(),
+        node,
+        EngineProtocol.FORWARD,
+        word,
+        () -> open.containsKey(word.freeing().transaction()) && isInFleet(node));
   }
 
   private boolean isInFleet(Address node) {
@@ -124,6 +149,14 @@ public final class Transactions {
         holder.revive();
         holder.setStalled(stalled);
       }
+    }
+  }
+
+  /** Its session has gone to another proxy, which answers for it from now on. */
+  public void noteMoved(long owner, Address proxy) {
+    OpenTransaction transaction = open.get(owner);
+    if (transaction != null) {
+      transaction.moveTo(proxy);
     }
   }
 

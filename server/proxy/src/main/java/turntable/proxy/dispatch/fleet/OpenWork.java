@@ -2,14 +2,18 @@ package turntable.proxy.dispatch.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
+import turntable.net.Address;
 import turntable.net.Method;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.retry.RetryBudget;
 
@@ -30,6 +34,14 @@ public final class OpenWork {
 
   private final Set<Long> withoutSnapshot = ConcurrentHashMap.newKeySet();
 
+  /** Where owners have gone. An engine that has not asked by then has itself lost the locks. */
+  private final Map<Long, Address> moved =
+      Caffeine.newBuilder()
+          .expireAfterAccess(TimeLimits.SILENCE.multipliedBy(2))
+          .executor(Runnable::run)
+          .<Long, Address>build()
+          .asMap();
+
   public OpenWork(Transport transport) {
     transport.serve(
         WITHOUT_SNAPSHOT,
@@ -37,15 +49,34 @@ public final class OpenWork {
             CompletableFuture.completedFuture(
                 Arrays.stream(owners).filter(withoutSnapshot::contains).toArray()));
     transport.serve(
-        EngineProtocol.STILL_OPEN,
-        owners ->
-            CompletableFuture.completedFuture(
-                new EngineProtocol.StillOpen(
-                    Arrays.stream(owners).filter(open::containsKey).toArray(),
-                    Arrays.stream(owners).filter(this::isStalled).toArray())));
+        EngineProtocol.STILL_OPEN, owners -> CompletableFuture.completedFuture(stillOpen(owners)));
     transport.serveBlocking(
         EngineProtocol.SUPPLY,
         id -> requireNonNull(supplies.get(id.request()), "the request is over").next());
+  }
+
+  private EngineProtocol.StillOpen stillOpen(long[] owners) {
+    // An owner that moves just now is in one of the two at least.
+    long[] here = Arrays.stream(owners).filter(open::containsKey).toArray();
+    Map<Long, Address> elsewhere = new HashMap<>();
+    for (long owner : owners) {
+      Address proxy = open.containsKey(owner) ? null : moved.get(owner);
+      if (proxy != null) {
+        elsewhere.put(owner, proxy);
+      }
+    }
+    return new EngineProtocol.StillOpen(
+        here, Arrays.stream(owners).filter(this::isStalled).toArray(), elsewhere);
+  }
+
+  public void noteMoved(long owner, Address proxy) {
+    moved.put(owner, proxy);
+    close(owner);
+  }
+
+  /** Whether an engine may still ask here about an owner that has moved. */
+  public boolean isForwarding() {
+    return moved.keySet().iterator().hasNext();
   }
 
   private boolean isStalled(long owner) {

@@ -1,6 +1,7 @@
 package turntable.proxy.dispatch.lock;
 
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -32,6 +33,13 @@ public final class HeldLocks {
     this.writer = writer;
     this.since = target.position();
     this.version = target.head().version();
+  }
+
+  /** For locks that must be reclaimed. */
+  public HeldLocks(LockTrace trace, long version) {
+    this.tenure = trace.tenure();
+    this.since = trace.since();
+    this.version = version;
   }
 
   public long tenure() {

@@ -18,6 +18,7 @@ import turntable.engineapi.Releases;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
+import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
@@ -174,6 +175,7 @@ public final class LockOwner implements LockRequest.Sender {
       if (kept != null) {
         contacted.addAll(kept.free(first, last));
       }
+      followDepartures();
       tellAndWait(EngineProtocol.RELEASE, new EngineProtocol.Release(id, first, last));
     }
   }
@@ -230,6 +232,7 @@ public final class LockOwner implements LockRequest.Sender {
       requireNonNull(readers).remove(kept);
       kept = null;
     }
+    followDepartures();
     if (waits && !contacted.isEmpty()) {
       tellAndWait(EngineProtocol.FINISH, finish);
     } else {
@@ -238,6 +241,33 @@ public final class LockOwner implements LockRequest.Sender {
     }
     contacted.clear();
     links.open().close(id);
+    id = 0;
+  }
+
+  /** A node that has left the fleet may have passed the locks on to any other. */
+  private void followDepartures() {
+    if (!contacted.isEmpty() && !links.catalog().fleet().members().containsAll(contacted)) {
+      contacted.addAll(links.catalog().fleet().engines());
+    }
+  }
+
+  /** What another proxy needs to go on as this owner. */
+  public record Carried(long id, int step, List<Member> contacted) {}
+
+  public Carried carry() {
+    return new Carried(id, step, List.copyOf(contacted));
+  }
+
+  public void resume(Carried carried) {
+    id = carried.id();
+    step = carried.step();
+    contacted.addAll(carried.contacted());
+  }
+
+  /** Leaves the locks held. Engines that ask about them are sent on to that proxy. */
+  public void leaveTo(Address proxy) {
+    links.open().noteMoved(id, proxy);
+    contacted.clear();
     id = 0;
   }
 }

@@ -12,6 +12,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.net.Address;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.LockOwner;
@@ -199,6 +200,52 @@ public final class NamedLocks {
       owner.inDoubt();
       open();
       held.locks().doubt();
+    }
+  }
+
+  /** The locks of a session that moves to another proxy. */
+  public record Carried(
+      LockOwner.Carried owner,
+      Request.Target target,
+      Definition.Table definition,
+      List<StagedPart> parts,
+      LockTrace trace,
+      long version,
+      boolean takenSinceCommit) {}
+
+  /** Null while none is held. */
+  public @Nullable Carried carry() {
+    return held == null
+        ? null
+        : new Carried(
+            owner.carry(),
+            held.target(),
+            held.definition(),
+            held.parts(),
+            held.trace(),
+            held.locks().version(),
+            takenSinceCommit);
+  }
+
+  /**
+   * Another proxy's clock timed their lease, so they are confirmed before they are next relied on.
+   */
+  public void resume(Carried carried) {
+    owner.resume(carried.owner());
+    open();
+    held = new StagedTable(carried.target(), carried.definition());
+    for (StagedPart part : carried.parts()) {
+      held.add(requireNonNull(part.grant()).step(), carried.definition(), part, false);
+    }
+    held.resumeLocks(carried.trace(), carried.version());
+    takenSinceCommit = carried.takenSinceCommit();
+  }
+
+  /** Forgets the locks without freeing them, as that proxy has the session. */
+  public void leaveTo(Address proxy) {
+    if (held != null) {
+      held = null;
+      owner.leaveTo(proxy);
     }
   }
 }

@@ -242,6 +242,12 @@ public final class StagedTable {
     return GrantedRows.areAllWritten(parts);
   }
 
+  /** Takes up the locks that another proxy knew by this trace. */
+  void resumeLocks(LockTrace trace, long version) {
+    relyOnEpoch(trace.epoch());
+    locks = new HeldLocks(trace, version);
+  }
+
   boolean changesRows() {
     return parts.stream().anyMatch(part -> part.kind() != StagedPart.Kind.LOCKS);
   }
