@@ -48,6 +48,10 @@ public final class Item {
     kept = keep && entry.kind() != Entry.Kind.RECORD ? decode() : null;
   }
 
+  public static Item of(Entry entry) {
+    return new Item(entry, UnaryOperator.identity(), true);
+  }
+
   private @Nullable StoredObject decoded() {
     if (kept != null || entry.kind() == Entry.Kind.RECORD) {
       return kept;
@@ -184,10 +188,7 @@ public final class Item {
   /** This role's name and id, with none of its rights. */
   public Item asDroppedRole() {
     StoredObject bare = new StoredObject.Role(false, false, null, -1, List.of(), Map.of());
-    return new Item(
-        new Entry(entry.name(), id(), kind(), entry.definedAt(), bare.toBytes()),
-        UnaryOperator.identity(),
-        true);
+    return of(new Entry(entry.name(), id(), kind(), entry.definedAt(), bare.toBytes()));
   }
 
   /** For a schema, table, view or sequence. */

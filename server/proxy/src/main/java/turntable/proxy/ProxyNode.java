@@ -6,16 +6,23 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.IdSource;
+import turntable.catalog.api.Leave;
 import turntable.controlapi.RecordWriter;
 import turntable.kernel.Resources;
+import turntable.metadata.Item;
 import turntable.metadata.Mirror;
 import turntable.metadata.Numbers;
+import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.admin.ControlViews;
@@ -30,6 +37,10 @@ import turntable.proxy.dispatch.FleetDispatcher;
 import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.drift.Quarantines;
 import turntable.proxy.drift.Rebinding;
+import turntable.proxy.move.Arrivals;
+import turntable.proxy.move.Departures;
+import turntable.proxy.move.Evacuation;
+import turntable.proxy.move.Ports;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.ResultCache;
 import turntable.proxy.protocol.Login;
@@ -64,10 +75,27 @@ public final class ProxyNode implements AutoCloseable {
   private final Services services;
   private final Tally tally = new Tally();
   private final Listener listener;
+  private final Evacuation evacuation;
   private final int sqlPort;
 
   public ProxyNode(
       Transport transport, EventLoopGroup loops, Catalog catalog, ProxySettings settings) {
+    this(transport, loops, catalog, settings, null, () -> false);
+  }
+
+  /**
+   * A proxy that may share its name with other processes.
+   *
+   * @param predecessor the one whose ports it takes over, if any
+   * @param hasNamesake whether any of them still runs
+   */
+  public ProxyNode(
+      Transport transport,
+      EventLoopGroup loops,
+      Catalog catalog,
+      ProxySettings settings,
+      @Nullable Address predecessor,
+      BooleanSupplier hasNamesake) {
     SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
     IdSource ids = new IdSource(catalog);
     Mirror mirror = new Mirror(catalog);
@@ -102,7 +130,7 @@ public final class ProxyNode implements AutoCloseable {
             Resources.serial(),
             MemoryAccount.ofHeap(),
             new Sessions(transport, catalog, settings),
-            new DatabaseUsers(transport, catalog, mirror, records, settings.self().name()),
+            new DatabaseUsers(transport, catalog, mirror, records, settings.self(), hasNamesake),
             Numbers.entryIds(catalog),
             Stream.of(
                     migrations.all(),
@@ -117,17 +145,37 @@ public final class ProxyNode implements AutoCloseable {
     // The first id waits for the catalog, which no statement's deadline allows for.
     ids.next();
     new DefinitionUpgrade(mirror, dispatcher, services.entryIds(), system).run(MAX_START_WAIT);
-    TemporarySchema.discardOrphans(services);
+    discardOrphans(TemporarySchema.ofEarlierRuns(services), hasNamesake);
     services.databases().withdrawUnused();
-    listener = new Listener(loops, tls, services.memory(), new Login(services, tally)::serve);
+    Departures departures = new Departures(transport, settings.self());
+    Login login = new Login(services, tally, departures);
+    listener = new Listener(loops, tls, services.memory(), login::serve);
+    evacuation = new Evacuation(services, listener, departures);
+    new Arrivals(services, listener, login::resume).open(transport);
+    Ports ports = new Ports(transport, listener, predecessor);
     try {
-      sqlPort = listener.listen(settings.host(), settings.sqlPort(), false);
+      sqlPort = ports.listen(settings.host(), settings.sqlPort(), false);
       if (settings.endpointPort() != 0) {
-        listener.listen(settings.host(), settings.endpointPort(), true);
+        ports.listen(settings.host(), settings.endpointPort(), true);
       }
     } catch (RuntimeException portTaken) {
       listener.close();
       throw portTaken;
+    }
+  }
+
+  /** While an earlier run lives, its sessions may yet come here. */
+  private void discardOrphans(List<Item> schemas, BooleanSupplier hasNamesake) {
+    if (!hasNamesake.getAsBoolean()) {
+      TemporarySchema.discardOrphans(services, schemas);
+    } else if (!schemas.isEmpty() && !services.timer().isShutdown()) {
+      var _ =
+          services
+              .timer()
+              .schedule(
+                  () -> Thread.startVirtualThread(() -> discardOrphans(schemas, hasNamesake)),
+                  1,
+                  TimeUnit.SECONDS);
     }
   }
 
@@ -141,6 +189,29 @@ public final class ProxyNode implements AutoCloseable {
 
   public int sqlPort() {
     return sqlPort;
+  }
+
+  /** Gives every session to the process that has taken over its ports, and leaves the fleet. */
+  public void giveWay(Consumer<String> waitingFor) {
+    Leave leave = new Leave(services.catalog(), services.settings().self());
+    listener.stopAccepting();
+    leave.standAside();
+    evacuation.toSuccessor(waitingFor);
+    leave.go();
+  }
+
+  /**
+   * For a stop with no successor. Other proxies on this machine get the sessions that can go there.
+   */
+  public void leave(Consumer<String> waitingFor) {
+    listener.stopAccepting();
+    services.catalog().askForShare(0);
+    evacuation.toNeighbours(MAX_DRAIN_WAIT, waitingFor);
+  }
+
+  /** How many clients' sessions have moved on, while this process still decrypts for them. */
+  public long relayed() {
+    return listener.relayed();
   }
 
   /** Takes no more clients, and ends each session as soon as it is between transactions. */

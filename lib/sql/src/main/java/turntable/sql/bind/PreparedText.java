@@ -26,7 +26,7 @@ import turntable.sql.type.Types;
  * though it is bound again.
  */
 public final class PreparedText {
-  private record Value(Object value, SqlType type) {}
+  public record Value(Object value, SqlType type) {}
 
   private final String text;
   private final Map<Integer, Value> values = new HashMap<>();
@@ -37,6 +37,21 @@ public final class PreparedText {
   private PreparedText(String text, ZoneId zone) {
     this.text = text;
     this.zone = zone;
+  }
+
+  /** Makes it again from its parts. */
+  public PreparedText(String text, ZoneId zone, Map<Integer, Value> values) {
+    this(text, zone);
+    this.values.putAll(values);
+  }
+
+  public ZoneId zone() {
+    return zone;
+  }
+
+  /** By the literals' positions. */
+  public Map<Integer, Value> values() {
+    return Map.copyOf(values);
   }
 
   /** Null if no literal could ever be read otherwise. */

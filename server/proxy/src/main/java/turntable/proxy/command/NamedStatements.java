@@ -2,6 +2,7 @@ package turntable.proxy.command;
 
 import java.util.List;
 import turntable.metadata.Entries;
+import turntable.proxy.cursor.Portal;
 import turntable.proxy.cursor.Portals;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.PreparedStatements;
@@ -33,6 +34,19 @@ public record NamedStatements(PreparedStatements statements, Portals portals)
       Sourced<Statement> statement, Session session, Entries entries) {
     new UtilityTrial(session, entries).check(statement.tree());
     return new EngineWork(session, new Planning(session), entries).of(statement);
+  }
+
+  public record Carried(
+      List<PreparedStatements.Carried> statements, List<Portal.Carried> portals) {}
+
+  public Carried carry() {
+    return new Carried(statements.carry(), portals.carry());
+  }
+
+  public void resume(Carried carried, Session session) {
+    carried.statements().forEach(each -> statements.resume(each, session));
+    carried.portals().forEach(each -> portals.put(each.name(), Portal.resume(each, session)));
+    portals.noteAllHeld();
   }
 
   public void close() {

@@ -1,5 +1,7 @@
 package turntable.proxy.cursor;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +58,12 @@ public final class Cursor {
   private boolean unsettled;
 
   public Cursor(Answer answer, Scrolling scrolling, boolean held, Session session) {
-    this.zones = new ZoneChanges(session, answer);
+    this(answer, scrolling, held, session, new ZoneChanges(session, answer));
+  }
+
+  private Cursor(
+      Answer answer, Scrolling scrolling, boolean held, Session session, ZoneChanges zones) {
+    this.zones = zones;
     this.memory = session.services().memory().open("the rows of this cursor");
     this.answer = answer;
     this.held = held;
@@ -143,6 +150,57 @@ public final class Cursor {
     unsettled = false;
   }
 
+  /** A held cursor, which has all its rows. */
+  record Carried(
+      List<Field> fields,
+      boolean recordsAsValues,
+      ZoneChanges.Carried zones,
+      Scrolling scrolling,
+      List<Chunk> rows,
+      long position,
+      boolean afterLast,
+      boolean unsettled) {}
+
+  long keptBytes() {
+    return keptBytes;
+  }
+
+  Carried carry() {
+    return new Carried(
+        requireNonNull(answer.fields()),
+        answer.hasRecordsAsValues(),
+        zones.carry(),
+        scrolling,
+        kept,
+        position,
+        afterLast,
+        unsettled);
+  }
+
+  static Cursor resume(Carried carried, Session session) {
+    Answer answer =
+        new Answer(
+            carried.fields(), () -> null, sent -> "SELECT " + sent, carried.recordsAsValues());
+    Cursor cursor =
+        new Cursor(
+            answer,
+            carried.scrolling(),
+            true,
+            session,
+            new ZoneChanges(session, answer, carried.zones()));
+    cursor.keptBytes = carried.rows().stream().mapToLong(Cursor::bytesOf).sum();
+    cursor.memory.add(cursor.keptBytes);
+    cursor.kept.addAll(carried.rows());
+    cursor.position = carried.position();
+    cursor.afterLast = carried.afterLast();
+    cursor.unsettled = carried.unsettled();
+    return cursor;
+  }
+
+  private static long bytesOf(Chunk rows) {
+    return rows.dataRows().length + (long) ROW_OVERHEAD_BYTES * rows.rows();
+  }
+
   void close() {
     answer.close();
     kept.clear();
@@ -159,7 +217,7 @@ public final class Cursor {
     if (rows == null) {
       return false;
     }
-    long bytes = rows.dataRows().length + (long) ROW_OVERHEAD_BYTES * rows.rows();
+    long bytes = bytesOf(rows);
     memory.add(bytes);
     keptBytes += bytes;
     RowReader each = new RowReader(RowSource.of(List.of(rows)));

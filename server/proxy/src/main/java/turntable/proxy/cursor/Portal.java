@@ -7,7 +7,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.execution.Call;
+import turntable.proxy.planning.CarriedStatement;
 import turntable.proxy.planning.Prepared;
+import turntable.proxy.session.Session;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.transaction.Place;
 import turntable.sql.SqlException;
@@ -125,5 +127,35 @@ public final class Portal {
     if (cursor != null) {
       cursor.close();
     }
+  }
+
+  /** A held cursor with its name. It has run, so it needs its parameters no more. */
+  public record Carried(
+      String name,
+      CarriedStatement statement,
+      String text,
+      boolean declaredBinary,
+      Cursor.Carried cursor) {}
+
+  long rowBytes() {
+    return cursor == null ? 0 : cursor.keptBytes();
+  }
+
+  Carried carry(String name) {
+    return new Carried(
+        name, CarriedStatement.of(statement), text, declaredBinary, requireNonNull(cursor).carry());
+  }
+
+  public static Portal resume(Carried carried, Session session) {
+    Portal portal =
+        new Portal(
+            carried.statement().resume(session),
+            carried.text(),
+            List.of(),
+            List.of(carried.declaredBinary()),
+            session.newCancellation());
+    portal.declaredBinary = carried.declaredBinary();
+    portal.start(() -> Cursor.resume(carried.cursor(), session));
+    return portal;
   }
 }

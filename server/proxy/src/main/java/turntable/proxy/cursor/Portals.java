@@ -108,6 +108,17 @@ public final class Portals implements OpenCursors {
     closeIf(each -> each.number() >= mark);
   }
 
+  public long rowBytes() {
+    return byName.values().stream().mapToLong(each -> each.portal().rowBytes()).sum();
+  }
+
+  /** Only between transactions, when none but held cursors are open. */
+  public List<Portal.Carried> carry() {
+    return byName.entrySet().stream()
+        .map(each -> each.getValue().portal().carry(each.getKey()))
+        .toList();
+  }
+
   public void closeAll() {
     closeSince(0);
   }
@@ -131,6 +142,11 @@ public final class Portals implements OpenCursors {
   public void endTransaction(boolean committed) {
     closeIf(each ->
         each.number() >= openedBeforeTransaction && !(committed && outlivesCommit(each.portal())));
+    noteAllHeld();
+  }
+
+  /** Says that those which are open are from earlier transactions. */
+  public void noteAllHeld() {
     openedBeforeTransaction = opened;
   }
 

@@ -23,7 +23,7 @@ public final class Answer implements AutoCloseable {
     this(fields, rows, tag, false);
   }
 
-  Answer(
+  public Answer(
       @Nullable List<Field> fields,
       RowSource rows,
       LongFunction<String> tag,
@@ -55,7 +55,7 @@ public final class Answer implements AutoCloseable {
     return fields;
   }
 
-  boolean hasRecordsAsValues() {
+  public boolean hasRecordsAsValues() {
     return recordsAsValues;
   }
 

@@ -28,11 +28,27 @@ public final class ZoneChanges {
   private final ZoneId first;
   private boolean changed;
 
+  /** The zone in which a cursor began, and whether its session has had another since. */
+  public record Carried(String first, boolean changed) {}
+
   public ZoneChanges(Session session, Answer answer) {
+    this(session, answer, session.settings().values().zone());
+  }
+
+  public ZoneChanges(Session session, Answer answer, Carried carried) {
+    this(session, answer, ZoneId.of(carried.first()));
+    changed = carried.changed();
+  }
+
+  private ZoneChanges(Session session, Answer answer, ZoneId first) {
     this.session = session;
     this.fields = Objects.requireNonNullElse(answer.fields(), List.of());
     this.hasValues = answer.hasRecordsAsValues() && fields.stream().anyMatch(ZoneChanges::isRecord);
-    this.first = session.settings().values().zone();
+    this.first = first;
+  }
+
+  public Carried carry() {
+    return new Carried(first.getId(), changed);
   }
 
   /** A record's text does not say which of its fields are instants, so it stays a value. */

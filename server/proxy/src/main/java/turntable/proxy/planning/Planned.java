@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.StatementText;
+import turntable.engineapi.Values;
 import turntable.metadata.Entries;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.PlanCache;
@@ -59,7 +60,7 @@ public final class Planned implements Prepared {
   private @Nullable CachedPlan plan;
 
   /** For a plan of {@link OpenInserts}: the client's own recipe, and its parameters' types. */
-  private record Written(Recipe recipe, List<SqlType> parameters) {}
+  record Written(Recipe recipe, List<SqlType> parameters) {}
 
   private @Nullable Written written;
 
@@ -86,6 +87,34 @@ public final class Planned implements Prepared {
         !(plan.bound().program() instanceof Program.Write<Plan> write)
             || write.command().locksOnly();
     this.fields = answersWithRows(plan) ? plan.fields() : null;
+  }
+
+  /** It gets its plan when it next runs. */
+  Planned(CarriedStatement.Bound carried) {
+    this.text = carried.text();
+    this.recipe = carried.recipe();
+    this.literals = Values.decode(carried.literals());
+    this.query = carried.query();
+    this.tableIds = carried.tableIds();
+    this.boundParameters = carried.boundParameters();
+    this.fields = carried.fields();
+    this.written = carried.written();
+    this.prepared = carried.prepared() == null ? null : carried.prepared().in(text);
+    this.described = carried.described();
+  }
+
+  CarriedStatement carry() {
+    return new CarriedStatement.Bound(
+        text,
+        recipe,
+        Values.encode(literals),
+        query,
+        tableIds,
+        boundParameters,
+        fields,
+        written,
+        prepared == null ? null : CarriedStatement.Literals.of(prepared),
+        described);
   }
 
   /** A SELECT does, even if it has no columns. */

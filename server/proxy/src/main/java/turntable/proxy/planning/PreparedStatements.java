@@ -2,6 +2,7 @@ package turntable.proxy.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -114,6 +115,28 @@ public final class PreparedStatements {
 
   public void closeAll() {
     byName.keySet().stream().filter(name -> !name.isEmpty()).toList().forEach(this::close);
+  }
+
+  /** {@code command} is the PREPARE that made it, if one did. */
+  public record Carried(
+      String name, CarriedStatement statement, @Nullable String command, long time) {}
+
+  public List<Carried> carry() {
+    List<Carried> all = new ArrayList<>();
+    byName.forEach((name, statement) ->
+        all.add(
+            new Carried(
+                name,
+                CarriedStatement.of(statement),
+                commands.get(name),
+                times.getOrDefault(name, 0L))));
+    return all;
+  }
+
+  public void resume(Carried carried, Session session) {
+    put(carried.name(), carried.statement().resume(session));
+    commands.compute(carried.name(), (_, _) -> carried.command());
+    times.replace(carried.name(), carried.time());
   }
 
   /** For the end of the session. */

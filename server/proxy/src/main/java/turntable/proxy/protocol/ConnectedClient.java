@@ -9,7 +9,7 @@ import turntable.sql.SqlException;
 record ConnectedClient(Connection connection) implements Client {
   @Override
   public InetSocketAddress address() {
-    return connection.peer();
+    return connection.line().peer();
   }
 
   @Override

@@ -71,10 +71,14 @@ final class Conversation {
     this.extended = new ExtendedQuery(session, connection, inbox, named, statements);
   }
 
-  void run() {
+  /** Tells a client that has just logged in that it may begin. */
+  void greet() {
     session.settings().report(connection.replies()::parameterStatus);
     connection.replies().backendKey(session.processId(), session.secret());
     session.ready(this::sayReady);
+  }
+
+  void run() {
     try {
       budget.during(() -> effect.during(() -> memory.during(this::answerMessages)));
     } catch (ConnectionEnded ended) {
@@ -227,6 +231,7 @@ final class Conversation {
     if (holdsLocks) {
       connection.seat().hurry();
     }
+    connection.setBetweenTransactions(idle && !inBlock);
     long millis = idle ? session.settings().values().idleMillis(inBlock) : 0;
     if (millis > 0 && !connection.await(Deadline.after(Duration.ofMillis(millis)))) {
       throw new ConnectionEnded(

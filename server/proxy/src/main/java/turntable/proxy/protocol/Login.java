@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
@@ -20,6 +21,8 @@ import turntable.proxy.auth.Authenticator;
 import turntable.proxy.command.Errors;
 import turntable.proxy.command.NamedStatements;
 import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.move.Departures;
+import turntable.proxy.move.Resident;
 import turntable.proxy.session.Database;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Session;
@@ -44,6 +47,7 @@ public final class Login {
   private final Services services;
   private final Admission admission;
   private final Tally tally;
+  private final Departures departures;
   private final Authenticator authenticator;
   private final Numbers sessionIds;
   private final SecureRandom random = new SecureRandom();
@@ -51,7 +55,8 @@ public final class Login {
   /** Bounds the sockets that strangers can hold open. */
   private final Semaphore loggingIn;
 
-  public Login(Services services, Tally tally) {
+  public Login(Services services, Tally tally, Departures departures) {
+    this.departures = departures;
     this.tally = tally;
     this.admission = new Admission(Admission.Limits.DEFAULT, services.catalog()::roundTripNanos);
     this.services = services;
@@ -63,18 +68,25 @@ public final class Login {
   }
 
   public void serve(Connection connection) {
-    new RetryBudget().during(() -> logInAndConverse(connection));
+    new RetryBudget().during(() -> closeAfter(connection, () -> logInAndConverse(connection)));
+  }
+
+  /** Serves a session that has come from another proxy. */
+  public void resume(Resident resident) {
+    closeAfter(resident.connection(), () -> converse(resident, _ -> {}));
   }
 
   private void logInAndConverse(Connection connection) {
+    Map<String, String> startup = new LinkedHashMap<>();
+    Admitted admitted = identify(connection, startup);
+    if (admitted != null) {
+      services.databases().during(admitted.database(), () -> begin(connection, admitted, startup));
+    }
+  }
+
+  private static void closeAfter(Connection connection, Runnable work) {
     try {
-      Map<String, String> startup = new LinkedHashMap<>();
-      Admitted admitted = identify(connection, startup);
-      if (admitted != null) {
-        services
-            .databases()
-            .during(admitted.database(), () -> converse(connection, admitted, startup));
-      }
+      work.run();
     } catch (ConnectionEnded ended) {
       if (ended.reason() != null) {
         connection.replies().fatal(ended.reason());
@@ -152,7 +164,7 @@ public final class Login {
     return new Admitted(role, new Database(id, database));
   }
 
-  private void converse(Connection connection, Admitted admitted, Map<String, String> startup) {
+  private void begin(Connection connection, Admitted admitted, Map<String, String> startup) {
     Item role = admitted.role();
     int processId =
         (int) (RetryBudget.waitFor(deadline -> sessionIds.next(deadline)) % Integer.MAX_VALUE);
@@ -169,13 +181,25 @@ public final class Login {
             admitted.database(),
             StartupSettings.of(role, startup, services.settings().maxConnections()));
     services.sessions().add(session, role);
+    converse(
+        new Resident(session, named, connection),
+        conversation -> {
+          session.roles().assumeInitialRole(session.transaction().entries());
+          conversation.greet();
+        });
+  }
+
+  private void converse(Resident resident, Consumer<Conversation> opening) {
+    Session session = resident.session();
     try {
-      session.roles().assumeInitialRole(session.transaction().entries());
-      connection.admit(() -> session.cancel("lost connection"));
-      new Conversation(session, connection, named, admission, tally).run();
+      resident.connection().admit(() -> session.cancel("lost connection"));
+      Conversation conversation =
+          new Conversation(session, resident.connection(), resident.named(), admission, tally);
+      opening.accept(conversation);
+      departures.during(resident, conversation::run);
     } finally {
-      services.sessions().remove(session, role);
-      session.close(named::close);
+      services.sessions().remove(session, session.roles().authenticated());
+      session.close(resident.named()::close);
     }
   }
 

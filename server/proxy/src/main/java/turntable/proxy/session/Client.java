@@ -7,6 +7,11 @@ import turntable.sql.SqlException;
 public interface Client {
   InetSocketAddress address();
 
+  /** True while another proxy, which has offered the session to this one, may still serve it. */
+  default boolean isAwaited() {
+    return false;
+  }
+
   /** How many of its messages have arrived. */
   long received();
 

@@ -1,12 +1,14 @@
 package turntable.proxy.session;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +48,8 @@ public final class DatabaseUsers {
   /** Clients that connect for each request then cost few commits. */
   private static final Duration LINGER = Duration.ofSeconds(10);
 
-  record Question(long database) {}
+  /** {@code proxy} is the {@link Member#key} in a record. */
+  record Question(long database, String proxy) {}
 
   record Released(boolean unused) {}
 
@@ -64,7 +67,8 @@ public final class DatabaseUsers {
   private final Catalog catalog;
   private final Mirror mirror;
   private final RecordWriter records;
-  private final String self;
+  private final Member self;
+  private final BooleanSupplier hasNamesake;
 
   /** Guarded by this. */
   private final Map<Long, Use> uses = new HashMap<>();
@@ -72,16 +76,33 @@ public final class DatabaseUsers {
   /** Guarded by this. */
   private boolean closed;
 
+  /** {@code hasNamesake} says whether another process runs under this proxy's name. */
   public DatabaseUsers(
-      Transport transport, Catalog catalog, Mirror mirror, RecordWriter records, String self) {
+      Transport transport,
+      Catalog catalog,
+      Mirror mirror,
+      RecordWriter records,
+      Member self,
+      BooleanSupplier hasNamesake) {
+    this.hasNamesake = hasNamesake;
     this.transport = transport;
     this.catalog = catalog;
     this.mirror = mirror;
     this.records = records;
     this.self = self;
-    transport.serve(
-        RELEASE,
-        question -> CompletableFuture.completedFuture(new Released(release(question.database()))));
+    transport.serveBlocking(RELEASE, this::answer);
+  }
+
+  /** A proxy also answers for the runs of its own that have ended. */
+  private Released answer(Question question) {
+    return new Released(
+        question.proxy().equals(self.key())
+            ? release(question.database())
+            : !hasNamesake.getAsBoolean());
+  }
+
+  private static boolean isRunOf(String proxy, Member member) {
+    return proxy.equals(member.name()) || proxy.startsWith(member.name() + " ");
   }
 
   /** Runs a session, during which its database counts as in use. */
@@ -156,9 +177,12 @@ public final class DatabaseUsers {
       entries
           .ofKind(Entry.Kind.DATABASE)
           .forEach(database -> {
-            Item own = entries.byName(ownName(database.id()));
-            if (own != null && release(database.id())) {
-              records.commit(new EntryChange.Drop(own.id(), own.entry().definedAt()));
+            for (Item record : entries.recordsUnder(database.id()).toList()) {
+              Question question =
+                  new Question(database.id(), record.name().substring(PREFIX.length()));
+              if (isRunOf(question.proxy(), self) && answer(question).unused()) {
+                records.commit(new EntryChange.Drop(record.id(), record.entry().definedAt()));
+              }
             }
           });
     } catch (SqlException | RpcException failure) {
@@ -196,21 +220,21 @@ public final class DatabaseUsers {
 
   private CompletableFuture<DatabaseUse> ask(String proxy, long database, Deadline deadline) {
     Function<Boolean, DatabaseUse> known = unused -> unused ? DatabaseUse.NONE : DatabaseUse.SOME;
-    if (proxy.equals(self)) {
+    if (proxy.equals(self.key())) {
       return CompletableFuture.completedFuture(known.apply(release(database)));
     }
     return catalog.fleet().withRole(Member.Role.PROXY).stream()
-        .filter(peer -> peer.name().equals(proxy))
-        .findAny()
+        .filter(peer -> isRunOf(proxy, peer))
+        .max(Comparator.comparing(peer -> peer.key().equals(proxy)))
         .map(peer ->
             transport
-                .call(peer.address(), RELEASE, new Question(database), deadline)
+                .call(peer.address(), RELEASE, new Question(database, proxy), deadline)
                 .thenApply(reply -> known.apply(reply.unused()))
                 .exceptionally(_ -> DatabaseUse.UNKNOWN))
         .orElseGet(() -> CompletableFuture.completedFuture(DatabaseUse.UNKNOWN));
   }
 
   private Entry.Name ownName(long database) {
-    return new Entry.Name(Entry.Space.RECORD, database, PREFIX + self);
+    return new Entry.Name(Entry.Space.RECORD, database, PREFIX + self.key());
   }
 }

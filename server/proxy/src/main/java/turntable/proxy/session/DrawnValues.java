@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
@@ -73,5 +74,25 @@ public final class DrawnValues implements Draws {
 
   long latestSequence() {
     return values == null ? NONE : values.lastEntry().getKey();
+  }
+
+  record Last(long sequenceId, long value) {}
+
+  /** The latest comes last. */
+  record Carried(List<Last> values, Map<Long, SequenceCache.InHand> cache) {}
+
+  Carried carry() {
+    return new Carried(
+        values == null
+            ? List.of()
+            : values.entrySet().stream()
+                .map(each -> new Last(each.getKey(), each.getValue()))
+                .toList(),
+        cache.carry());
+  }
+
+  void resume(Carried carried) {
+    carried.values().forEach(last -> drew(last.sequenceId(), last.value()));
+    cache.resume(carried.cache());
   }
 }

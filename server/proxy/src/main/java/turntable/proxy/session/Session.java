@@ -8,9 +8,11 @@ import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
 import turntable.engineapi.Terms;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.net.Address;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
@@ -50,7 +52,7 @@ public final class Session implements AdvisoryLocks.Holder {
   private final StatementClock clock;
   private final Nesting nesting = new Nesting();
 
-  private final long startTime = now();
+  private long startTime = now();
   private final InetSocketAddress peer;
 
   /** All that a scope is worked out from. */
@@ -381,6 +383,67 @@ public final class Session implements AdvisoryLocks.Holder {
         shown,
         transaction.waitsForSequence() ? LockEvents.RELATION : null,
         text);
+  }
+
+  /**
+   * What outlasts a transaction, and so goes along to another proxy. Another build may read it. New
+   * state of that kind belongs here; CarriedStateTest fails until it is.
+   */
+  public record Carried(
+      int processId,
+      int secret,
+      Entry role,
+      Database database,
+      Settings.Carried settings,
+      List<Entry> assumedRoles,
+      DrawnValues.Carried drawn,
+      @Nullable String temporarySchema,
+      AdvisoryLocks.@Nullable Carried advisory,
+      long startTime,
+      String query,
+      long statementTime,
+      long stateTime) {}
+
+  /** Only between transactions. */
+  public Carried carry() {
+    return new Carried(
+        processId,
+        secret,
+        roles.authenticated().entry(),
+        database,
+        settings.carry(),
+        roles.carry(),
+        drawn.carry(),
+        temporary.name(),
+        transaction.advisoryOwnerId() == 0 ? null : transaction.advisory(this).carry(),
+        startTime,
+        shown(query),
+        statementTime,
+        stateTime);
+  }
+
+  /** Takes up what the constructor was not given. */
+  public void resume(Carried carried) {
+    roles.resume(carried.assumedRoles());
+    drawn.resume(carried.drawn());
+    temporary.setName(carried.temporarySchema());
+    if (carried.advisory() != null) {
+      transaction.advisory(this).resume(carried.advisory());
+    }
+    transaction.memory().chargeSettings();
+    startTime = carried.startTime();
+    query = carried.query();
+    statementTime = carried.statementTime();
+    stateTime = carried.stateTime();
+    state = State.IDLE;
+  }
+
+  /** The session goes on at that proxy, so closing this copy must free nothing in the cluster. */
+  public void leaveTo(Address proxy) {
+    temporary.setName(null);
+    if (transaction.advisoryOwnerId() != 0) {
+      transaction.advisory(this).leaveTo(proxy);
+    }
   }
 
   /** {@code dropNamed} ends the held cursors, before the temporary tables go. */

@@ -3,9 +3,11 @@ package turntable.proxy.session;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
@@ -33,7 +35,7 @@ public final class SessionRoles {
     assumed.put(authenticated.name(), authenticated);
   }
 
-  Item authenticated() {
+  public Item authenticated() {
     return authenticated;
   }
 
@@ -129,5 +131,13 @@ public final class SessionRoles {
           SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist");
     }
     return role;
+  }
+
+  List<Entry> carry() {
+    return assumed.values().stream().map(Item::entry).toList();
+  }
+
+  void resume(List<Entry> roles) {
+    roles.stream().map(Item::of).forEach(role -> assumed.put(role.name(), role));
   }
 }

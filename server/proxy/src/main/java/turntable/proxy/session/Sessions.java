@@ -2,12 +2,15 @@ package turntable.proxy.session;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -18,6 +21,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.plan.Scope;
 import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Activity;
 import turntable.sql.SqlException;
@@ -102,8 +106,29 @@ public final class Sessions {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
     DatabaseRights.requireRoom(role, countByRole.getOrDefault(role.id(), 0));
+    enter(session, role);
+  }
+
+  /** For a session that another proxy has admitted. */
+  public synchronized void adopt(Session session, Item role) {
+    if (stopping
+        || byProcessId.containsKey(session.processId())
+        || byProcessId.size() >= settings.maxConnections() + RESERVED_CONNECTIONS) {
+      throw new IllegalStateException("this proxy cannot take the session now");
+    }
+    enter(session, role);
+  }
+
+  private void enter(Session session, Item role) {
     countByRole.merge(role.id(), 1, Integer::sum);
     byProcessId.put(session.processId(), session);
+  }
+
+  /** The names that the sessions here have, or would give, their temporary schemas. */
+  Set<String> temporarySchemas() {
+    return byProcessId.keySet().stream()
+        .map(id -> Scope.TEMP_PREFIX + id)
+        .collect(Collectors.toSet());
   }
 
   public synchronized void remove(Session session, Item role) {
@@ -112,12 +137,26 @@ public final class Sessions {
   }
 
   public boolean signal(Signal signal) {
-    return deliver(signal)
-        || askPeers(SIGNAL, signal).stream().flatMap(Optional::stream).anyMatch(Delivered::found);
+    Session own = byProcessId.get(signal.processId());
+    boolean servedHere = own != null && !own.client().isAwaited();
+    boolean found = deliver(signal);
+    return servedHere
+        ? found
+        : askPeers(SIGNAL, signal).stream().flatMap(Optional::stream).anyMatch(Delivered::found)
+            || found
+            // It may have moved here meanwhile.
+            || deliver(signal);
   }
 
   List<Activity> everywhere() {
-    return Stream.concat(local(), listed(askPeers(LIST, Method.NOTHING))).toList();
+    // A session that is moving is at two proxies.
+    Set<Integer> seen = new HashSet<>();
+    List<Activity> before = local().toList();
+    List<Optional<Listing>> others = askPeers(LIST, Method.NOTHING);
+    return Stream.of(before.stream(), listed(others), local())
+        .flatMap(some -> some)
+        .filter(each -> seen.add(each.processId()))
+        .toList();
   }
 
   /** Null only if every proxy in the fleet says that it has no such session. */
@@ -128,7 +167,9 @@ public final class Sessions {
     }
     List<Optional<Listing>> answers = askPeers(LIST, Method.NOTHING);
     Optional<Activity> found =
-        listed(answers).filter(each -> each.processId() == processId).findAny();
+        Stream.concat(listed(answers), local())
+            .filter(each -> each.processId() == processId)
+            .findAny();
     if (found.isEmpty() && answers.stream().anyMatch(Optional::isEmpty)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "a proxy that may have the session does not answer");
@@ -140,7 +181,7 @@ public final class Sessions {
     return answers.stream().flatMap(Optional::stream).flatMap(each -> each.sessions().stream());
   }
 
-  private Stream<Activity> local() {
+  public Stream<Activity> local() {
     return byProcessId.values().stream().map(Session::describe);
   }
 
@@ -166,7 +207,7 @@ public final class Sessions {
   private <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request, Deadline deadline) {
     List<CompletableFuture<Optional<R>>> calls =
         catalog.fleet().withRole(Member.Role.PROXY).stream()
-            .filter(peer -> !peer.name().equals(settings.self().name()))
+            .filter(peer -> !peer.address().equals(settings.self().address()))
             .map(peer ->
                 transport
                     .call(peer.address(), method, request, deadline)

@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -40,19 +42,65 @@ public final class TemporarySchema {
     this.processId = processId;
   }
 
-  /** Drops the schemas of this proxy's earlier runs. Call it before taking clients. */
-  public static void discardOrphans(Services services) {
-    Entries entries = services.mirror().current();
-    entries
+  /** The schemas that this proxy's earlier runs have made or claimed. */
+  public static List<Item> ofEarlierRuns(Services services) {
+    return services
+        .mirror()
+        .current()
         .ofKind(Entry.Kind.SCHEMA)
-        .filter(schema ->
-            schema.name().startsWith(Scope.TEMP_PREFIX)
-                && services
-                    .settings()
-                    .self()
-                    .name()
-                    .equals(((StoredObject.Schema) schema.object()).comment()))
-        .forEach(schema -> abandon(services.in(schema.parent()), schema.name()));
+        .filter(
+            schema -> schema.name().startsWith(Scope.TEMP_PREFIX) && isClaimedBy(services, schema))
+        .toList();
+  }
+
+  /** Drops those whose sessions have not come here. No earlier run may be alive. */
+  public static void discardOrphans(Services services, List<Item> schemas) {
+    Set<String> inUse = services.sessions().temporarySchemas();
+    for (Item old : schemas) {
+      if (!inUse.contains(old.name())
+          && RetryBudget.waitFor(services.mirror()::confirmed).byId(old.id()) instanceof Item schema
+          && isClaimedBy(services, schema)) {
+        abandon(services.in(schema.parent()), schema.name());
+      }
+    }
+  }
+
+  private static boolean isClaimedBy(Services services, Item schema) {
+    return services
+        .settings()
+        .self()
+        .name()
+        .equals(((StoredObject.Schema) schema.object()).comment());
+  }
+
+  /** Null for a session that has none, or that has moved on and left it to another proxy. */
+  void setName(@Nullable String carried) {
+    name = carried;
+  }
+
+  /** For a session that has come from another proxy, whose next start would drop the schema. */
+  public void claim() {
+    if (name == null) {
+      return;
+    }
+    String own = name;
+    Reruns.runUntilCurrent(() -> {
+      Item schema = RetryBudget.waitFor(services.mirror()::confirmed).schema(own);
+      if (schema == null || isClaimedBy(services, schema)) {
+        return;
+      }
+      Entry old = schema.entry();
+      byte[] claimed =
+          new StoredObject.Schema(schema.access(), services.settings().self().name()).toBytes();
+      if (!services
+          .records()
+          .commit(
+              new EntryChange.Replace(
+                  new Entry(old.name(), old.id(), old.kind(), old.definedAt(), claimed),
+                  old.definedAt()))) {
+        throw new StalePlanException();
+      }
+    });
   }
 
   /** Null until the session first makes something temporary. */

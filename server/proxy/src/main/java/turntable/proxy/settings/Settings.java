@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
@@ -283,5 +284,29 @@ public final class Settings {
               initial(parameter.key()));
         })
         .toList();
+  }
+
+  /** The settings of a session that is between transactions. */
+  public record Carried(
+      Map<String, String> initial,
+      Map<String, String> sources,
+      Map<String, String> changed,
+      List<String> declared) {}
+
+  public Carried carry() {
+    return new Carried(initial.atLogin(), sources, committed.changed(), List.copyOf(declared));
+  }
+
+  /** Throws if one of them is unknown to this build, which could only ignore it. */
+  public static Settings resume(Carried carried) {
+    Stream.concat(carried.initial().keySet().stream(), carried.changed().keySet().stream())
+        .filter(key -> Parameters.find(key) == null)
+        .forEach(Settings::requireCustomName);
+    Settings settings = new Settings(carried.initial(), carried.sources());
+    settings.declared.addAll(carried.declared());
+    settings.committed = new Values(settings.initial.atLogin(), carried.changed());
+    settings.endTransaction(false);
+    settings.reported = settings.committed;
+    return settings;
   }
 }

@@ -182,6 +182,14 @@ public final class Values {
     return one == other;
   }
 
+  Map<String, String> atLogin() {
+    return atLogin;
+  }
+
+  Map<String, String> changed() {
+    return changed;
+  }
+
   int changedCount() {
     return changed.size();
   }

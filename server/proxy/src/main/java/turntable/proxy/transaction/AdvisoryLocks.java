@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
+import turntable.net.Address;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.staged.NamedLocks;
 import turntable.sql.SqlException;
@@ -205,5 +207,37 @@ final class AdvisoryLocks implements AdvisoryFunctions.Locks {
       }
     }
     locks.unlock(numbers);
+  }
+
+  record Count(Lock lock, int number, long forSession) {}
+
+  /** The locks of a session that is between transactions. */
+  public record Carried(List<Count> held, NamedLocks.Carried locks) {}
+
+  /** Null while none is held. */
+  public @Nullable Carried carry() {
+    NamedLocks.Carried carried = locks.carry();
+    return carried == null
+        ? null
+        : new Carried(
+            held.entrySet().stream()
+                .map(each ->
+                    new Count(each.getKey(), each.getValue().number, each.getValue().forSession))
+                .toList(),
+            carried);
+  }
+
+  public void resume(Carried carried) {
+    locks.resume(carried.locks());
+    for (Count count : carried.held()) {
+      held.computeIfAbsent(count.lock(), _ -> new Held(count.number())).forSession =
+          count.forSession();
+    }
+  }
+
+  /** Forgets the locks without freeing them, as that proxy has the session. */
+  public void leaveTo(Address proxy) {
+    held.clear();
+    locks.leaveTo(proxy);
   }
 }

@@ -1,19 +1,20 @@
 package turntable.proxy.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -48,9 +49,13 @@ public final class Connection {
   /** A longer message may take too long to parse on a network thread. */
   private static final int SHORT_MESSAGE_BYTES = 1 << 13;
 
+  /** A client that takes longer to read its last answers is moved later. */
+  private static final long DRAIN_MILLIS = 20;
+
   private final Channel channel;
   private final Seating.Seat seat;
-  private final MemoryAccount account;
+  private final Line line;
+  private final Framer framer;
   private final @Nullable Encryption tls;
 
   private final Queue<Message> inbox = new ConcurrentLinkedQueue<>();
@@ -61,7 +66,7 @@ public final class Connection {
   /**
    * The thread that last waited here: the session's own, or during COPY one that pulls its rows.
    */
-  private volatile Thread server;
+  private volatile @Nullable Thread server;
 
   private long taken;
 
@@ -80,23 +85,89 @@ public final class Connection {
   /** Why no message will follow those that are queued. */
   private volatile @Nullable ConnectionEnded end;
 
+  /** What the serving thread is to do once it is between transactions. */
+  private volatile @Nullable Runnable errand;
+
+  private volatile boolean betweenTransactions;
+
+  /** Null unless reading has stopped for a hand-over. Only the network thread uses it. */
+  private @Nullable HandOver handOver;
+
   Connection(
       Channel channel,
       Seating.Seat seat,
+      Line line,
       @Nullable Encryption tls,
-      MemoryAccount account,
-      Consumer<Connection> serve) {
-    this.account = account;
+      MemoryAccount account) {
+    this.framer = new Framer(account);
     this.queueRoom = account.open("queued messages");
     this.channel = channel;
     this.seat = seat;
+    this.line = line;
     this.tls = tls;
-    this.server = EagerThreads.unstarted("session", () -> serve.accept(this));
   }
 
-  void start() {
-    channel.pipeline().addLast(new Receiver());
-    server.start();
+  void start(Consumer<Connection> serve) {
+    channel.pipeline().addLast(new Receiver(false));
+    EagerThreads.unstarted("session", () -> serve.accept(this)).start();
+  }
+
+  /** For a client that logged in at another process, which had read these bytes ahead. */
+  void resume(byte[] unread) {
+    authenticated = true;
+    framer.expectTypes();
+    Receiver receiver = new Receiver(true);
+    channel.pipeline().addLast(receiver);
+    receiver.read(Unpooled.wrappedBuffer(unread));
+  }
+
+  /** Says whether an errand may run during the wait for the next message. */
+  public void setBetweenTransactions(boolean between) {
+    betweenTransactions = between;
+  }
+
+  /** From any thread. The serving thread runs it once, and it replaces any that has not yet run. */
+  public void runBetweenTransactions(Runnable next) {
+    errand = next;
+    if (betweenTransactions) {
+      LockSupport.unpark(server);
+    }
+  }
+
+  /** Stops reading, so that the socket can go to another process. Null if it cannot go just now. */
+  public @Nullable HandOver beginHandOver() {
+    if (!channel.writeAndFlush(Unpooled.EMPTY_BUFFER).awaitUninterruptibly(DRAIN_MILLIS)) {
+      return null;
+    }
+    return CompletableFuture.<@Nullable HandOver>supplyAsync(this::stopReading, channel.eventLoop())
+        .join();
+  }
+
+  private @Nullable HandOver stopReading() {
+    ByteBuf unread = Unpooled.buffer();
+    if (!inbox.stream().allMatch(message -> message.putBack(unread)) || !framer.putBack(unread)) {
+      return null;
+    }
+    handOver =
+        new HandOver(
+            channel,
+            encrypted,
+            ByteBufUtil.getBytes(unread),
+            () -> end == null && !stoppedSending,
+            this::endHandOver);
+    throttle();
+    return handOver;
+  }
+
+  private void endHandOver(boolean gone) {
+    if (gone) {
+      channel.pipeline().remove(Receiver.class);
+      framer.close();
+      finish(new ConnectionEnded(null));
+    } else {
+      handOver = null;
+      throttle();
+    }
   }
 
   public Replies replies() {
@@ -121,8 +192,8 @@ public final class Connection {
     return encrypted;
   }
 
-  public InetSocketAddress peer() {
-    return (InetSocketAddress) channel.remoteAddress();
+  public Line line() {
+    return line;
   }
 
   /**
@@ -184,6 +255,7 @@ public final class Connection {
 
   public Message take() {
     Message next = peek();
+    betweenTransactions = false;
     if (next.type() == 'X') {
       // Closing would drop the answers that a slow reader is still owed.
       awaitSocket(
@@ -249,6 +321,9 @@ public final class Connection {
           inbox.forEach(Message::release);
           queueRoom.close();
         });
+    if (Relay.carries(channel)) {
+      return;
+    }
     var _ = channel.writeAndFlush(replies.drain()).addListener(ChannelFutureListener.CLOSE);
     if (!channel.isWritable()) {
       var _ = channel.close();
@@ -257,6 +332,11 @@ public final class Connection {
 
   private @Nullable Message poll() {
     server = Thread.currentThread();
+    Runnable due = errand;
+    if (due != null && betweenTransactions) {
+      errand = null;
+      due.run();
+    }
     ConnectionEnded ended = stoppedSending && end == null ? new ConnectionEnded(null) : end;
     Message next = inbox.peek();
     // Like PostgreSQL, finish what a client sent before it hung up.
@@ -296,9 +376,12 @@ public final class Connection {
    * it.
    */
   private void throttle() {
+    if (Relay.carries(channel)) {
+      return;
+    }
     paused = true;
     paused = queuedBytes.get() >= queueLimit();
-    channel.config().setAutoRead(!paused);
+    channel.config().setAutoRead(!paused && handOver == null);
   }
 
   private int queueLimit() {
@@ -310,15 +393,25 @@ public final class Connection {
   }
 
   private final class Receiver extends ChannelInboundHandlerAdapter {
-    private final Framer framer = new Framer(account);
+
     private final Set<Integer> negotiated = new HashSet<>();
     private long count;
     private boolean started;
     private boolean saidGoodbye;
 
+    Receiver(boolean started) {
+      this.started = started;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) {
-      ByteBuf bytes = (ByteBuf) input;
+      if (handOver != null) {
+        handOver.spoil();
+      }
+      read((ByteBuf) input);
+    }
+
+    void read(ByteBuf bytes) {
       try {
         long now = System.nanoTime();
         Message message;

@@ -74,6 +74,19 @@ final class Framer {
     return whole ? message : null;
   }
 
+  /** Writes back the bytes of a message that has partly come. False if some were skipped. */
+  boolean putBack(ByteBuf out) {
+    if (partial != null) {
+      out.writeByte(type).writeInt(length + Integer.BYTES).writeBytes(partial.body(), 0, filled);
+    } else if (headerBytes > 0) {
+      out.writeByte(type);
+      for (int rest = headerBytes - 2; rest >= 0; rest--) {
+        out.writeByte(length >> rest * Byte.SIZE);
+      }
+    }
+    return skipping == 0;
+  }
+
   void close() {
     if (partial != null) {
       partial.release();

@@ -2,9 +2,19 @@ package turntable.proxy.wire;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.*;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.*;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
@@ -26,7 +36,10 @@ public final class Listener implements AutoCloseable {
 
   private final ChannelGroup ports;
   private final ChannelGroup clients;
-  private final ServerBootstrap bootstrap;
+  private final EventLoopGroup loops;
+  private final Seating seating;
+  private final MemoryAccount budget;
+  private final Consumer<Connection> serve;
   private final @Nullable Encryption tls;
 
   public Listener(
@@ -37,30 +50,49 @@ public final class Listener implements AutoCloseable {
     ports = new DefaultChannelGroup(loops.next());
     clients = new DefaultChannelGroup(loops.next());
     tls = certificate == null ? null : new Encryption(certificate);
-    Seating seating = new Seating(loops);
-    bootstrap =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(EventLoops.serverChannel())
-            .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_BYTES)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    clients.add(channel);
-                    new Connection(channel, seating.seatOf(channel), tls, budget, serve).start();
-                  }
-                });
+    this.loops = loops;
+    this.seating = new Seating(loops);
+    this.budget = budget;
+    this.serve = serve;
+  }
+
+  private ServerBootstrap server(boolean shared) {
+    return new ServerBootstrap()
+        .group(loops)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                take(channel);
+                InetSocketAddress peer = channel.remoteAddress();
+                new Connection(
+                        channel,
+                        seating.seatOf(channel),
+                        new Line(peer.getAddress().getHostAddress(), peer.getPort(), shared),
+                        tls,
+                        budget)
+                    .start(serve);
+              }
+            })
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true);
+  }
+
+  private void take(Channel client) {
+    client
+        .config()
+        .setWriteBufferWaterMark(WRITE_BUFFER_BYTES)
+        .setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    clients.add(client);
   }
 
   /** Listens, and returns the port. Other processes may listen on a {@code shared} port too. */
   public int listen(String host, int port, boolean shared) {
-    ServerBootstrap server = bootstrap.clone();
+    ServerBootstrap server =
+        server(shared)
+            .channel(EventLoops.serverChannel())
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true);
     if (shared) {
       server.option(
           Epoll.isAvailable()
@@ -74,6 +106,65 @@ public final class Listener implements AutoCloseable {
     }
     ports.add(bound.channel());
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /**
+   * Opens a door for another process's listening socket. A socket of its own would not do: closing
+   * the other's would reset the clients that are queued there.
+   */
+  public Door<ChannelFuture> expectPort(boolean shared) {
+    return new Door<>(
+        loops,
+        Door.Cargo.LISTENING_SOCKET,
+        port -> {
+          ports.add(port);
+          return server(shared)
+              .channelFactory((ChannelFactory<ServerChannel>) () -> (ServerChannel) port)
+              .register();
+        });
+  }
+
+  /** Lets another process accept on this port too. False if this one does not listen there. */
+  public boolean sharePort(InetSocketAddress address, String door) {
+    return ports.stream()
+        .filter(port -> isAt((InetSocketAddress) port.localAddress(), address))
+        .limit(1)
+        .anyMatch(port ->
+            Door.pass(port, Door.knock(port.eventLoop(), door)).awaitUninterruptibly().isSuccess());
+  }
+
+  private static boolean isAt(InetSocketAddress bound, InetSocketAddress asked) {
+    return bound.equals(asked)
+        || (bound.getPort() == asked.getPort()
+            && bound.getAddress().isAnyLocalAddress()
+            && asked.getAddress().isAnyLocalAddress());
+  }
+
+  /** Opens a door for a {@link HandOver}. */
+  public Door<Connection> expectClient(Door.Cargo cargo, Line line, byte[] unread) {
+    return new Door<>(
+        loops,
+        cargo,
+        client -> {
+          take(client);
+          Connection connection =
+              new Connection(client, seating.seatOf(client), line, null, budget);
+          connection.resume(unread);
+          if (!client.isRegistered()) {
+            var _ = loops.register(client);
+          }
+          return connection;
+        });
+  }
+
+  /** The connections that this process answers, with those that are logging in. */
+  public long served() {
+    return clients.stream().filter(client -> !Relay.carries(client)).count();
+  }
+
+  /** The connections that this process only decrypts for another. */
+  public long relayed() {
+    return clients.stream().filter(Relay::carries).count();
   }
 
   /** Takes no more clients; those that are connected stay. */

@@ -1,5 +1,6 @@
 package turntable.proxy.wire;
 
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,12 @@ public final class Message {
   /** When its last byte was read, by the nanosecond clock. */
   public long arrivedAt() {
     return arrivedAt;
+  }
+
+  /** Writes it as the client sent it. False if it was too large to be kept. */
+  boolean putBack(ByteBuf out) {
+    out.writeByte(type).writeInt(length() + Integer.BYTES).writeBytes(body.array());
+    return refusal == null;
   }
 
   boolean isCharged() {

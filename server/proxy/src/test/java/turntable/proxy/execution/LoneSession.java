@@ -96,7 +96,7 @@ final class LoneSession implements AutoCloseable {
             Resources.serial(),
             MemoryAccount.ofHeap(),
             new Sessions(transport, catalog, settings),
-            new DatabaseUsers(transport, catalog, mirror, records, self.name()),
+            new DatabaseUsers(transport, catalog, mirror, records, self, () -> false),
             Numbers.entryIds(catalog),
             Map.of(),
             Executors.newSingleThreadScheduledExecutor());

@@ -10,7 +10,7 @@ import turntable.sql.type.SequenceRef.Drawn;
  * for them on other threads.
  */
 public final class SequenceCache {
-  private record InHand(long origin, Drawn values) {}
+  public record InHand(long origin, Drawn values) {}
 
   private final Map<Long, InHand> bySequence = new HashMap<>(0);
 
@@ -33,5 +33,13 @@ public final class SequenceCache {
 
   public synchronized void clear() {
     bySequence.clear();
+  }
+
+  public synchronized Map<Long, InHand> carry() {
+    return Map.copyOf(bySequence);
+  }
+
+  public synchronized void resume(Map<Long, InHand> carried) {
+    bySequence.putAll(carried);
   }
 }

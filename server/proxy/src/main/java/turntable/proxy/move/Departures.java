@@ -1,0 +1,130 @@
+package turntable.proxy.move;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Member;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.EagerThreads;
+import turntable.net.RpcException;
+import turntable.net.TimeLimits;
+import turntable.net.Transport;
+import turntable.proxy.wire.Connection;
+import turntable.proxy.wire.HandOver;
+
+/** Sends this proxy's sessions to others. Safe for several threads. */
+public final class Departures {
+  private static final Logger LOG = LoggerFactory.getLogger(Departures.class);
+
+  /** The client waits meanwhile. */
+  private static final Duration MAX_OFFER_WAIT = TimeLimits.SILENCE;
+
+  /** So long after a failure, a session or a proxy is left alone, as each try holds a client up. */
+  private static final Duration REST = Duration.ofSeconds(3);
+
+  /** A session with more in its held cursors stays until it has closed them. */
+  private static final long MAX_CURSOR_BYTES = 64 << 20;
+
+  private record Setback(String why, Deadline restUntil) {}
+
+  private final Transport transport;
+  private final Member self;
+  private final Map<Integer, Resident> residents = new ConcurrentHashMap<>();
+  private final Map<Integer, Setback> setbacks = new ConcurrentHashMap<>();
+  private final Map<Address, Deadline> silentProxies = new ConcurrentHashMap<>();
+
+  public Departures(Transport transport, Member self) {
+    this.transport = transport;
+    this.self = self;
+  }
+
+  /** The session may move at any time until {@code conversation} returns. */
+  public void during(Resident resident, Runnable conversation) {
+    int id = resident.session().processId();
+    residents.put(id, resident);
+    try {
+      conversation.run();
+    } finally {
+      residents.remove(id);
+      setbacks.remove(id);
+    }
+  }
+
+  List<Resident> residents() {
+    return List.copyOf(residents.values());
+  }
+
+  /** Why the last try to move this session failed. */
+  Optional<String> setbackOf(int processId) {
+    return Optional.ofNullable(setbacks.get(processId)).map(Setback::why);
+  }
+
+  /**
+   * Has the session try to move once it is between transactions. Only then is {@code where} asked.
+   */
+  void ask(Resident resident, Supplier<Optional<Member>> where) {
+    resident
+        .connection()
+        .runBetweenTransactions(() -> {
+          Setback last = setbacks.get(resident.session().processId());
+          if (last == null || last.restUntil().passed()) {
+            where.get().filter(this::answers).ifPresent(proxy -> tryToMove(resident, proxy));
+          }
+        });
+  }
+
+  private boolean answers(Member proxy) {
+    return silentProxies.computeIfPresent(proxy.address(), (_, rest) -> rest.passed() ? null : rest)
+        == null;
+  }
+
+  private void tryToMove(Resident resident, Member to) {
+    EagerThreads.giveWay();
+    try {
+      move(resident, to);
+    } catch (RuntimeException failure) {
+      int id = resident.session().processId();
+      if (setbacks.put(id, new Setback(String.valueOf(failure.getMessage()), Deadline.after(REST)))
+          == null) {
+        LOG.info("Session {} could not move to {}: {}", id, to.name(), failure.toString());
+      }
+      if (failure instanceof RpcException call
+          && call.reason() != RpcException.Reason.HANDLER_FAILED) {
+        silentProxies.put(to.address(), Deadline.after(REST.dividedBy(2)));
+      }
+    }
+  }
+
+  private void move(Resident resident, Member to) {
+    if (resident.named().portals().rowBytes() > MAX_CURSOR_BYTES) {
+      throw new IllegalStateException(
+          "its held cursors have over " + (MAX_CURSOR_BYTES >> 20) + " MB");
+    }
+    Connection connection = resident.connection();
+    try (HandOver socket = connection.beginHandOver()) {
+      if (socket == null) {
+        return;
+      }
+      Offer offer =
+          new Offer(
+              self,
+              resident.session().carry(),
+              resident.named().carry(),
+              connection.line(),
+              socket.cargo(),
+              socket.unread());
+      String door =
+          Transport.await(
+              transport.call(to.address(), Offer.METHOD, offer, Deadline.after(MAX_OFFER_WAIT)));
+      if (socket.sendThrough(door)) {
+        resident.session().leaveTo(to.address());
+      }
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package turntable.proxy.move;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import turntable.catalog.api.Member;
+import turntable.net.Deadline;
+import turntable.proxy.session.Services;
+import turntable.proxy.spi.Activity;
+import turntable.proxy.wire.Listener;
+
+/** Empties a proxy that is to stop. */
+public record Evacuation(Services services, Listener listener, Departures departures) {
+  /**
+   * Sessions go one by one over this time, so that the next proxy plans their statements in turn.
+   */
+  private static final Duration SPREAD = Duration.ofSeconds(3);
+
+  private static final Duration LEAST_GAP = Duration.ofMillis(2);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(50);
+  private static final int SESSIONS_NAMED = 3;
+
+  /** Moves every session to the process that has taken this one's name, however long that takes. */
+  public void toSuccessor(Consumer<String> waitingFor) {
+    Supplier<Optional<Member>> successor =
+        () ->
+            Neighbours.of(services).stream()
+                .filter(proxy -> proxy.name().equals(services.settings().self().name()))
+                .findAny();
+    askInTurn(departures.residents(), successor);
+    while (listener.served() > 0) {
+      waitingFor.accept(describeRest());
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+      departures.residents().forEach(resident -> departures.ask(resident, successor));
+    }
+    awaitEngines();
+  }
+
+  /** Moves the sessions that need nothing of this process afterwards, as far as they go in time. */
+  public void toNeighbours(Duration patience, Consumer<String> waitingFor) {
+    if (Neighbours.of(services).isEmpty()) {
+      return;
+    }
+    Supplier<Optional<Member>> any = () -> Neighbours.any(services);
+    askInTurn(free(), any);
+    for (Deadline end = Deadline.after(patience);
+        !end.passed() && !free().isEmpty() && any.get().isPresent(); ) {
+      waitingFor.accept(describeRest());
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+      free().forEach(resident -> departures.ask(resident, any));
+    }
+    awaitEngines();
+  }
+
+  private List<Resident> free() {
+    return departures.residents().stream().filter(Resident::suitsAnyProxy).toList();
+  }
+
+  private void askInTurn(List<Resident> residents, Supplier<Optional<Member>> where) {
+    for (Resident resident : residents) {
+      departures.ask(resident, where);
+      LockSupport.parkNanos(
+          Math.clamp(
+              SPREAD.toNanos() / residents.size(), LEAST_GAP.toNanos(), LOOK_EVERY.toNanos()));
+    }
+  }
+
+  /** An engine frees a session's advisory locks if nobody tells it where that has gone. */
+  private void awaitEngines() {
+    do {
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+    } while (services.dispatcher().isForwarding());
+  }
+
+  private String describeRest() {
+    List<Activity> left =
+        services.sessions().local().sorted(Comparator.comparingInt(Activity::processId)).toList();
+    if (left.isEmpty()) {
+      return "clients that are logging in";
+    }
+    return left.stream()
+        .limit(SESSIONS_NAMED)
+        .map(each ->
+            "session "
+                + each.processId()
+                + " ("
+                + departures.setbackOf(each.processId()).orElse(each.state())
+                + ")")
+        .collect(
+            Collectors.joining(
+                ", ",
+                "",
+                left.size() > SESSIONS_NAMED
+                    ? " and " + (left.size() - SESSIONS_NAMED) + " more"
+                    : ""));
+  }
+}
