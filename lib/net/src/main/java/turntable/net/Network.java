@@ -6,6 +6,14 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.*;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
@@ -43,6 +51,7 @@ public final class Network implements Transport, AutoCloseable {
   private final AtomicLong calls = new AtomicLong();
   private final Credentials credentials;
   private final @Nullable InetSocketAddress bound;
+  private @Nullable Channel port;
 
   /** Listens on {@code listen}, if given, where port 0 takes any free one. */
   public Network(@Nullable Address listen, Credentials credentials) {
@@ -97,7 +106,13 @@ public final class Network implements Transport, AutoCloseable {
       throw new IllegalStateException(
           "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
+    port = binding.channel();
     return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  /** Frees the port. The threads go on, for the node's other sockets. */
+  public void stopListening() {
+    requireNonNull(port, "not listening").close().awaitUninterruptibly();
   }
 
   private ChannelFuture dial(

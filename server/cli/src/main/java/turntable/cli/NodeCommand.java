@@ -4,17 +4,16 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.HeapGrowth;
 import turntable.cli.cluster.LocalCluster;
-import turntable.cli.cluster.Node;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.NodeLauncher;
-import turntable.cli.cluster.NodeLock;
+import turntable.cli.cluster.NodeProcess;
 import turntable.cli.cluster.TimeSlices;
 import turntable.cli.rehearsal.Director;
 import turntable.cli.rehearsal.Rehearsal;
@@ -45,11 +44,36 @@ final class NodeCommand {
     return 0;
   }
 
-  @Command(name = "stop", description = "Stop one node.")
-  int stop(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+  @Command(
+      name = "stop",
+      description = "Stop one node, once it has handed over its locks and finished its work.")
+  int stop(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin DirectoryOption where,
+      @Option(
+              names = "--wait",
+              paramLabel = "SECONDS",
+              defaultValue = "120",
+              description = "Kill it after this long; ${DEFAULT-VALUE} by default.")
+          int seconds)
       throws IOException {
     LocalCluster cluster = where.cluster();
-    cluster.stop(List.of(cluster.description().node(name)));
+    cluster.stop(
+        List.of(cluster.description().node(name)),
+        _ -> true,
+        Duration.ofSeconds(seconds),
+        System.out::println);
+    return 0;
+  }
+
+  @Command(
+      name = "cut",
+      description =
+          "End a node's replaced processes now, with the work and the connections that they still have.")
+  int cut(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
+    LocalCluster cluster = where.cluster();
+    cluster.cutShort(cluster.description().node(name));
     return 0;
   }
 
@@ -68,7 +92,13 @@ final class NodeCommand {
   }
 
   @Command(name = "run", hidden = true, description = "Be the node, in this process.")
-  int run(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+  int run(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin DirectoryOption where,
+      @Option(
+              names = LocalCluster.STAND_BY,
+              description = "Replace the running process when a line comes.")
+          boolean standBy)
       throws IOException {
     // Where processors are short, more switches only add to the work.
     if (Cores.oneToSpare()) {
@@ -76,23 +106,19 @@ final class NodeCommand {
     }
     ClusterDirectory directory = where.directory();
     NodeDescription self = directory.description().node(name);
-    try (NodeLock lock = new NodeLock(directory, self);
-        Node node = warmNode(directory, self)) {
-      AtExit.run(node::close);
-      node.start();
-      lock.markReady();
-      node.awaitRefill(lock);
-      LoggerFactory.getLogger(NodeCommand.class).info("{} is up", name);
-      node.awaitStop();
+
+    Runnable warmUp =
+        () -> {
+          HeapGrowth.start();
+          Rehearsal.attend(directory, self);
+        };
+    NodeProcess process = new NodeProcess(directory, self);
+    if (standBy) {
+      process.replace(warmUp, System.in);
+    } else {
+      process.run(warmUp);
     }
     return 0;
-  }
-
-  private static Node warmNode(ClusterDirectory directory, NodeDescription self)
-      throws IOException {
-    HeapGrowth.start();
-    Rehearsal.attend(directory, self);
-    return new Node(directory, self.name(), transport -> transport);
   }
 
   @Command(

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +19,7 @@ import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.NodeLock;
+import turntable.cli.cluster.ProcessNote;
 
 @Command(name = "status", description = "Show the nodes, and the state of the catalog.")
 final class StatusCommand implements Callable<Integer> {
@@ -31,7 +33,11 @@ final class StatusCommand implements Callable<Integer> {
       String address,
       @Nullable Boolean leader,
       @Nullable String health,
-      @Nullable Integer sqlPort) {}
+      @Nullable Integer sqlPort,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Leaving> leaving) {}
+
+  /** A process that has been replaced or stopped, and still has work. */
+  record Leaving(long pid, String waitsFor) {}
 
   record CatalogSummary(int term, long position, int tables, Map<String, Long> rejections) {}
 
@@ -56,6 +62,13 @@ final class StatusCommand implements Callable<Integer> {
               .map(seat -> lowerCase(seat.health()))
               .findFirst()
               .orElse(refilling ? "refilling" : null);
+      List<ProcessNote.Run> runs = cluster.runs(node);
+      int port =
+          runs.stream()
+              .filter(run -> pid != null && run.pid() == pid && run.port() != 0)
+              .map(ProcessNote.Run::port)
+              .findAny()
+              .orElse(node.port());
       nodes.add(
           new NodeStatus(
               node.name(),
@@ -64,12 +77,16 @@ final class StatusCommand implements Callable<Integer> {
               pid != null && !refilling,
               where.directory().dataDirectory(node).toString(),
               where.directory().logFile(node).toString(),
-              node.address().toString(),
+              node.onPort(port).address().toString(),
               node.memberRole() == Member.Role.CATALOG
                   ? node.address().equals(catalog.leader())
                   : null,
               health,
-              node.sqlPort() == 0 ? null : node.sqlPort()));
+              node.sqlPort() == 0 ? null : node.sqlPort(),
+              runs.stream()
+                  .filter(ProcessNote.Run::isOnItsWayOut)
+                  .map(run -> new Leaving(run.pid(), run.waitsFor()))
+                  .toList()));
     }
     Map<String, Long> rejections = new TreeMap<>();
     catalog.rejections().forEach((reason, count) -> rejections.put(lowerCase(reason), count));
@@ -123,6 +140,14 @@ final class StatusCommand implements Callable<Integer> {
             + node.pid()
             + (Boolean.TRUE.equals(node.leader()) ? ", leader" : "")
             + (node.health() == null || node.health().equals("up") ? "" : ", " + node.health())
-            + (node.sqlPort() == null ? "" : ", SQL port " + node.sqlPort());
+            + (node.sqlPort() == null ? "" : ", SQL port " + node.sqlPort())
+            + node.leaving().stream()
+                .map(run ->
+                    "; process "
+                        + run.pid()
+                        + (run.waitsFor().isEmpty()
+                            ? " is ending"
+                            : " waits for " + run.waitsFor()))
+                .collect(Collectors.joining());
   }
 }

@@ -197,6 +197,7 @@ public final class ProxyNode implements AutoCloseable {
     listener.stopAccepting();
     leave.standAside();
     evacuation.toSuccessor(waitingFor);
+    stopChores();
     leave.go();
   }
 
@@ -226,6 +227,10 @@ public final class ProxyNode implements AutoCloseable {
     }
     services.sessions().endAll();
     listener.close();
+    stopChores();
+  }
+
+  private void stopChores() {
     services.databases().close();
     services.timer().shutdownNow();
     services.drift().close();

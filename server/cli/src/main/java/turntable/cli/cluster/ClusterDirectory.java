@@ -275,6 +275,16 @@ public record ClusterDirectory(Path root) {
     return privateDirectory(root.resolve("run"));
   }
 
+  /** Has a {@link ProcessNote} for each of the node's processes. */
+  Path processNotes(NodeDescription node) throws IOException {
+    return privateDirectory(root.resolve("run").resolve(node.name() + ".processes"));
+  }
+
+  /** A running restart holds a lock on this file. */
+  public Path restartLock() throws IOException {
+    return privateDirectory(root.resolve("run")).resolve("restart.lock");
+  }
+
   private static Path privateDirectory(Path path) throws IOException {
     return Files.createDirectories(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

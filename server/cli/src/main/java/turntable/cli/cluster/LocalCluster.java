@@ -1,11 +1,11 @@
 package turntable.cli.cluster;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,27 +14,33 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Member.Role;
-import turntable.net.Address;
+import turntable.cli.cluster.ProcessNote.Stage;
 import turntable.net.Deadline;
 import turntable.net.Network;
 import turntable.net.Transport;
 
 /** Starts and stops a cluster's nodes as processes on this machine. */
 public final class LocalCluster {
+  /** The option of {@code node run} that {@link #standBy} gives. */
+  public static final String STAND_BY = "--stand-by";
+
   private static final Duration START_WAIT = Duration.ofMinutes(3);
 
   /** A proxy with thousands of clients takes 35 s to hand them over. */
   private static final Duration STOP_WAIT = Duration.ofSeconds(45);
 
+  private static final Duration CUT_WAIT = Duration.ofSeconds(10);
   private static final Duration SHORT_REFILL = Duration.ofSeconds(10);
+  private static final Duration REPORT_EVERY = Duration.ofSeconds(3);
   private static final Duration STATUS_WAIT = Duration.ofSeconds(15);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-  private static final int CONNECT_MILLIS = 1_000;
+
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   /** Those that serve others stop last. */
@@ -73,8 +79,12 @@ public final class LocalCluster {
    * started here are stopped again.
    */
   public void up() throws IOException {
+    up(nodes());
+  }
+
+  public void up(List<NodeDescription> nodes) throws IOException {
     Map<NodeDescription, Process> started = new LinkedHashMap<>();
-    for (NodeDescription node : nodes()) {
+    for (NodeDescription node : nodes) {
       if (process(node).isEmpty()) {
         started.put(node, launch(node));
       }
@@ -85,7 +95,7 @@ public final class LocalCluster {
       started.values().forEach(Process::destroyForcibly);
       throw e;
     }
-    for (NodeDescription node : nodes()) {
+    for (NodeDescription node : nodes) {
       // It may have been left waiting for the catalog. A new member waits until it is added.
       if (node.memberRole() != Role.CATALOG) {
         awaitReady(node);
@@ -166,7 +176,55 @@ public final class LocalCluster {
         || catalog.members().stream().anyMatch(seat -> seat.address().equals(node.address()));
   }
 
+  /**
+   * Starts a process that warms up, and then waits to be told to replace the node's present one.
+   */
+  public Process standBy(NodeDescription node) throws IOException {
+    Process process = launch(node, List.of(STAND_BY));
+    try {
+      awaitStage(node, process, Stage.STANDING_BY);
+    } catch (IllegalStateException failure) {
+      process.destroyForcibly();
+      throw failure;
+    }
+    return process;
+  }
+
+  /**
+   * Tells a process that stands by to replace the node's present one, and waits until it serves.
+   */
+  public void switchTo(Process successor, NodeDescription node) throws IOException {
+    try (OutputStream orders = successor.getOutputStream()) {
+      orders.write('\n');
+    }
+    awaitStage(node, successor, Stage.SERVING);
+    awaitReady(node);
+  }
+
+  private void awaitStage(NodeDescription node, Process process, Stage stage) throws IOException {
+    await(
+        Map.of(node, process),
+        _ ->
+            runs(node).stream().anyMatch(run -> run.pid() == process.pid() && run.stage() == stage),
+        Deadline.after(START_WAIT));
+  }
+
+  public List<ProcessNote.Run> runs(NodeDescription node) {
+    return ProcessNote.runsOf(directory, node);
+  }
+
+  /** Whether a new process of the node can serve before the old one stops. */
+  public static boolean canOverlap(NodeDescription node) {
+    return SparePorts.allowOverlap(node);
+  }
+
   private Process launch(NodeDescription node) throws IOException {
+    Process process = launch(node, List.of());
+    process.getOutputStream().close();
+    return process;
+  }
+
+  private Process launch(NodeDescription node, List<String> options) throws IOException {
     if (!nodes().contains(node)) {
       throw new IllegalArgumentException(node.name() + " belongs on " + node.machine());
     }
@@ -174,15 +232,14 @@ public final class LocalCluster {
     List<String> command =
         Stream.concat(
                 Files.isExecutable(SETSID) ? Stream.of(SETSID.toString()) : Stream.empty(),
-                NodeLauncher.command(directory, node, nodes().size()).stream())
+                Stream.concat(
+                    NodeLauncher.command(directory, node, nodes().size()).stream(),
+                    options.stream()))
             .toList();
-    Process process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.logFile(node).toFile()))
-            .start();
-    process.getOutputStream().close();
-    return process;
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.logFile(node).toFile()))
+        .start();
   }
 
   private interface NodeTest {
@@ -226,20 +283,53 @@ public final class LocalCluster {
 
   /** Asks the nodes to stop, and kills any that does not. */
   public void stop(List<NodeDescription> nodes) throws IOException {
-    for (NodeDescription node : nodes) {
-      process(node).ifPresent(ProcessHandle::destroy);
-    }
-    Deadline patience = Deadline.after(STOP_WAIT);
-    for (NodeDescription node : nodes) {
-      for (Optional<ProcessHandle> running = process(node);
-          running.isPresent();
-          running = process(node)) {
-        if (patience.passed()) {
-          running.get().destroyForcibly();
+    stop(nodes, _ -> true, STOP_WAIT, _ -> {});
+  }
+
+  /** Ends the processes of a node that have been replaced and still have work. */
+  public void cutShort(NodeDescription node) throws IOException {
+    stop(List.of(node), ProcessNote.Run::isOnItsWayOut, CUT_WAIT, _ -> {});
+  }
+
+  /** {@code report} is told every few seconds what the chosen processes wait for. */
+  public void stop(
+      List<NodeDescription> nodes,
+      Predicate<ProcessNote.Run> chosen,
+      Duration wait,
+      Consumer<String> report)
+      throws IOException {
+    Set<Long> asked = new HashSet<>();
+    Deadline patience = Deadline.after(wait);
+    Deadline nextReport = Deadline.after(REPORT_EVERY);
+    for (boolean any = true; any; ) {
+      any = false;
+      boolean reports = nextReport.passed();
+      nextReport = reports ? Deadline.after(REPORT_EVERY) : nextReport;
+      for (NodeDescription node : nodes) {
+        for (ProcessNote.Run run : allProcesses(node).stream().filter(chosen).toList()) {
+          any = true;
+          if (asked.add(run.pid())) {
+            run.stop();
+          } else if (patience.passed()) {
+            run.kill();
+          } else if (reports && !run.waitsFor().isEmpty()) {
+            report.accept(node.name() + " waits for " + run.waitsFor() + ".");
+          }
         }
-        LockSupport.parkNanos(POLL_NANOS);
       }
+      LockSupport.parkNanos(any ? POLL_NANOS : 0);
     }
+  }
+
+  /** A process of an earlier release leaves no note. */
+  private List<ProcessNote.Run> allProcesses(NodeDescription node) throws IOException {
+    List<ProcessNote.Run> runs = runs(node);
+    return !runs.isEmpty()
+        ? runs
+        : process(node)
+            .map(old -> new ProcessNote.Run(old.pid(), Stage.SERVING, node.port(), ""))
+            .stream()
+            .toList();
   }
 
   public CatalogStatus catalogStatus() throws IOException {
@@ -260,18 +350,10 @@ public final class LocalCluster {
   /** The names of the nodes in these roles that run, on any machine. */
   public List<String> listening(Predicate<Role> roles) {
     return description.nodes().parallelStream()
-        .filter(node -> roles.test(node.memberRole()) && listens(node.address()))
+        .filter(node ->
+            roles.test(node.memberRole())
+                && SparePorts.of(node, description).stream().anyMatch(NodeDescription::listens))
         .map(NodeDescription::name)
         .toList();
-  }
-
-  /** A frozen node still accepts connections, so it is found too. */
-  private static boolean listens(Address address) {
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS);
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }

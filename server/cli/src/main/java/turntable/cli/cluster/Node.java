@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,6 +76,7 @@ public final class Node implements AutoCloseable {
   private final ClusterDirectory directory;
   private final ClusterDescription cluster;
   private final NodeDescription self;
+  private final Namesakes namesakes;
   private final Network network;
   private final Transport transport;
   private final Monitor monitor = new Monitor();
@@ -83,13 +85,25 @@ public final class Node implements AutoCloseable {
 
   private volatile boolean abandoned;
   private volatile @Nullable Refill refill;
+  private volatile Duties duties = Duties.NONE;
 
   /** Starts listening. {@code wrapper} lets a test stand between the node and the network. */
   public Node(ClusterDirectory directory, String name, UnaryOperator<Transport> wrapper)
       throws IOException {
+    this(directory, directory.description().node(name), Namesakes.NONE, wrapper);
+  }
+
+  Node(
+      ClusterDirectory directory,
+      NodeDescription self,
+      Namesakes namesakes,
+      UnaryOperator<Transport> wrapper)
+      throws IOException {
     this.directory = directory;
+    this.self = self;
+    this.namesakes = namesakes;
     cluster = directory.description();
-    self = cluster.node(name);
+
     network = own(new Network(self.listenAddress(), directory.credentials(), networkThreads()));
     transport = wrapper.apply(network);
   }
@@ -120,7 +134,7 @@ public final class Node implements AutoCloseable {
     Path data = Files.createDirectories(directory.dataDirectory(self));
     Member member = self.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
     monitor.add(page -> Metrics.ofProcess(page, data));
-    if (self.httpPort() != null) {
+    if (self.httpPort() != null && namesakes.predecessor() == null) {
       own(monitor).listen(self.host(), self.httpPort());
     }
     if (member.role() != Member.Role.CATALOG) {
@@ -157,8 +171,9 @@ public final class Node implements AutoCloseable {
         monitor.refillingUntil(started.done());
       }
       case ENGINE_A, ENGINE_B -> {
+        Joining joining = null;
         if (self.engine() == null && hasPeer(catalog, member)) {
-          Joining joining = new Joining(transport, catalog, member);
+          joining = new Joining(transport, catalog, member);
           LockSupport.parkNanos(PEERS_WATCHED.toNanos());
           joining.begin(new LoopQueues(network.loops()));
         }
@@ -174,6 +189,7 @@ public final class Node implements AutoCloseable {
                     EngineNode.Settings.defaults(member)
                         .withBatchAnswers(spark().roomForAnswers())));
         monitor.add(page -> Metrics.ofEngine(page, engine));
+        duties = new Duties.OfEngine(engine, joining, catalog, member);
       }
       case PROXY -> {
         ProxyNode proxy =
@@ -195,8 +211,11 @@ public final class Node implements AutoCloseable {
                         cluster.needsTls()
                             ? new ProxySettings.Tls(
                                 directory.certificate(), directory.privateKey(), true)
-                            : null)));
+                            : null),
+                    namesakes.predecessor(),
+                    namesakes.anyWorks()));
         monitor.add(page -> Metrics.ofProxy(page, proxy));
+        duties = new Duties.OfProxy(proxy);
       }
       case CONTROLLER -> {
         BlobStore store = own(directory.openStore(transport, catalog));
@@ -252,7 +271,7 @@ public final class Node implements AutoCloseable {
       LockSupport.parkNanos(FLEET_POLL.toNanos());
     }
     return catalog.fleet().withRole(member.role()).stream()
-        .anyMatch(other -> !other.name().equals(member.name()));
+        .anyMatch(other -> !other.address().equals(member.address()));
   }
 
   private void startCatalog(Member member, Path data) {
@@ -304,7 +323,8 @@ public final class Node implements AutoCloseable {
 
   private QueryEngine queryEngine(Path scratch) throws IOException {
     if (self.engine() != null) {
-      return InstalledEngines.start(self.engine(), scratch);
+      return InstalledEngines.start(
+          self.engine(), Files.createDirectories(scratch.resolve("port-" + self.port())));
     }
     Resources resources = Resources.ofMachine(scratch);
     return self.memberRole() == Member.Role.ENGINE_A
@@ -324,6 +344,52 @@ public final class Node implements AutoCloseable {
     if (running != null) {
       lock.follow(running, stopped);
     }
+  }
+
+  Transport transport() {
+    return transport;
+  }
+
+  Duties duties() {
+    return duties;
+  }
+
+  /**
+   * For a successor: takes the port for health checks the moment that its predecessor closes it.
+   */
+  void monitorOnceFree() {
+    while (self.httpPort() != null && !stopped.isDone()) {
+      try {
+        monitor.listen(self.host(), self.httpPort());
+        own(monitor);
+        return;
+      } catch (IllegalArgumentException _) {
+        LockSupport.parkNanos(FLEET_POLL.toNanos());
+      }
+    }
+  }
+
+  void stopMonitoring() {
+    monitor.close();
+  }
+
+  /** The first step of a planned stop. */
+  void leave(Consumer<String> waitingFor) {
+    monitor.stopping();
+    if (!stopped.isDone()) {
+      duties.leave(waitingFor);
+    }
+  }
+
+  /**
+   * For a proxy that has given way: it has no more to do with the cluster, whatever changes there.
+   */
+  synchronized void keepOnlyRelays() {
+    parts.stream()
+        .filter(CatalogClient.class::isInstance)
+        .map(CatalogClient.class::cast)
+        .forEach(CatalogClient::close);
+    network.stopListening();
   }
 
   /** Waits until the node is closed, or has stopped itself, as on a full disk. */

@@ -90,6 +90,23 @@ public record NodeDescription(
             installed);
   }
 
+  /** The same node on one of its {@link SparePorts}. */
+  public NodeDescription onPort(int other) {
+    return other == port
+        ? this
+        : new NodeDescription(
+            name,
+            role,
+            host,
+            other,
+            advertised == null ? null : machine() + ":" + other,
+            zone,
+            sqlPort,
+            httpPort,
+            memoryMb,
+            engine);
+  }
+
   /** Host names go into file names, certificates and other programs' settings. */
   static void requireHostName(String setting, @Nullable String host) {
     if (host == null || !host.matches("[A-Za-z0-9][A-Za-z0-9.-]{0,252}")) {

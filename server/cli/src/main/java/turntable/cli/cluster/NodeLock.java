@@ -8,8 +8,10 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import turntable.blob.Refill;
 import turntable.catalog.api.Member;
 import turntable.net.Transport;
@@ -46,6 +48,17 @@ public final class NodeLock implements AutoCloseable {
             ? Optional.of(file.lock(REFILLING, 1, false))
             : Optional.empty();
     file.lock(RUNNING, 1, false);
+  }
+
+  /** For a successor, whose predecessor may be dying just now. */
+  static NodeLock onceFree(ClusterDirectory directory, NodeDescription node) throws IOException {
+    while (true) {
+      try {
+        return new NodeLock(directory, node);
+      } catch (IllegalStateException _) {
+        LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+      }
+    }
   }
 
   public void markReady() throws IOException {

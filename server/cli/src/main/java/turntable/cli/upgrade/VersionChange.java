@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Member;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -29,7 +30,11 @@ public final class VersionChange {
       Transport.await(catalog.readPoint(new long[0], deadline));
     } while (catalog.fleet().version() == 0 && !deadline.passed());
     inForce = catalog.edition().newest().version();
-    cluster.nodes().forEach(node -> names.put(node.address(), node.name()));
+    // A node that has been replaced may be on a spare port.
+    List<String> present = catalog.fleet().members().stream().map(Member::name).toList();
+    cluster.nodes().stream()
+        .filter(node -> !present.contains(node.name()))
+        .forEach(node -> names.put(node.address(), node.name()));
     catalog.fleet().members().forEach(member -> names.put(member.address(), member.name()));
     builds = Versions.of(transport, List.copyOf(names.keySet()));
   }

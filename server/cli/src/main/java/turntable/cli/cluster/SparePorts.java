@@ -1,0 +1,63 @@
+package turntable.cli.cluster;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Member;
+
+/**
+ * The ports on which a node may listen. A proxy or an engine node that starts beside the process
+ * that it replaces cannot have that one's port, so it has spare ones. Each node has its own, or a
+ * late request for one could reach another.
+ */
+final class SparePorts {
+  /** Bounds how many replaced processes of a node can still be finishing their work. */
+  private static final int EACH = 4;
+
+  /** A local cluster's first node has the fourth of the cluster's hundred ports. */
+  private static final int LAST_AFTER_FIRST = 96;
+
+  /** Ports left free for nodes that are added later. */
+  private static final int GAP = 16;
+
+  private SparePorts() {}
+
+  /** Whether a second process of the node can run beside the first. */
+  static boolean allowOverlap(NodeDescription node) {
+    return Set.of(Member.Role.PROXY, Member.Role.ENGINE_A, Member.Role.ENGINE_B)
+            .contains(node.memberRole())
+        && node.address().port() == node.port();
+  }
+
+  /** The node as described, and then on each of its spare ports. */
+  static List<NodeDescription> of(NodeDescription node, ClusterDescription cluster) {
+    if (!allowOverlap(node)) {
+      return List.of(node);
+    }
+    List<NodeDescription> here =
+        cluster.nodes().stream().filter(each -> each.machine().equals(node.machine())).toList();
+    List<NodeDescription> sharers = here.stream().filter(SparePorts::allowOverlap).toList();
+    IntSummaryStatistics ports = here.stream().mapToInt(NodeDescription::port).summaryStatistics();
+    int last =
+        Math.min(
+            65_535,
+            Math.max(
+                ports.getMin() + LAST_AFTER_FIRST, ports.getMax() + GAP + EACH * sharers.size()));
+    Set<@Nullable Integer> taken =
+        new HashSet<>(
+            Arrays.asList(cluster.endpointPort(), cluster.consolePort(), cluster.icebergPort()));
+    here.forEach(each -> taken.addAll(Arrays.asList(each.port(), each.sqlPort(), each.httpPort())));
+    int first = last + 1 - EACH * (sharers.indexOf(node) + 1);
+    return Stream.concat(
+            Stream.of(node),
+            IntStream.range(first, first + EACH)
+                .filter(port -> !taken.contains(port))
+                .mapToObj(node::onPort))
+        .toList();
+  }
+}

@@ -1,0 +1,182 @@
+package turntable.cli.restart;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Member;
+import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.NodeDescription;
+import turntable.cli.cluster.ProcessNote;
+import turntable.net.Address;
+import turntable.net.Deadline;
+
+/**
+ * Replaces nodes a group at a time: a zone, or without zones one node of each role. It keeps no
+ * state, so one that was interrupted can simply be run again.
+ */
+public final class Restart {
+  /**
+   * How a restart goes.
+   *
+   * @param atOnce how many nodes may be being replaced together
+   * @param patience how long to wait for a replaced process to finish its work
+   * @param cut whether that process is then ended, or else left to finish
+   */
+  public record Settings(int atOnce, Duration patience, boolean cut) {}
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(50);
+
+  private final LocalCluster cluster;
+  private final Settings settings;
+  private final Slack slack;
+  private final Consumer<String> report;
+  private final Semaphore turns;
+  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+  /** Of the roles that keep data, or that cannot overlap, only one node is away at a time. */
+  private final Lock away = new ReentrantLock();
+
+  public Restart(
+      LocalCluster cluster, CatalogClient catalog, Settings settings, Consumer<String> report) {
+    this.cluster = cluster;
+    this.settings = settings;
+    this.report = report;
+    this.slack = new Slack(cluster.description(), catalog, report);
+    this.turns = new Semaphore(settings.atOnce(), true);
+  }
+
+  /** Stops at the first failure. The nodes that it has not reached go on as they were. */
+  public void replace(List<NodeDescription> nodes) {
+    for (List<NodeDescription> group : groups(nodes, slack.leader())) {
+      try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (NodeDescription node : group) {
+          turns.acquireUninterruptibly();
+          threads.execute(() -> replaceInTurn(node));
+        }
+      }
+      RuntimeException first = failure.get();
+      if (first != null) {
+        throw first;
+      }
+    }
+  }
+
+  /** The catalog's leader comes last, so that leadership moves only once. */
+  static List<List<NodeDescription>> groups(List<NodeDescription> nodes, @Nullable Address leader) {
+    Map<String, List<NodeDescription>> groups = new LinkedHashMap<>();
+    Map<String, Integer> ofRole = new HashMap<>();
+    for (NodeDescription node : nodes) {
+      String group =
+          node.zone() != null
+              ? "zone " + node.zone()
+              : "rank " + ofRole.merge(node.role(), 1, Integer::sum);
+      groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
+    }
+    return groups.values().stream()
+        .sorted(
+            Comparator.comparing(
+                group -> group.stream().anyMatch(node -> node.address().equals(leader))))
+        .toList();
+  }
+
+  private void replaceInTurn(NodeDescription node) {
+    try {
+      try {
+        if (failure.get() != null) {
+          return;
+        }
+        startSuccessor(node);
+      } catch (RuntimeException e) {
+        failure.compareAndSet(null, e);
+        return;
+      } finally {
+        turns.release();
+      }
+      awaitPredecessors(node);
+    } catch (IOException e) {
+      failure.compareAndSet(null, new UncheckedIOException(e));
+    }
+  }
+
+  private void startSuccessor(NodeDescription node) throws IOException {
+    boolean roomy = Slack.hasMemoryForSecond(node, cluster.nodes().size());
+    if (roomy && LocalCluster.canOverlap(node)) {
+      cluster.switchTo(cluster.standBy(node), node);
+    } else if (node.memberRole() == Member.Role.PROXY) {
+      throw new IllegalStateException(
+          node.name()
+              + " cannot keep its clients, as "
+              + (roomy
+                  ? "it advertises another port than it listens on"
+                  : "this machine lacks the memory for a second process")
+              + "; use node stop and node start");
+    } else {
+      stopAndStart(node, roomy ? cluster.standBy(node) : null);
+    }
+    report.accept(node.name() + " is replaced.");
+  }
+
+  private void stopAndStart(NodeDescription node, @Nullable Process standingBy) throws IOException {
+    away.lock();
+    try {
+      slack.awaitFor(node);
+      if (standingBy != null) {
+        cluster.switchTo(standingBy, node);
+      } else {
+        cluster.stop(
+            List.of(node),
+            _ -> true,
+            settings.cut() ? settings.patience() : Duration.ofDays(1),
+            report);
+        cluster.up(List.of(node));
+      }
+      if (!cluster.awaitRefill(
+          node, () -> report.accept(node.name() + " is checking its files."))) {
+        throw new IllegalStateException(
+            node.name() + " cannot copy the files that it lacks, so no other node may stop");
+      }
+    } finally {
+      away.unlock();
+    }
+  }
+
+  private void awaitPredecessors(NodeDescription node) throws IOException {
+    Deadline patience = Deadline.after(settings.patience());
+    while (!patience.passed()
+        && cluster.runs(node).stream().anyMatch(run -> run.stage() == ProcessNote.Stage.LEAVING)) {
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+    }
+    for (ProcessNote.Run run : cluster.runs(node)) {
+      if (run.isOnItsWayOut() && !run.waitsFor().isEmpty()) {
+        report.accept(
+            "%s: old process %d waits for %s. %s"
+                .formatted(
+                    node.name(),
+                    run.pid(),
+                    run.waitsFor(),
+                    settings.cut()
+                        ? "Cutting it short."
+                        : "It ends by itself, or with: turntable node cut " + node.name()));
+      }
+    }
+    if (settings.cut()) {
+      cluster.cutShort(node);
+    }
+  }
+}
