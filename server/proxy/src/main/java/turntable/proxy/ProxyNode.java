@@ -38,6 +38,7 @@ import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.drift.Quarantines;
 import turntable.proxy.drift.Rebinding;
 import turntable.proxy.move.Arrivals;
+import turntable.proxy.move.Balance;
 import turntable.proxy.move.Departures;
 import turntable.proxy.move.Evacuation;
 import turntable.proxy.move.Ports;
@@ -152,6 +153,7 @@ public final class ProxyNode implements AutoCloseable {
     listener = new Listener(loops, tls, services.memory(), login::serve);
     evacuation = new Evacuation(services, listener, departures);
     new Arrivals(services, listener, login::resume).open(transport);
+    Balance.keep(transport, services, departures);
     Ports ports = new Ports(transport, listener, predecessor);
     try {
       sqlPort = ports.listen(settings.host(), settings.sqlPort(), false);

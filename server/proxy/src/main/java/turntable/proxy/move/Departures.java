@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -17,21 +18,24 @@ import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.HandOver;
+import turntable.sql.memory.Futures;
 
 /** Sends this proxy's sessions to others. Safe for several threads. */
 public final class Departures {
   private static final Logger LOG = LoggerFactory.getLogger(Departures.class);
 
-  /** The client waits meanwhile. */
-  private static final Duration MAX_OFFER_WAIT = TimeLimits.SILENCE;
+  /** The client waits meanwhile. A large session needs longer, so each failure doubles this. */
+  private static final Duration FIRST_OFFER_WAIT = Duration.ofMillis(200);
+
+  private static final int MAX_DOUBLINGS = 5;
 
   /** So long after a failure, a session or a proxy is left alone, as each try holds a client up. */
-  private static final Duration REST = Duration.ofSeconds(3);
+  private static final Duration REST = Duration.ofSeconds(1);
 
   /** A session with more in its held cursors stays until it has closed them. */
   private static final long MAX_CURSOR_BYTES = 64 << 20;
 
-  private record Setback(String why, Deadline restUntil) {}
+  private record Setback(String why, int count, Deadline restUntil) {}
 
   private final Transport transport;
   private final Member self;
@@ -74,7 +78,10 @@ public final class Departures {
         .runBetweenTransactions(() -> {
           Setback last = setbacks.get(resident.session().processId());
           if (last == null || last.restUntil().passed()) {
-            where.get().filter(this::answers).ifPresent(proxy -> tryToMove(resident, proxy));
+            where
+                .get()
+                .filter(this::answers)
+                .ifPresent(proxy -> tryToMove(resident, proxy, last == null ? 0 : last.count()));
           }
         });
   }
@@ -84,24 +91,29 @@ public final class Departures {
         == null;
   }
 
-  private void tryToMove(Resident resident, Member to) {
+  private void tryToMove(Resident resident, Member to, int failures) {
     EagerThreads.giveWay();
     try {
-      move(resident, to);
+      move(resident, to, FIRST_OFFER_WAIT.multipliedBy(1L << Math.min(failures, MAX_DOUBLINGS)));
     } catch (RuntimeException failure) {
       int id = resident.session().processId();
-      if (setbacks.put(id, new Setback(String.valueOf(failure.getMessage()), Deadline.after(REST)))
-          == null) {
+      setbacks.put(
+          id,
+          new Setback(
+              String.valueOf(failure.getMessage()),
+              failures + 1,
+              Deadline.after(REST.multipliedBy(1L << Math.min(failures, MAX_DOUBLINGS)))));
+      if (failures == 0) {
         LOG.info("Session {} could not move to {}: {}", id, to.name(), failure.toString());
       }
       if (failure instanceof RpcException call
           && call.reason() != RpcException.Reason.HANDLER_FAILED) {
-        silentProxies.put(to.address(), Deadline.after(REST.dividedBy(2)));
+        silentProxies.put(to.address(), Deadline.after(REST));
       }
     }
   }
 
-  private void move(Resident resident, Member to) {
+  private void move(Resident resident, Member to, Duration patience) {
     if (resident.named().portals().rowBytes() > MAX_CURSOR_BYTES) {
       throw new IllegalStateException(
           "its held cursors have over " + (MAX_CURSOR_BYTES >> 20) + " MB");
@@ -119,10 +131,14 @@ public final class Departures {
               connection.line(),
               socket.cargo(),
               socket.unread());
-      String door =
-          Transport.await(
-              transport.call(to.address(), Offer.METHOD, offer, Deadline.after(MAX_OFFER_WAIT)));
-      if (socket.sendThrough(door)) {
+      CompletableFuture<String> door =
+          transport.call(to.address(), Offer.METHOD, offer, Deadline.after(TimeLimits.PROMISED));
+      if (!Futures.awaitFor(door, patience.toNanos())) {
+        var _ = door.thenAcceptAsync(socket::withdrawFrom, Thread::startVirtualThread);
+        throw new RpcException(
+            RpcException.Reason.TIMED_OUT, to.name() + " did not take it in time");
+      }
+      if (socket.sendThrough(Transport.await(door))) {
         resident.session().leaveTo(to.address());
       }
     }

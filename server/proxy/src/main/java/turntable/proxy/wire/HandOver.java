@@ -77,6 +77,11 @@ public final class HandOver implements AutoCloseable {
     return sent.join();
   }
 
+  /** Tells a process that answered too late that no socket will come. */
+  public void withdrawFrom(String doorName) {
+    var _ = Door.knock(channel.eventLoop(), doorName).close();
+  }
+
   private ChannelFuture write(Channel door) {
     return cargo == Door.Cargo.RELAY
         ? door.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]))

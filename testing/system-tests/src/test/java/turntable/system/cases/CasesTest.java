@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.ReferenceAnswers;
+import turntable.system.RestlessSessions;
 import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 import turntable.system.transactions.Client;
@@ -38,6 +39,7 @@ class CasesTest {
   private static EmbeddedCluster onA;
   private static EmbeddedCluster onB;
   @AutoClose private static ReferenceAnswers reference;
+  @AutoClose private static RestlessSessions restless;
   private static int databases;
 
   @BeforeAll
@@ -49,6 +51,8 @@ class CasesTest {
     reference = new ReferenceAnswers("cases", postgres);
     onA = new EmbeddedCluster(directory.resolve("a"));
     onB = new EmbeddedCluster(directory.resolve("b"));
+    // A case that fails only there may have state that Session.Carried lacks.
+    restless = new RestlessSessions(onB.directory());
     try (Client admin = new Client(onB.connect())) {
       admin.must("ALTER SYSTEM SET turntable.default_engine = b");
     }
