@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import turntable.cli.AtExit;
 import turntable.cli.cluster.ProcessNote.Stage;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -102,7 +101,7 @@ public final class NodeProcess {
       if (placed.port() != self.port()) {
         requireReachable(transport, placed.address());
       }
-      AtExit.run(() -> stop(node));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
       node.start();
       if (predecessor != null) {
         succeed(node, predecessor);
