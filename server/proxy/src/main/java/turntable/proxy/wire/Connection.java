@@ -162,6 +162,9 @@ public final class Connection {
   private void endHandOver(boolean gone) {
     if (gone) {
       channel.pipeline().remove(Receiver.class);
+      // The other process answers these. Left here, they would run twice.
+      inbox.forEach(Message::release);
+      inbox.clear();
       framer.close();
       finish(new ConnectionEnded(null));
     } else {
