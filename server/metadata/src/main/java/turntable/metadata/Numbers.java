@@ -1,5 +1,6 @@
 package turntable.metadata;
 
+import java.util.concurrent.atomic.AtomicLong;
 import turntable.catalog.api.Catalog;
 import turntable.net.Deadline;
 import turntable.sql.memory.Overdue;
@@ -18,6 +19,7 @@ public final class Numbers {
   private final CatalogTurns turns = new CatalogTurns();
   private long next;
   private long end;
+  private final AtomicLong highest = new AtomicLong();
 
   private Numbers(Catalog catalog, long counter) {
     this.catalog = catalog;
@@ -38,10 +40,21 @@ public final class Numbers {
   }
 
   private long draw(Deadline deadline) {
-    if (next == end) {
+    if (next == end || next <= highest.get()) {
       next = FIRST_STORED_ID + Overdue.await(catalog.reserve(counter, BLOCK, deadline));
       end = next + BLOCK;
     }
+    riseAbove(next);
     return next++;
+  }
+
+  /** Every later value is above this. */
+  public long highest() {
+    return highest.get();
+  }
+
+  /** For a value that another node has handed out. */
+  public void riseAbove(long value) {
+    highest.accumulateAndGet(value, Math::max);
   }
 }

@@ -402,7 +402,8 @@ public final class Session implements AdvisoryLocks.Holder {
       long startTime,
       String query,
       long statementTime,
-      long stateTime) {}
+      long stateTime,
+      long highestEntryId) {}
 
   /** Only between transactions. */
   public Carried carry() {
@@ -419,7 +420,8 @@ public final class Session implements AdvisoryLocks.Holder {
         startTime,
         shown(query),
         statementTime,
-        stateTime);
+        stateTime,
+        services.entryIds().highest());
   }
 
   /** Takes up what the constructor was not given. */
@@ -431,6 +433,8 @@ public final class Session implements AdvisoryLocks.Holder {
       transaction.advisory(this).resume(carried.advisory());
     }
     transaction.memory().chargeSettings();
+    // The ids of the objects that a session makes give their order.
+    services.entryIds().riseAbove(carried.highestEntryId());
     startTime = carried.startTime();
     query = carried.query();
     statementTime = carried.statementTime();

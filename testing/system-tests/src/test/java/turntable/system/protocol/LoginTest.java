@@ -262,7 +262,7 @@ final class LoginTest {
     return catchThrowableOfType(SQLException.class, login::call).getSQLState();
   }
 
-  private static ProxySettings.Tls certificate(Path directory, String name) {
+  static ProxySettings.Tls certificate(Path directory, String name) {
     ProxySettings.Tls files =
         new ProxySettings.Tls(
             directory.resolve(name + ".crt"), directory.resolve(name + ".key"), true);
