@@ -181,6 +181,11 @@ public record ClusterDescription(
     return Stream.concat(Stream.of(own), relays.stream()).limit(RELAYS_PER_NODE).toList();
   }
 
+  /** Whether the node runs, on its own port or a spare one. */
+  public boolean listens(NodeDescription node) {
+    return SparePorts.of(node, this).parallelStream().anyMatch(NodeDescription::listens);
+  }
+
   public List<Address> catalogAddresses() {
     return withRole(Member.Role.CATALOG).stream().map(NodeDescription::address).toList();
   }

@@ -350,9 +350,7 @@ public final class LocalCluster {
   /** The names of the nodes in these roles that run, on any machine. */
   public List<String> listening(Predicate<Role> roles) {
     return description.nodes().parallelStream()
-        .filter(node ->
-            roles.test(node.memberRole())
-                && SparePorts.of(node, description).stream().anyMatch(NodeDescription::listens))
+        .filter(node -> roles.test(node.memberRole()) && description.listens(node))
         .map(NodeDescription::name)
         .toList();
   }

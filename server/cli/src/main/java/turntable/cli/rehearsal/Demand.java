@@ -23,15 +23,15 @@ final class Demand implements AutoCloseable {
   private volatile boolean closed;
 
   Demand(ClusterDescription cluster, NodeDescription self) {
-    hasPeers = isFilled(cluster, self.memberRole(), NodeDescription::listens);
-    urgent = isUrgent(cluster, self, NodeDescription::listens);
+    hasPeers = isFilled(cluster, self.memberRole(), cluster::listens);
+    urgent = isUrgent(cluster, self, cluster::listens);
     Thread.ofPlatform()
         .name("demand")
         .daemon()
         .start(() -> {
           while (!closed && !urgent) {
             LockSupport.parkNanos(LOOK_EVERY.toNanos());
-            urgent = isUrgent(cluster, self, NodeDescription::listens);
+            urgent = isUrgent(cluster, self, cluster::listens);
           }
         });
   }
