@@ -35,4 +35,9 @@ record AwaitedClient(InetSocketAddress address, CompletableFuture<Connection> co
   public void abort(SqlException reason) {
     var _ = connection.thenAccept(arrived -> arrived.abort(reason));
   }
+
+  @Override
+  public void hurry() {
+    connection.resultNow().seat().hurry();
+  }
 }
