@@ -15,15 +15,15 @@ The leader leaves a *turn* between entries (`Turns`). Each simpler rule had a vi
 | A turn that grows with the rate of commits | Eight clients in a closed loop, who make a high rate on an idle machine |
 | One that grows with the machine's load | A script of single inserts beside a heavy query, which would get one row a turn. And 200 clients in a closed loop, whose entries are large anyway. |
 
-We reasoned these out and did not build them. The turn now grows from nothing at 20% load to 2.5 ms on a full machine. It is at most 0.5 ms for each other command that
-an arriving one usually finds, and it ends once 16 are waiting. A member with a machine of its own is seldom that busy, and so adds no wait.
+We reasoned these out and did not build them. The turn now grows from nothing at 15% load to 2.5 ms at 65%. It is at most 0.5 ms for each other command that
+an arriving one usually finds, and it ends once 16 are waiting. A proxy's commit ends it after a quarter, since a queue for a busy row may be behind that. A member with a machine of its own is seldom that busy, and so adds no wait.
 
 ## Measured
 
 Three members and the load on four cores of a crowded machine, with G1 and 40,000 tables. Commits arrive at random from two clients. We told the leader what load to assume,
 and changed that every two seconds in the same processes. Cells are the members' µs for each commit in three windows, idling and compilers included, and then the median wait.
 
-| Commits/s | No turns | A half-full machine | A full one |
+| Commits/s | No turns | Turns of up to 0.9 ms | Up to 2.5 ms |
 | --- | --- | --- | --- |
 | 3,000 | 690, 552, 503; 1.1 ms | 522, 427, 479; 1.5 ms | 299, 235, 300; 2.4 ms |
 | 15,000 | 147, 146, 136; 1.9 ms | | 119, 79, 114; 2.3 ms |

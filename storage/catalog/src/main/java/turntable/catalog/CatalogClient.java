@@ -182,9 +182,8 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
 
   @Override
   public void join(Member self, LongSupplier oldestOpenPosition) {
-    // Each session waits for an outcome before it sends more.
     if (self.role() == Member.Role.PROXY) {
-      link.letCommandsOvertake();
+      link.serveSessions();
     }
     heartbeats.join(self, oldestOpenPosition);
   }

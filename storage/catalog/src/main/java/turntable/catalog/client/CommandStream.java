@@ -35,7 +35,8 @@ public final class CommandStream {
                 LeaderLink.View view = link.view();
                 return link.attempt(
                     view,
-                    new Request.Submit(view.term(), new Request.Commands(batch)),
+                    new Request.Submit(
+                        view.term(), new Request.Commands(batch), link.servesSessions()),
                     link.scheduler().after(MAX_WAIT));
               }
 

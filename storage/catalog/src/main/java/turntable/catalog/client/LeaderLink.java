@@ -90,7 +90,7 @@ public final class LeaderLink {
   private volatile long slotForDistance;
   private volatile boolean closed;
   private volatile boolean logsWays;
-  private volatile boolean commandsInOrder = true;
+  private volatile boolean sessions;
 
   /** {@code relays} are in order of preference. With none, requests go to the leader itself. */
   public LeaderLink(
@@ -110,9 +110,16 @@ public final class LeaderLink {
     logsWays = true;
   }
 
-  /** For a node that never sends a command which depends on another that is still under way. */
-  public void letCommandsOvertake() {
-    commandsInOrder = false;
+  /**
+   * For a proxy. A session waits for each outcome, so its commands need keep no order, and it holds
+   * its locks meanwhile.
+   */
+  public void serveSessions() {
+    sessions = true;
+  }
+
+  boolean servesSessions() {
+    return sessions;
   }
 
   View view() {
@@ -195,7 +202,7 @@ public final class LeaderLink {
     CompletableFuture<Reply> call =
         transport.call(
             relay == null ? seen.leader() : relay,
-            Protocol.methodFor(request, relay != null, commandsInOrder),
+            Protocol.methodFor(request, relay != null, !sessions),
             request,
             atMost(deadline, MAX_ATTEMPT_WAIT));
     Attempt attempt = new Attempt(scheduler.after(SLOW));

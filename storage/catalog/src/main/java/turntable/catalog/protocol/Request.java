@@ -48,9 +48,9 @@ public sealed interface Request {
 
   /**
    * Only the leader of {@code term} takes it, so a later batch cannot pass one that was turned
-   * away.
+   * away. It is {@code hurried} if others may be queueing for locks that its sender holds.
    */
-  record Submit(int term, Commands commands) implements Request {}
+  record Submit(int term, Commands commands, boolean hurried) implements Request {}
 
   /**
    * A sign of life from one node, with how long its last ones travelled, how late they began, and

@@ -47,6 +47,7 @@ final class Proposals {
   private int openEntries;
   private boolean posted;
   private boolean held;
+  private boolean anyHurried;
 
   /** Incomplete while a timer is set for the end of this turn. */
   private CompletableFuture<Method.Nothing> turnEnded =
@@ -62,7 +63,7 @@ final class Proposals {
     this.thread = thread;
   }
 
-  CompletableFuture<Reply> add(int term, byte[] batch, int commands) {
+  CompletableFuture<Reply> add(int term, byte[] batch, int commands, boolean hurried) {
     Proposal proposal =
         new Proposal(term, batch, commands, new CompletableFuture<>(), Trace.current());
     synchronized (this) {
@@ -74,6 +75,10 @@ final class Proposals {
       waitingCommands += commands;
       unansweredCommands += commands;
       turns.arrived(unansweredCommands - 1);
+      if (hurried && !anyHurried) {
+        anyHurried = true;
+        turnEnded.complete(Method.NOTHING);
+      }
     }
     if (claimTurn()) {
       thread.postOrRun(this::propose);
@@ -111,7 +116,7 @@ final class Proposals {
     if (held || posted || waiting.isEmpty() || openEntries >= MAX_OPEN_ENTRIES) {
       return false;
     }
-    long left = turns.nanosLeft(thread.scheduler().nanoTime(), waitingCommands);
+    long left = turns.nanosLeft(thread.scheduler().nanoTime(), waitingCommands, anyHurried);
     posted = left == 0;
     if (!posted && turnEnded.isDone()) {
       turnEnded = new CompletableFuture<>();
@@ -142,6 +147,7 @@ final class Proposals {
       waitingCommands -= taken.getLast().commands();
     }
     turnEnded.complete(Method.NOTHING);
+    anyHurried &= !waiting.isEmpty();
     turns.begin(thread.scheduler().nanoTime());
     posted = false;
     openEntries++;

@@ -408,8 +408,9 @@ public final class Replica {
         members());
   }
 
-  public CompletableFuture<Reply> submit(int term, Request.Commands batch) {
-    return proposals.add(term, batch.toBytes(state().edition().version()), batch.list().size());
+  public CompletableFuture<Reply> submit(int term, Request.Commands batch, boolean hurried) {
+    return proposals.add(
+        term, batch.toBytes(state().edition().version()), batch.list().size(), hurried);
   }
 
   public void acceptLoss(List<Address> absent) {

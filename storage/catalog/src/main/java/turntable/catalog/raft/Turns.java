@@ -11,13 +11,19 @@ final class Turns {
   private static final int FULL_COMMANDS = 16;
 
   /** Below this load, a wait would save only processor time that nobody wants. */
-  private static final double SPARE_LOAD = 0.2;
+  private static final double SPARE_LOAD = 0.15;
+
+  /** From here on, work queues for processors anyway. */
+  private static final double FULL_LOAD = 0.65;
 
   /** On a machine that is full. */
   private static final long LONGEST_NANOS = 2_500_000;
 
   /** A few clients that each wait for their answer must not be slowed to one command a turn. */
   private static final long NANOS_PER_COMPANION = 500_000;
+
+  /** A hurried command ends a turn after this part of it. */
+  private static final int HURRIED_FRACTION = 4;
 
   /** A timer would cost more than it saves. */
   private static final long SHORTEST_NANOS = 200_000;
@@ -34,7 +40,8 @@ final class Turns {
 
   /** {@code load} is the share of the machine's processors that is busy. */
   void machineIs(double load) {
-    allowedNanos = (long) (LONGEST_NANOS * Math.max(0, load - SPARE_LOAD) / (1 - SPARE_LOAD));
+    allowedNanos =
+        (long) (LONGEST_NANOS * Math.clamp((load - SPARE_LOAD) / (FULL_LOAD - SPARE_LOAD), 0, 1));
   }
 
   void arrived(int others) {
@@ -54,7 +61,8 @@ final class Turns {
   }
 
   /** Zero if these commands should become an entry now. */
-  long nanosLeft(long now, int waiting) {
-    return waiting >= FULL_COMMANDS ? 0 : Math.clamp(beganAt + lengthNanos - now, 0, lengthNanos);
+  long nanosLeft(long now, int waiting, boolean hurried) {
+    long length = hurried ? lengthNanos / HURRIED_FRACTION : lengthNanos;
+    return waiting >= FULL_COMMANDS ? 0 : Math.clamp(beganAt + length - now, 0, length);
   }
 }

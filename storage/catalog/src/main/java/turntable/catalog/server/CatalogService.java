@@ -107,7 +107,8 @@ public final class CatalogService {
               }));
       case Request.OldestOpen _ ->
           completedFuture(asLeader(term -> new Reply.Position(fleet.oldestOpenPosition(term))));
-      case Request.Submit(int term, Request.Commands commands) -> replica.submit(term, commands);
+      case Request.Submit(int term, Request.Commands commands, boolean hurried) ->
+          replica.submit(term, commands, hurried);
       case Request.Heartbeat heartbeat ->
           completedFuture(
               asLeader(term -> fleet.heard(term, heartbeat, replica.state().edition())));

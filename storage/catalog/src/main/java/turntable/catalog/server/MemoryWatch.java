@@ -45,7 +45,7 @@ final class MemoryWatch {
       replica
           .servingTerm()
           .ifPresent(term -> {
-            var _ = replica.submit(term, batch);
+            var _ = replica.submit(term, batch, false);
           });
     }
     lastPosition = position;

@@ -9,8 +9,8 @@ class TurnsTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "a full machine gathers commands, 1, 10, 3, 1000, 1500",
-    "a half-full one for less long, 0.6, 10, 3, 1000, 250",
-    "an idle machine adds no wait, 0.2, 10, 3, 0, 0",
+    "a half-full one for less long, 0.4, 10, 3, 1000, 250",
+    "an idle machine adds no wait, 0.1, 10, 3, 0, 0",
     "nor does one whose load is unknown, -1, 10, 3, 0, 0",
     "a lone client has no one to wait for, 1, 0, 1, 0, 0",
     "two clients wait only briefly, 1, 1, 1, 0, 500",
@@ -25,8 +25,9 @@ class TurnsTest {
       turns.arrived(company);
     }
     turns.begin(0);
-    assertThat(Math.round(turns.nanosLeft(1000 * microsIntoTurn, waiting) / 1e3))
+    assertThat(Math.round(turns.nanosLeft(1000 * microsIntoTurn, waiting, false) / 1e3))
         .as(name)
         .isEqualTo(microsLeft);
+    assertThat(turns.nanosLeft(625_000, waiting, true)).isZero();
   }
 }

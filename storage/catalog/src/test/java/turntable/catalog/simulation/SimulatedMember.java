@@ -108,7 +108,7 @@ final class SimulatedMember {
     Request.Commands nothing = new Request.Commands(List.of());
     var _ =
         replica
-            .submit(replica.term().term(), nothing)
+            .submit(replica.term().term(), nothing, false)
             .thenAccept(reply -> {
               if (reply instanceof Reply.Results && forbidden.getAsBoolean()) {
                 violations.add("committed without a majority: " + this);
