@@ -31,6 +31,7 @@ import turntable.catalog.state.Command;
 import turntable.catalog.state.StateChunk;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.LoopQueues;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
@@ -158,7 +159,20 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
       long tableId, long afterVersion, long minPosition, Deadline deadline) {
     Request.ReadLog pull = new Request.ReadLog(tableId, afterVersion, minPosition);
     return (link.slotNanos() == 0 ? link.ask(pull, deadline) : logs.pull(pull, deadline))
-        .thenApply(reply -> Optional.ofNullable(((Reply.Log) reply).log()));
+        .thenCompose(reply ->
+            reply instanceof Reply.LongLog log
+                ? unpack(log)
+                : CompletableFuture.completedFuture(
+                    Optional.ofNullable(((Reply.Log) reply).log())));
+  }
+
+  private static CompletableFuture<Optional<TableLog>> unpack(Reply.LongLog log) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          EagerThreads.giveWay();
+          return Optional.of(log.unpack());
+        },
+        EagerThreads::start);
   }
 
   @Override

@@ -108,6 +108,7 @@ class CatalogNodeTest {
     for (CompletableFuture<Outcome> outcome : outcomes) {
       assertThat(((Outcome.Committed) await(outcome)).versions()).containsExactly(++written);
     }
+    write(1);
   }
 
   @Test

@@ -12,6 +12,7 @@ import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;
 import turntable.catalog.state.StateChunk;
 import turntable.net.Address;
+import turntable.net.codec.Codec;
 
 /** What a member answers. */
 public sealed interface Reply {
@@ -31,6 +32,19 @@ public sealed interface Reply {
   record Found(@Nullable Entry entry) implements Reply {}
 
   record Log(@Nullable TableLog log) implements Reply {}
+
+  /** A log of so many versions that neither end's network thread may encode or decode them. */
+  record LongLog(byte[] packed) implements Reply {
+    private static final Codec<TableLog> CODEC = Codec.tagged(TableLog.class);
+
+    public static LongLog of(TableLog log) {
+      return new LongLog(CODEC.toBytes(log));
+    }
+
+    public TableLog unpack() {
+      return CODEC.fromBytes(packed);
+    }
+  }
 
   /** For each pull a Log, or Unavailable if it must be asked for by itself. */
   record Logs(List<Reply> logs) implements Reply {}

@@ -31,6 +31,9 @@ public final class CatalogService {
   /** Updates over a longer stretch of the log may be too many to gather on a network thread. */
   private static final long FEW_POSITIONS = 4_096;
 
+  /** Encoding or decoding this many takes under a millisecond. */
+  private static final int FEW_VERSIONS = 1_000;
+
   private final Replica replica;
   private final Scheduler scheduler;
   private final FleetTracker fleet;
@@ -90,7 +93,12 @@ public final class CatalogService {
               from(
                   find.minPosition(),
                   state -> new Reply.Found(state.entry(find.name()).orElse(null))));
-      case Request.ReadLog pull -> completedFuture(log(pull));
+      case Request.ReadLog pull -> {
+        Reply reply = log(pull);
+        yield isLong(reply) && reply instanceof Reply.Log(TableLog log)
+            ? slowly(() -> Reply.LongLog.of(log))
+            : completedFuture(reply);
+      }
       case Request.ReadLogs(long min, List<Request.ReadLog> pulls) ->
           completedFuture(from(min, _ -> logs(pulls)));
       case Request.Export(long min) -> slowly(() -> from(min, state -> exports.begin(state, min)));
@@ -145,6 +153,12 @@ public final class CatalogService {
         state -> new Reply.Log(state.tableLog(pull.tableId(), pull.afterVersion()).orElse(null)));
   }
 
+  private static boolean isLong(Reply reply) {
+    return reply instanceof Reply.Log(TableLog log)
+        && log != null
+        && log.tail().size() > FEW_VERSIONS;
+  }
+
   private Reply logs(List<Request.ReadLog> pulls) {
     List<Reply> logs = new ArrayList<>(pulls.size());
     long bytes = 0;
@@ -156,7 +170,7 @@ public final class CatalogService {
                   + log.definition().length
                   + log.checkpoint().length
               : 0;
-      boolean fits = bytes + size <= MAX_MERGED_TAIL_BYTES;
+      boolean fits = !isLong(reply) && bytes + size <= MAX_MERGED_TAIL_BYTES;
       bytes += fits ? size : 0;
       logs.add(fits ? reply : UNAVAILABLE);
     }
