@@ -90,13 +90,17 @@ public final class FileStore {
         Math.min(System.nanoTime() - since, TimeLimits.SOUND_STORAGE.toNanos()));
   }
 
-  /** Stores a data file and keeps it open, so that a flush leaves nothing cold. */
-  public void put(ParquetWriter.Written file) {
+  /**
+   * Stores a data file and keeps it open. With {@code wanted}, or if it is small, its bytes stay at
+   * hand too, so that a flush leaves nothing cold.
+   */
+  public void put(ParquetWriter.Written file, boolean wanted) {
     Segment segment = file.segment();
     put(segment.file(), file.contents());
     DataFile open = new DataFile(this, segment.file(), file.index());
     cache.put(
-        segment.file(), segment.bytes() <= SMALL_FILE_BYTES ? open.holding(file.contents()) : open);
+        segment.file(),
+        wanted || segment.bytes() <= SMALL_FILE_BYTES ? open.holding(file.contents()) : open);
   }
 
   public byte[] get(FileName file, int offset, int length) {

@@ -84,6 +84,7 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
     Projection projection = Projection.all(schema);
     LayerReader reader = new LayerReader(store, projection, false);
     RunWriter writer = new RunWriter(store, tableId, position, projection);
+    writer.keepInCache();
     Consumer<KeyRange> rewrite =
         range -> {
           Cursor rows = reader.merge(layers, range);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batches;
 import turntable.net.Transport;
@@ -35,12 +36,16 @@ public final class RunWriter {
 
   private static final int MAX_FILES_UNDER_WAY = 2;
 
+  /** A huge run displaces no more than one part in this many of the cache. */
+  private static final int KEPT_PARTS = 16;
+
   private final FileStore store;
   private final long tableId;
   private final long position;
   private final Projection projection;
   private final List<CompletableFuture<Segment>> files = new ArrayList<>();
   private final List<Chunk> pending = new ArrayList<>();
+  private final AtomicLong bytesToKeep = new AtomicLong();
   private int pendingRows;
   private long pendingBytes;
 
@@ -49,6 +54,11 @@ public final class RunWriter {
     this.tableId = tableId;
     this.position = position;
     this.projection = projection;
+  }
+
+  /** For a run that replaces rows which statements may be using. */
+  void keepInCache() {
+    bytesToKeep.set(store.cache().budget() / KEPT_PARTS);
   }
 
   /** The chunk must not change afterwards. */
@@ -98,7 +108,7 @@ public final class RunWriter {
     ParquetWriter.Written file =
         new ParquetWriter(projection, ChunkBuilder.concat(projection, chunks))
             .write(store.newName(tableId, position, FileName.Kind.PARQUET));
-    store.put(file);
+    store.put(file, bytesToKeep.addAndGet(-file.contents().length) >= 0);
     return file.segment();
   }
 
