@@ -30,3 +30,6 @@ nothing has changed, as all did before. Noting their look-ups too was not built,
 
 The full test run found a second effect. A flip's record had kept proxies from sending early writes to the former owner. Now one can go there, and wait for a lock that only that node still has.
 So a write that is still waiting is withdrawn once its own read point shows the flip.
+
+The list had a price: its ten premises were 100 of a small insert's 270 bytes in the log. So once a proxy has seen no definition change for ten seconds, its keyed writes again require only that none does.
+A cluster that keeps making temporary tables always sends the list. Any other pays for its first change with one more run of the writes that are then under way.

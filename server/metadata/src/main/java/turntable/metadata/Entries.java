@@ -60,6 +60,7 @@ public final class Entries {
   private final PMap<Long, PSet<Long>> dependents;
   private final PMap<Entry.Kind, PSet<Long>> byKind;
   private final Object stamp = new Object();
+  private final long madeAtNanos = System.nanoTime();
 
   /** Every read asks. Threads that race work out the same. */
   private volatile @Nullable Boolean hasMarks;
@@ -85,6 +86,11 @@ public final class Entries {
   /** The position of the newest committed change held. Staged changes do not move it. */
   public long definitionsAt() {
     return definitionsAt;
+  }
+
+  /** For how long this node has had them. */
+  long ageNanos() {
+    return System.nanoTime() - madeAtNanos;
   }
 
   /** Stands for these entries without keeping them alive. */

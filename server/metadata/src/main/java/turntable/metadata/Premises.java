@@ -1,5 +1,6 @@
 package turntable.metadata;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,13 +13,18 @@ import turntable.catalog.api.EntryChange;
  * stands for as long as they do, whatever else changes.
  */
 public final class Premises {
+
+  private static final long STILL_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final long definitionsAt;
+  private final boolean still;
   private final List<EntryChange.Require> ids = new ArrayList<>();
   private final List<EntryChange.RequireFree> names = new ArrayList<>();
   private final boolean everything;
 
   private Premises(Entries entries, boolean everything) {
     this.definitionsAt = entries.definitionsAt();
+    this.still = entries.ageNanos() > STILL_NANOS;
     this.everything = everything;
   }
 
@@ -47,6 +53,15 @@ public final class Premises {
     List<EntryChange> conditions = new ArrayList<>(ids);
     conditions.addAll(names);
     return conditions;
+  }
+
+  /**
+   * For a small commit that can be run again, of which the conditions would be a third. If no entry
+   * has changed for a while, it requires that none does. The next change then rejects the commits
+   * under way, which is too seldom to matter.
+   */
+  public List<EntryChange> briefConditions() {
+    return still ? List.of(new EntryChange.RequireUnchanged(definitionsAt)) : conditions();
   }
 
   public boolean holdIn(Entries newer) {

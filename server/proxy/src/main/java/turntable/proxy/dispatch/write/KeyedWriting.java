@@ -46,7 +46,7 @@ final class KeyedWriting {
     StagedWork work = write.scope().work();
     KeyedWrite request =
         new KeyedWrite(
-            attempt.begin(target), early.premises().conditions(), attempt.commitIfLone());
+            attempt.begin(target), early.premises().briefConditions(), attempt.commitIfLone());
     write.links.open().noteSnapshot(write.owner.id(), false);
     if (work == null) {
       askForOwnPoint();
