@@ -81,6 +81,10 @@ public final class EarlyWrite implements Runner {
         && !now.route().equals(requireNonNull(assumed.tables().get(tableId)).route());
   }
 
+  public boolean hasAskedForPoint() {
+    return ownPoint != null;
+  }
+
   public void noteOwnPoint(CompletableFuture<ReadPoint> point) {
     ownPoint = point;
   }

@@ -21,6 +21,7 @@ import turntable.proxy.dispatch.staged.LockCheck;
 import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Futures;
+import turntable.sql.plan.Program;
 
 /**
  * Sends a keyed write without waiting for its read point. It follows no flip or failure: the
@@ -47,8 +48,8 @@ final class KeyedWriting {
     KeyedWrite request =
         new KeyedWrite(
             attempt.begin(target), early.premises().briefConditions(), attempt.commitIfLone());
-    write.links.open().noteSnapshot(write.owner.id(), false);
-    if (work == null) {
+    write.links.open().noteSnapshot(write.owner.id(), work == null && isInsert());
+    if (work == null && !isInsert()) {
       askForOwnPoint();
     }
     Exchange exchange = attempt.send(request);
@@ -99,10 +100,19 @@ final class KeyedWriting {
 
   /** The former owner could never commit it, and its locks may no longer be the table's. */
   private void withdrawIfFlipped(Exchange exchange) {
+    if (!early.hasAskedForPoint()) {
+      askForOwnPoint();
+    }
     if (early.wentToFormerOwner(write.table.id())) {
       withdrawn = true;
       exchange.cancel();
     }
+  }
+
+  /** It acts on the newest rows, whatever its snapshot, so a later read point would do as well. */
+  private boolean isInsert() {
+    return write.statement.bound().program() instanceof Program.Write<?> program
+        && program.command() == Program.Command.INSERT;
   }
 
   private Member writerOn(Engine engine) {
