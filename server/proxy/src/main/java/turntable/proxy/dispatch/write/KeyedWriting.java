@@ -2,10 +2,12 @@ package turntable.proxy.dispatch.write;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -20,6 +22,7 @@ import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.staged.LockCheck;
 import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.sql.SqlState;
+import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.Futures;
 import turntable.sql.plan.Program;
 
@@ -46,8 +49,7 @@ final class KeyedWriting {
     WriteAttempt attempt = new WriteAttempt(write, engine, node);
     StagedWork work = write.scope().work();
     KeyedWrite request =
-        new KeyedWrite(
-            attempt.begin(target), early.premises().briefConditions(), attempt.commitIfLone());
+        new KeyedWrite(attempt.begin(target), conditions(), attempt.commitIfLone());
     write.links.open().noteSnapshot(write.owner.id(), work == null && isInsert());
     if (work == null && !isInsert()) {
       askForOwnPoint();
@@ -107,6 +109,13 @@ final class KeyedWriting {
       withdrawn = true;
       exchange.cancel();
     }
+  }
+
+  /** To run a volatile write again for another's definition would leave a gap in its sequence. */
+  private List<EntryChange> conditions() {
+    return write.statement.bound().volatility() == ScalarFunction.Volatility.VOLATILE
+        ? early.premises().conditions()
+        : early.premises().briefConditions();
   }
 
   /** It acts on the newest rows, whatever its snapshot, so a later read point would do as well. */
