@@ -9,7 +9,6 @@ import turntable.catalog.api.EntryChange;
  * One run of a statement.
  *
  * @param text left out if the node should have it
- * @param slots as Slots encodes them
  * @param shape a hash of the client's text, for the table's history
  * @param parameters as Values encodes them
  * @param binary the result formats: none for all text, one for all columns, or one for each
@@ -22,7 +21,7 @@ import turntable.catalog.api.EntryChange;
 public record Call(
     PlanHash hash,
     @Nullable StatementText text,
-    byte[] slots,
+    Slots slots,
     long shape,
     byte[] parameters,
     List<Boolean> binary,

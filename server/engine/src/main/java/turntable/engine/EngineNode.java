@@ -190,10 +190,12 @@ public final class EngineNode implements AutoCloseable {
   }
 
   private static boolean startsHeavily(Call call) {
-    return call.text() != null
-        || call.parameters().length > LIGHT_BYTES
-        || call.tables().stream()
-            .anyMatch(table -> table.cachedPart() != 0 || isLarge(table.parts()));
+    for (Call.Table table : call.tables()) {
+      if (table.cachedPart() != 0 || isLarge(table.parts())) {
+        return true;
+      }
+    }
+    return call.text() != null || call.parameters().length > LIGHT_BYTES;
   }
 
   private static boolean isLarge(List<StagedPart> parts) {

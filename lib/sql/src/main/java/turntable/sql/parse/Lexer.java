@@ -136,8 +136,13 @@ final class Lexer {
           ? token(Kind.QUOTED_NAME, Identifiers.truncate(unicode(quotedName())))
           : token(Kind.STRING, unicode(string(false)));
     }
-    while (isNameStart(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
+    boolean capitals = false;
+    for (char c = first; isNameStart(c) || isDigit(c) || c == '$'; c = peek(0)) {
+      capitals |= c >= 'A' && c <= 'Z';
       at++;
+    }
+    if (!capitals) {
+      return token(Kind.WORD, Identifiers.truncate(source.substring(start, at)));
     }
     char[] letters = new char[at - start];
     for (int i = 0; i < letters.length; i++) {

@@ -1,9 +1,7 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -24,6 +22,11 @@ public record Stencil(String text, List<Relation> tables) {
     @Nullable Relation find(@Nullable String schema, String name);
   }
 
+  private static final int USUAL_TOKENS = 64;
+
+  /** Names are compared with each other. A statement with more is bound for each set of tables. */
+  private static final int MAX_TABLES = 32;
+
   private static final Set<String> BEFORE_TABLE = Keywords.words("from join update into using");
 
   /** Each is also a qualifier that no statement declares. */
@@ -35,26 +38,27 @@ public record Stencil(String text, List<Relation> tables) {
 
   /** Null if no name can be cut. */
   public static @Nullable Stencil of(String source, Tables tables) {
-    List<Token> tokens = new ArrayList<>();
+    List<Token> tokens = new ArrayList<>(USUAL_TOKENS);
     try {
       Lexer lexer = new Lexer(source);
       for (Token token = lexer.next(); token.kind() != Kind.END; token = lexer.next()) {
+        // A constraint's name belongs to one table.
+        if (token.is("constraint")) {
+          return null;
+        }
         tokens.add(token);
       }
     } catch (SqlException _) {
       return null;
     }
-    // A constraint's name belongs to one table.
-    return tokens.stream().anyMatch(token -> token.is("constraint"))
-        ? null
-        : cut(source, tokens, mentions(tokens, tables));
+    return cut(source, tokens, mentions(tokens, tables));
   }
 
   /** In order, and only those of the names that can be cut. */
   private static List<Mention> mentions(List<Token> tokens, Tables tables) {
     List<Mention> mentions = new ArrayList<>();
-    Set<String> introduced = new HashSet<>();
-    Set<String> usedOtherwise = new HashSet<>(IMPLICIT_QUALIFIERS);
+    List<String> introduced = new ArrayList<>(2);
+    List<String> usedOtherwise = new ArrayList<>(tokens.size());
     for (int i = 1; i < tokens.size(); i++) {
       Token token = tokens.get(i);
       if (!token.isLabel()) {
@@ -71,8 +75,9 @@ public record Stencil(String text, List<Relation> tables) {
               : null;
       if (table != null) {
         mentions.add(new Mention(i, last, table.name(), table));
-        if (!introduced.add(table.name())) {
-          usedOtherwise.add(table.name());
+        (introduced.contains(table.name()) ? usedOtherwise : introduced).add(table.name());
+        if (introduced.size() > MAX_TABLES) {
+          return List.of();
         }
         i = last;
       } else if (last > i && !before.is(".") && !isDot(tokens, last + 1) && isPlainName(token)) {
@@ -81,14 +86,20 @@ public record Stencil(String text, List<Relation> tables) {
         usedOtherwise.add(token.text());
       }
     }
-    introduced.removeIf(usedOtherwise::contains);
+    introduced.removeIf(name -> usedOtherwise.contains(name) || IMPLICIT_QUALIFIERS.contains(name));
     mentions.removeIf(mention -> !introduced.contains(mention.name()));
     return mentions;
   }
 
   private static @Nullable Stencil cut(String source, List<Token> tokens, List<Mention> mentions) {
-    List<Relation> tables = mentions.stream().map(Mention::table).filter(Objects::nonNull).toList();
-    List<String> names = tables.stream().map(Relation::name).toList();
+    List<Relation> tables = new ArrayList<>(2);
+    List<String> names = new ArrayList<>(2);
+    for (Mention mention : mentions) {
+      if (mention.table() != null) {
+        tables.add(mention.table());
+        names.add(mention.name());
+      }
+    }
     StringBuilder text = new StringBuilder(source.length());
     int copied = 0;
     for (Mention mention : mentions) {

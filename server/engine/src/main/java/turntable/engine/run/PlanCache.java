@@ -27,13 +27,13 @@ public final class PlanCache {
 
   private final QueryEngine engine;
   private final Cache<PlanHash, Cached> plans;
-  private final Cache<EncodedSlots, List<Relation>> slots;
+  private final Cache<Encoded, Relation> relations;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record EncodedSlots(byte[] bytes) {
+  private record Encoded(byte[] bytes) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof EncodedSlots(byte[] others) && Arrays.equals(bytes, others);
+      return other instanceof Encoded(byte[] others) && Arrays.equals(bytes, others);
     }
 
     @Override
@@ -50,16 +50,18 @@ public final class PlanCache {
             .weigher((PlanHash _, Cached cached) -> cached.bytes())
             .executor(Runnable::run)
             .build();
-    this.slots =
+    this.relations =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes / 4)
-            .weigher((EncodedSlots key, List<Relation> _) -> key.bytes().length * RELATION_GROWTH)
+            .weigher((Encoded key, Relation _) -> key.bytes().length * RELATION_GROWTH)
             .executor(Runnable::run)
             .build();
   }
 
   List<Relation> slots(Call call) {
-    return slots.get(new EncodedSlots(call.slots()), key -> Slots.decode(key.bytes()));
+    return call.slots()
+        .relations(
+            bytes -> relations.get(new Encoded(bytes), key -> Slots.CODEC.fromBytes(key.bytes())));
   }
 
   Compiled get(Call call) {

@@ -59,6 +59,7 @@ final class Shapes {
   private static final int MAX_PARAMETER_BYTES = 1 << 16;
 
   private final Cache<Long, Watch> watches;
+  private final ToldUses told;
   private final Cache<Long, Long> passedUnder =
       Caffeine.newBuilder().maximumSize(MAX_NEWS).executor(Runnable::run).build();
   final WatchQueue changed = new WatchQueue(MAX_NEWS);
@@ -72,6 +73,7 @@ final class Shapes {
 
   /** A shape that no longer fits in {@code maxBytes} lives on with the plans that have it. */
   Shapes(long maxBytes) {
+    told = new ToldUses(maxBytes / 16);
     long leastWeight = maxBytes / MAX_SHAPES;
     watches =
         Caffeine.newBuilder()
@@ -104,6 +106,7 @@ final class Shapes {
             ? ZoneOffset.UTC
             : sessionZone;
     if (statement.notes().get(zone) instanceof Watch watch) {
+      noteUse(watch, statement, zone, sender);
       return again(watch);
     }
     long key = keyOf(statement, zone);
@@ -129,12 +132,20 @@ final class Shapes {
     } else {
       again(watch);
     }
-    Caller caller = sender.get();
-    if (caller != null && !caller.application().equals(Caller.SCHEMA_CHANGE)) {
-      statement.notes().put(zone, watch);
-      uses.offer(new ControlProtocol.Use(key, tablesOf(statement)));
-    }
+    noteUse(watch, statement, zone, sender);
     return watch;
+  }
+
+  private void noteUse(
+      Watch watch, Statement statement, ZoneId zone, Supplier<? extends @Nullable Caller> sender) {
+    long mark = ToldUses.markOf(watch.key, statement);
+    Caller caller = told.has(mark) ? null : sender.get();
+    if (caller != null && !caller.application().equals(Caller.SCHEMA_CHANGE)) {
+      statement.notes().putIfAbsent(zone, watch);
+      if (uses.offer(new ControlProtocol.Use(watch.key, tablesOf(statement)))) {
+        told.add(mark);
+      }
+    }
   }
 
   static long keyOf(Statement statement, ZoneId zone) {

@@ -1,7 +1,7 @@
 package turntable.proxy.execution;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.transaction.Place;
@@ -47,10 +47,13 @@ public record Call(
   }
 
   public static List<Field> inFormats(List<Field> fields, List<Boolean> formats) {
-    return formats.contains(true)
-        ? IntStream.range(0, fields.size())
-            .mapToObj(i -> fields.get(i).inFormat(isBinary(formats, i)))
-            .toList()
-        : fields;
+    if (!formats.contains(true)) {
+      return fields;
+    }
+    List<Field> formatted = new ArrayList<>(fields.size());
+    for (int i = 0; i < fields.size(); i++) {
+      formatted.add(fields.get(i).inFormat(isBinary(formats, i)));
+    }
+    return formatted;
   }
 }

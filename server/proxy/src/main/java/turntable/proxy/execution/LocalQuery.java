@@ -40,7 +40,6 @@ import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
-import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
@@ -81,10 +80,11 @@ final class LocalQuery {
     }
     if (confirmed.plan().needsProxy()) {
       EagerThreads.giveWay();
-      AdvisoryLocks.requireEveryRowWanted(
-          ((Program.Read<Plan>) confirmed.plan().bound().program()).query());
-      Plans.anyExpression(
-          ((Program.Read<Plan>) confirmed.plan().bound().program()).query(), this::resolveName);
+      if (!confirmed.plan().hasRunHere()) {
+        AdvisoryLocks.requireEveryRowWanted(
+            ((Program.Read<Plan>) confirmed.plan().bound().program()).query());
+      }
+      confirmed.plan().literals().readAtEachRun().forEach(this::resolveName);
     }
     IntFunction<DataSource> data = slot -> sources.computeIfAbsent(slot, this::source);
     BatchStream batches =
@@ -107,12 +107,10 @@ final class LocalQuery {
   }
 
   /** A literal such as {@code 't'::regclass} must name something, even if no row needs it. */
-  private boolean resolveName(Expr expr) {
-    if (expr instanceof Expr.Call(var function, var arguments)
-        && function.parameters().equals(List.of(SqlType.UNKNOWN))
-        && arguments.getFirst() instanceof Expr.Constant(String name, var _)) {
+  private void resolveName(Expr.Call call) {
+    if (call.arguments().getFirst() instanceof Expr.Constant(String name, var _)) {
       try {
-        function.body().apply(new Object[] {name}, context);
+        call.function().body().apply(new Object[] {name}, context);
       } catch (SqlException e) {
         // What only PostgreSQL has is refused when a row needs it.
         if (e.state() != SqlState.FEATURE_NOT_SUPPORTED) {
@@ -120,7 +118,6 @@ final class LocalQuery {
         }
       }
     }
-    return false;
   }
 
   private DataSource source(int slot) {

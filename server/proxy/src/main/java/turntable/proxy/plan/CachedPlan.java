@@ -1,6 +1,9 @@
 package turntable.proxy.plan;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,7 +42,7 @@ import turntable.sql.type.SqlType;
 public final class CachedPlan {
   private final Statement statement;
   private final Scope scope;
-  private final Object stamp = new Object();
+  private final Object stamp;
   private final List<Names.Lookup> lookups;
   private final boolean readsSystemView;
   private final boolean needsProxy;
@@ -59,6 +62,7 @@ public final class CachedPlan {
   /** The stamp of the entries that last agreed, which spares most statements the look-ups. */
   private volatile Object agreedWith;
 
+  private volatile @Nullable Literals literals;
   private volatile @Nullable PreparedQuery local;
   private volatile @Nullable SteppedPlan stepped;
   private volatile @Nullable PiecedPlan pieced;
@@ -72,14 +76,49 @@ public final class CachedPlan {
    * The plan of the same statement on similar tables, which shares what was worked out for this
    * one.
    */
-  CachedPlan on(String text, BoundStatement written, Names names) {
+  CachedPlan on(
+      String text, BoundStatement written, Names names, Function<Relation, byte[]> encoding) {
+    List<Names.Lookup> found = names.lookups();
+    if (sessionValues.calls().isEmpty() && arePlain(found)) {
+      return new CachedPlan(this, statement.on(text, written, encoding), found, names.entries());
+    }
     CachedPlan plan = new CachedPlan(new StatementText.Plain(text), written, names, constantErrors);
     plan.statement.takePlanHashOf(statement);
     return plan;
   }
 
+  private static boolean arePlain(List<Names.Lookup> lookups) {
+    for (Names.Lookup lookup : lookups) {
+      Item table = lookup.found();
+      if (table != null && (table.isMaterialized() || table.partitioning() != null)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Looks at no tree, since it has those of {@code model}. */
+  private CachedPlan(
+      CachedPlan model, Statement statement, List<Names.Lookup> lookups, Entries entries) {
+    this.statement = statement;
+    this.lookups = lookups;
+    scope = model.scope;
+    stamp = model.stamp;
+    readsSystemView = model.readsSystemView;
+    needsProxy = model.needsProxy;
+    hasEffects = model.hasEffects;
+    callsRoutines = model.callsRoutines;
+    namesEntries = model.namesEntries;
+    constantErrors = model.constantErrors;
+    literals = model.literals();
+    sessionValues = new SessionValues(statement.bound(), List.of(), List.of());
+    agreedWith = entries.stamp();
+    fields = fieldsOf(statement.bound());
+  }
+
   private CachedPlan(
       StatementText.Form form, BoundStatement written, Names names, ConstantErrors constantErrors) {
+    stamp = new Object();
     readsSystemView =
         written.sources().stream().anyMatch(source -> source.role() == Source.Role.SYSTEM);
     boolean readsTable =
@@ -130,26 +169,20 @@ public final class CachedPlan {
     namesEntries =
         lookups.stream().anyMatch(each -> each.found() != null || !Routine.isSlotName(each.name()));
     agreedWith = names.entries().stamp();
-    fields =
-        bound.results().stream()
-            .map(column ->
-                new Field(
-                    column.name(),
-                    column.type(),
-                    column.foldedModifier(),
-                    (int)
-                        (column.slot() < 0
-                            ? column.viewId()
-                            : bound.relations().get(column.slot()).oid()),
-                    column.columnId(),
-                    false))
-            .toList();
+    fields = fieldsOf(bound);
+  }
+
+  private static List<Field> fieldsOf(BoundStatement bound) {
+    long[] oids = new long[bound.relations().size()];
+    Arrays.setAll(oids, slot -> bound.relations().get(slot).oid());
+    return new ResultFields(bound.results(), oids);
   }
 
   /** For one of the pieces of another. */
   CachedPlan(CachedPlan whole, int index, BoundStatement piece) {
     statement = whole.statement.piece(index, piece);
     scope = whole.scope;
+    stamp = new Object();
     lookups = whole.lookups;
     agreedWith = whole.agreedWith;
     constantErrors = whole.constantErrors;
@@ -216,9 +249,25 @@ public final class CachedPlan {
     return sessionValues.statement();
   }
 
-  /** Stands for this plan without keeping it alive. */
+  /** Stands for this plan, and for any made in the same way, without keeping it alive. */
   Object stamp() {
-    return stamp;
+    List<Object> parts = new ArrayList<>(3);
+    parts.add(stamp);
+    for (Names.Lookup lookup : lookups) {
+      if (lookup.found() != null) {
+        parts.add(lookup.found().id());
+        parts.add(lookup.found().entry().definedAt());
+      }
+    }
+    return parts;
+  }
+
+  public Literals literals() {
+    Literals found = literals;
+    if (found == null) {
+      literals = found = Literals.of(bound().program());
+    }
+    return found;
   }
 
   /** Without those that stand for the session's values. */
@@ -310,6 +359,10 @@ public final class CachedPlan {
   /** The result's columns, in text format. */
   public List<Field> fields() {
     return fields;
+  }
+
+  public boolean hasRunHere() {
+    return local != null;
   }
 
   /** The read as the proxy's own kernel runs it. */

@@ -44,6 +44,9 @@ public final class PlanCache {
 
   private static final int USUAL_DEFINITION_BYTES = 8 << 10;
 
+  /** A larger plan that a template has made is cached by its weight. */
+  private static final int MAX_BUSY_BYTES = 8 << 10;
+
   private record Weighed(CachedPlan plan, int bytes) {}
 
   private final Cache<Key, Weighed> plans;
@@ -55,6 +58,7 @@ public final class PlanCache {
   private final Cache<Key, Weighed> usedOnce;
 
   private final Templates templates;
+  private final BusyPlans busy;
   private final Cache<RoutineCall, RoutineCode> routines;
   private final Interner<Program<Plan>> programs = Interner.newWeakInterner();
   private final Interner<List<Source>> sources = Interner.newWeakInterner();
@@ -62,6 +66,7 @@ public final class PlanCache {
 
   public PlanCache(long maxBytes) {
     templates = new Templates(maxBytes / 8, TREE_BYTES_PER_CHARACTER);
+    busy = new BusyPlans(maxBytes / 8 / MAX_BUSY_BYTES);
     plans = cacheOf(maxBytes);
     routines =
         Caffeine.newBuilder()
@@ -96,6 +101,10 @@ public final class PlanCache {
 
   /** A plan that may be stale. */
   public @Nullable CachedPlan find(Key key) {
+    CachedPlan made = busy.find(key);
+    if (made != null) {
+      return made;
+    }
     Weighed entry = plans.getIfPresent(key);
     if (entry == null) {
       entry = usedOnce.asMap().remove(key);
@@ -108,13 +117,21 @@ public final class PlanCache {
   }
 
   /**
-   * Caches the plan that the same statement on similar tables shows it to have. Null if it has to
-   * be bound.
+   * The plan that the same statement on similar tables shows it to have. Null if it has to be
+   * bound.
    */
-  public @Nullable CachedPlan addLikeOthers(Key key, Names names) {
+  public @Nullable CachedPlan likeOthers(Key key, Names names) {
     CachedPlan plan = templates.apply(key, names);
-    if (plan != null) {
+    if (plan == null) {
+      return null;
+    }
+    if (BYTES_PER_PLAN + SHARED_BYTES_PER_CHARACTER * key.text().length() > MAX_BUSY_BYTES
+        || plan.statement().slots().distinct().stream()
+            .anyMatch(table -> table.length > USUAL_DEFINITION_BYTES)) {
       put(key, plan, SHARED_BYTES_PER_CHARACTER);
+    } else {
+      plans.invalidate(key);
+      busy.offer(key, plan);
     }
     return plan;
   }
@@ -187,6 +204,7 @@ public final class PlanCache {
             + (long) bytesPerCharacter * key.text().length()
             + excessBytes(key, plan)
             + definitionBytes(plan);
+    busy.forget(key);
     Weighed entry = new Weighed(plan, Math.clamp(bytes, 0, Integer.MAX_VALUE));
     if (bytesPerCharacter == SHARED_BYTES_PER_CHARACTER) {
       plans.put(key, entry);

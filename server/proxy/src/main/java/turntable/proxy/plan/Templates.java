@@ -2,15 +2,19 @@ package turntable.proxy.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.plan.TableArguments.Argument;
+import turntable.proxy.plan.TableArguments.Structure;
+import turntable.sql.SqlException;
 import turntable.sql.parse.Stencil;
 import turntable.sql.plan.BoundStatement;
-import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.type.SqlType;
@@ -21,54 +25,28 @@ import turntable.sql.type.SqlType;
  * same.
  */
 final class Templates {
-  /**
-   * All that binding takes from a table. The names of its keys are left out, as each table has its
-   * own.
-   */
-  private record Structure(
-      List<Definition.TableColumn> columns,
-      @Nullable List<Integer> primaryKey,
-      List<Definition.Index> uniqueKeys,
-      List<Definition.Check> checks) {
-    static Structure of(Definition.Table table) {
-      return new Structure(
-          table.columns(),
-          table.primaryKey() == null ? null : table.primaryKey().columnIds(),
-          table.uniqueKeys().stream().map(Definition.Key::index).toList(),
-          table.checks());
-    }
-
-    /** Cheap, since equal lists of columns are mostly one list. */
+  private record Key(
+      int hash, String stencil, List<SqlType> declared, Scope scope, List<Structure> structures) {
     @Override
     public int hashCode() {
-      int hash = 0;
-      for (Definition.TableColumn column : columns) {
-        hash = 31 * hash + column.name().hashCode();
-      }
       return hash;
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Structure that
-          && columns.equals(that.columns)
-          && Objects.equals(primaryKey, that.primaryKey)
-          && uniqueKeys.equals(that.uniqueKeys)
-          && checks.equals(that.checks);
     }
   }
 
-  private record Key(
-      String stencil, List<SqlType> declared, Scope scope, List<Structure> structures) {}
-
   /** A statement's key, and the tables that its names mean. */
-  private record Use(Key key, List<Relation> tables) {}
+  private record Use(Key key, List<Relation> tables, List<Argument> arguments) {
+    byte[] encode(Relation table) {
+      return arguments.get(tables.indexOf(table)).encoded();
+    }
+  }
 
   private record Template(CachedPlan plan, List<Relation> tables, boolean confirmed) {}
 
   private final Cache<Key, Template> templates;
+  private final TableArguments arguments;
 
   Templates(long maxBytes, int bytesPerCharacter) {
+    arguments = new TableArguments(maxBytes);
     templates =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -95,7 +73,12 @@ final class Templates {
         return null;
       }
     }
-    return template.plan().on(statement.text(), on(use.tables(), template), names);
+    try {
+      return template.plan().on(statement.text(), on(use.tables(), template), names, use::encode);
+    } catch (SqlException _) {
+      // Binding reports it, once the entries are confirmed.
+      return null;
+    }
   }
 
   /** Takes note of a statement that was bound. */
@@ -114,39 +97,60 @@ final class Templates {
     }
   }
 
-  private static @Nullable Use use(PlanCache.Key statement, Names names) {
+  private @Nullable Use use(PlanCache.Key statement, Names names) {
     Stencil stencil = Stencil.of(statement.text(), names::findTable);
-    return stencil == null
-        ? null
-        : new Use(
-            new Key(
-                stencil.text(),
-                statement.declared(),
-                statement.scope(),
-                stencil.tables().stream()
-                    .map(table -> Structure.of((Definition.Table) table.definition()))
-                    .toList()),
-            stencil.tables());
+    if (stencil == null) {
+      return null;
+    }
+    List<Argument> given = map(stencil.tables(), arguments::of);
+    int hash = Objects.hash(stencil.text(), statement.declared(), statement.scope());
+    for (Argument each : given) {
+      hash = 31 * hash + each.structureHash();
+    }
+    return new Use(
+        new Key(
+            hash,
+            stencil.text(),
+            statement.declared(),
+            statement.scope(),
+            map(given, Argument::structure)),
+        map(given, Argument::table),
+        given);
   }
 
   /** The template's statement with other tables in the place of its own. */
   private static BoundStatement on(List<Relation> tables, Template template) {
     BoundStatement bound = template.plan().written();
-    List<Long> replaced = ids(template.tables());
-    LongFunction<Relation> inPlaceOf = id -> tables.get(replaced.indexOf(id));
+    LongFunction<Relation> inPlaceOf =
+        id -> {
+          int place = 0;
+          while (template.tables().get(place).id() != id) {
+            place++;
+          }
+          return tables.get(place);
+        };
     return new BoundStatement(
         bound.program(),
         bound.sources(),
-        bound.relations().stream().map(old -> inPlaceOf.apply(old.id())).toList(),
-        bound.dependencies().stream().map(old -> inPlaceOf.apply(old.id())).toList(),
+        map(bound.relations(), old -> inPlaceOf.apply(old.id())),
+        map(bound.dependencies(), old -> inPlaceOf.apply(old.id())),
         bound.parameters(),
         bound.results(),
         bound.volatility(),
-        bound.uses().stream()
-            .map(old ->
+        map(
+            bound.uses(),
+            old ->
                 new BoundStatement.Use(
-                    inPlaceOf.apply(old.relationId()).id(), old.viaViewId(), old.privilege()))
-            .toList());
+                    inPlaceOf.apply(old.relationId()).id(), old.viaViewId(), old.privilege())));
+  }
+
+  /** These lists have one or two elements, for which a stream costs ten times as much. */
+  private static <T, R> List<R> map(List<T> few, Function<T, R> change) {
+    List<R> changed = new ArrayList<>(few.size());
+    for (int i = 0; i < few.size(); i++) {
+      changed.add(change.apply(few.get(i)));
+    }
+    return changed;
   }
 
   private static List<Long> ids(List<Relation> relations) {

@@ -13,9 +13,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.PreparedText;
-import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
-import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
@@ -165,14 +163,8 @@ public final class Planned implements Prepared {
         || (!literals.isEmpty()
             && boundParameters.stream().anyMatch(type -> type.kind() == TypeKind.ENUM))
         || !plan.steps().isEmpty()
-        || plan.bound().program().queries().stream()
-            .anyMatch(query -> Plans.anyExpression(query, Planned::isTimeOrLabel));
-  }
-
-  private static boolean isTimeOrLabel(Expr node) {
-    return node instanceof Expr.Call call
-        ? call.function().parameters().equals(List.of(SqlType.UNKNOWN))
-        : node instanceof Expr.Constant && node.type().kind() == TypeKind.ENUM;
+        || plan.literals().hasLabels()
+        || !plan.literals().readAtEachRun().isEmpty();
   }
 
   Recipe recipeAsWritten() {

@@ -81,18 +81,21 @@ public final class Planning {
     }
     PlanCache.Key key = new PlanCache.Key(text, declared, session.scope());
     CachedPlan plan = cache.find(key);
+    Planned shaped = plan == null && declared.isEmpty() ? byShape(text) : null;
+    if (shaped != null) {
+      return shaped;
+    }
     if (plan == null
-        && !declared.isEmpty()
         && PlanCache.admits(text)
         && declared.stream().allMatch(type -> type.named() == null)) {
-      plan = cache.addLikeOthers(key, session.names(transaction.entries(), List.of()));
+      plan = cache.likeOthers(key, session.names(transaction.entries(), List.of()));
     }
-    if (plan != null) {
-      // Every session that prepares it then shares one copy of the text.
-      String shared = plan.statement().text();
-      return new Planned(shared, Recipe.of(shared, declared), List.of(), plan);
+    if (plan == null) {
+      return null;
     }
-    return declared.isEmpty() ? byShape(text) : null;
+    // Every session that prepares it then shares one copy of the text.
+    String shared = plan.statement().text();
+    return new Planned(shared, Recipe.of(shared, declared), List.of(), plan);
   }
 
   /** Any error is left for the text as written to report, in its own terms. */
@@ -181,7 +184,7 @@ public final class Planning {
   /** A statement that is kept under a name, with its times and labels as they are read now. */
   public Planned toKeep(Planned statement, List<SqlType> declared) {
     String text = statement.text();
-    if (!STRING.matcher(text).find() || !statement.mayReadLiteralsAgain()) {
+    if (!statement.mayReadLiteralsAgain() || !STRING.matcher(text).find()) {
       return statement;
     }
     EagerThreads.giveWay();
@@ -461,15 +464,7 @@ public final class Planning {
     if (cached != null) {
       return cached;
     }
-    PlanCache.Key key = key(recipe);
-    CachedPlan alike =
-        key == null
-            ? null
-            : cache.addLikeOthers(
-                key, session.names(entries, List.of()).dependingOn(recipe.declared()));
-    if (alike != null) {
-      return alike;
-    }
+
     EagerThreads.giveWay();
     Names names = session.names(entries, recipe.aliases()).dependingOn(recipe.declared());
     Statement.Plannable parsed =
@@ -521,8 +516,13 @@ public final class Planning {
 
   private @Nullable CachedPlan cached(Recipe recipe, Entries entries) {
     PlanCache.Key key = key(recipe);
-    CachedPlan plan = key == null ? null : cache.find(key);
-    return plan != null && plan.agreesWith(entries) ? plan : null;
+    if (key == null) {
+      return null;
+    }
+    CachedPlan plan = cache.find(key);
+    return plan != null && plan.agreesWith(entries)
+        ? plan
+        : cache.likeOthers(key, session.names(entries, List.of()).dependingOn(recipe.declared()));
   }
 
   private PlanCache.@Nullable Key key(Recipe recipe) {

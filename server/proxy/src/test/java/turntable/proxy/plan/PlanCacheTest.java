@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.engineapi.Slots;
 import turntable.metadata.Entries;
 import turntable.proxy.system.SystemViews;
 import turntable.sql.SqlException;
@@ -98,6 +100,10 @@ final class PlanCacheTest {
         "SELECT * FROM @ WHERE v = $1",
         "SELECT @.v, @.* FROM far.@",
         "SELECT @ FROM @",
+        "SELECT current_user, v FROM @ WHERE 'today'::date > $1",
+        "SELECT pg_advisory_lock(v), lower(v::text) FROM @",
+        "UPDATE @ SET v = 2 WHERE v = $1",
+        "DELETE FROM @ WHERE v IN (SELECT max(v) FROM # WHERE random() < 0.5)",
         "SELECT x.v FROM @ x JOIN # USING (v)",
         "SELECT v IS DISTINCT FROM @ FROM @",
         "WITH x AS (SELECT 'x' AS v) SELECT v FROM @",
@@ -120,9 +126,7 @@ final class PlanCacheTest {
         String text = form.replace("@", first).replace("#", second);
         CachedPlan alike = likeOthers(text, entries);
         if (alike != null) {
-          assertThat(alike.bound()).as(text).isEqualTo(bind(text, entries).bound());
-          assertThat(alike.statement().planHash())
-              .isEqualTo(bind(text, entries).statement().planHash());
+          assertSame(alike, bind(text, entries));
         } else {
           var _ = catchThrowableOfType(SqlException.class, () -> bind(text, entries));
         }
@@ -148,8 +152,54 @@ final class PlanCacheTest {
         .isFalse();
   }
 
+  private static void assertSame(CachedPlan made, CachedPlan bound) {
+    assertThat(factsOf(made)).as(bound.statement().text()).isEqualTo(factsOf(bound));
+    assertThat(made.lookups()).containsAll(bound.lookups());
+  }
+
+  private static List<Object> factsOf(CachedPlan plan) {
+    var statement = plan.statement();
+    return List.of(
+        plan.bound(),
+        plan.parameters(),
+        List.copyOf(plan.fields()),
+        plan.sessionValues(),
+        plan.literals(),
+        List.of(
+            plan.needsProxy(),
+            plan.hasEffects(),
+            plan.callsRoutines(),
+            plan.selfContained(),
+            plan.usesOnlyItsTarget()),
+        statement.text(),
+        statement.shipped(),
+        statement.planHash(),
+        statement.isKeyedWrite(),
+        Arrays.toString(statement.tableIds()),
+        statement.slots().relations(Slots.CODEC::fromBytes));
+  }
+
+  @Test
+  void onlyPlansThatAreSoonWantedAgainAreKeptForEachTable() {
+    Entries entries =
+        ENTRIES.with(
+            IntStream.range(20, 120).mapToObj(id -> keyed(id, "t" + id, SqlType.INT4)).toList());
+    bind("SELECT v FROM t20", entries);
+    bind("SELECT v FROM t21", entries);
+    for (int id = 22; id < 120; id++) {
+      String text = "SELECT v FROM t" + id;
+      CachedPlan first = likeOthers(text, entries);
+      assertThat(find(text)).isNull();
+      CachedPlan second = likeOthers(text, entries);
+      assertThat(find(text)).isSameAs(second);
+      assertThat(second.stamp())
+          .isEqualTo(first.stamp())
+          .isNotEqualTo(likeOthers("SELECT v FROM t20", entries).stamp());
+    }
+  }
+
   private CachedPlan likeOthers(String text, Entries entries) {
-    return cache.addLikeOthers(
+    return cache.likeOthers(
         new PlanCache.Key(text, List.of(), SCOPE), new Names(entries, SCOPE, SYSTEM, List.of()));
   }
 

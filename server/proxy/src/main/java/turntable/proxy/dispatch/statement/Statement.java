@@ -1,9 +1,12 @@
 package turntable.proxy.dispatch.statement;
 
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.PlanHash;
@@ -30,14 +33,14 @@ public final class Statement {
   private final BoundStatement shipped;
   private final long[] tableIds;
   private final boolean namesSequence;
-  private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
+  private final Map<ZoneId, Object> notes;
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
   private volatile @Nullable Boolean keyedInTransaction;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
   private volatile @Nullable PlanHash planHash;
-  private volatile byte @Nullable [] slots;
+  private volatile @Nullable Slots slots;
 
   /**
    * @param text what engine A binds again, with {@code bound}'s parameter types and dependencies
@@ -54,6 +57,7 @@ public final class Statement {
     this.searchPath = List.copyOf(searchPath);
     this.bound = bound;
     this.shipped = SavedSources.split(bound);
+    this.notes = new ConcurrentHashMap<>(1);
     this.namesSequence =
         bound.dependencies().stream()
             .anyMatch(relation -> relation.definition() instanceof Definition.Sequence);
@@ -63,6 +67,31 @@ public final class Statement {
             .mapToLong(Relation::id)
             .distinct()
             .toArray();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It is the same instance unless something was split off.
+  private Statement(
+      Statement model, String text, BoundStatement bound, Function<Relation, byte[]> encoding) {
+    this.form = new StatementText.Plain(text);
+    this.text = text;
+    this.searchPath = model.searchPath;
+    this.bound = bound;
+    this.shipped = model.shipped == model.bound ? bound : SavedSources.split(bound);
+    this.namesSequence = model.namesSequence;
+    this.notes = model.notes;
+    this.planHash = model.planHash();
+    this.keyed = model.readsOnlyItsRows();
+    this.slots = Slots.of(shipped.relations(), encoding);
+    LongSet ids = new LongArraySet(model.tableIds.length);
+    for (Relation table : bound.relations()) {
+      ids.add(table.id());
+    }
+    this.tableIds = ids.toLongArray();
+  }
+
+  /** The same statement on other tables of the same structure. It must name nothing but tables. */
+  public Statement on(String itsText, BoundStatement other, Function<Relation, byte[]> encoding) {
+    return new Statement(this, itsText, other, encoding);
   }
 
   public static Statement step(
@@ -120,7 +149,9 @@ public final class Statement {
     return text.hashCode();
   }
 
-  /** Where the drift guard keeps what it knows of this statement, by time zone. */
+  /**
+   * Where the drift guard keeps what it knows of this statement, whatever its tables, by time zone.
+   */
   public Map<ZoneId, Object> notes() {
     return notes;
   }
@@ -196,10 +227,10 @@ public final class Statement {
     return earlyOdds;
   }
 
-  public byte[] slots() {
-    byte[] encoded = slots;
+  public Slots slots() {
+    Slots encoded = slots;
     if (encoded == null) {
-      slots = encoded = Slots.encode(shipped.relations());
+      slots = encoded = Slots.of(shipped.relations(), Slots.CODEC::toBytes);
     }
     return encoded;
   }
