@@ -55,6 +55,11 @@ final class LiteralLifter {
   /** Whether a minus has stayed in the text, where it may be the sign of a later number. */
   private boolean passedMinus;
 
+  /**
+   * Drivers name a table there by a pattern. On stored tables, a known pattern gives better plans.
+   */
+  private boolean readsCatalog;
+
   private int copied;
   private String previous = "";
   private Token token;
@@ -86,7 +91,11 @@ final class LiteralLifter {
     int end = copied;
     for (; token.kind() != Kind.END && !token.is(";"); advance()) {
       namesKey = previous.equals("conflict") || (namesKey && !previous.equals("do"));
-      boolean operand = lifting && !namesKey && BEFORE_OPERAND.contains(previous);
+      readsCatalog |=
+          next.is(".")
+              && (previous.equals("from") || previous.equals("join"))
+              && (token.is("pg_catalog") || token.is("information_schema"));
+      boolean operand = lifting && !namesKey && followsOperator();
       // The parser folds a sign into a number through parentheses and other signs, which can change
       // the number's type.
       if (token.kind() == Kind.PARAMETER
@@ -113,6 +122,10 @@ final class LiteralLifter {
     token = next;
     next = afterNext;
     afterNext = lexer.next();
+  }
+
+  private boolean followsOperator() {
+    return BEFORE_OPERAND.contains(previous) || (readsCatalog && previous.equals("like"));
   }
 
   private boolean isLabelPlace() {
@@ -177,7 +190,7 @@ final class LiteralLifter {
     switch (symbol) {
       case "(" -> {
         outside.set(depth++, lifting);
-        lifting &= BEFORE_OPERAND.contains(previous) || BEFORE_PLAIN_PARENTHESIS.contains(previous);
+        lifting = lifting && (followsOperator() || BEFORE_PLAIN_PARENTHESIS.contains(previous));
       }
       case ")" -> lifting = outside.get(--depth);
       case "-" -> passedMinus = true;
@@ -197,7 +210,7 @@ final class LiteralLifter {
         awaitsSet = false;
       }
       case "from" -> lifting &= previous.equals("distinct");
-      default -> lifting &= !ENDS_LIFTING.contains(symbol);
+      default -> lifting = lifting && !ENDS_LIFTING.contains(symbol);
     }
   }
 }

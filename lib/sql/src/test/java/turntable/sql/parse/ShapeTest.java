@@ -24,6 +24,8 @@ class ShapeTest {
           UPDATE t SET f = ('0.5'::double precision) WHERE id = ('5'::int8) @ UPDATE t SET f = ( $1::double precision) WHERE id = ( $2::int8) @ [0.5, 5]
           SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     @ SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     @ []
           SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = 2 GROUP BY 1, 1) @ SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = $1 GROUP BY 1, 1) @ [2]
+          SELECT 1 FROM t WHERE a LIKE 'x%'                               @ SELECT 1 FROM t WHERE a LIKE 'x%'                               @ []
+          SELECT 1 FROM pg_catalog.pg_class WHERE relname LIKE ('x%')     @ SELECT 1 FROM pg_catalog.pg_class WHERE relname LIKE ( $1)      @ [x%]
           SELECT 1 WHERE a='x'and b BETWEEN.5 AND 2                       @ SELECT 1 WHERE a= $1 and b BETWEEN $2 AND $3                    @ [x, .5, 2]
           """)
   void liftsOnlyWhereAParameterMeansTheSame(String statement, String lifted, String literals) {
