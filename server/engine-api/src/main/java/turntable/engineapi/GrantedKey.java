@@ -1,5 +1,7 @@
 package turntable.engineapi;
 
+import turntable.sql.type.TypeCodec;
+import it.unimi.dsi.fastutil.HashCommon;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,6 +18,15 @@ public record GrantedKey(int constraint, Object value, LockMode mode) {
   public static final int PRIMARY = 0;
 
   private static final List<LockMode> MODES = List.of(LockMode.values());
+
+  /** What a commit lists for a key. It is the same on every node, and for values that are equal. */
+  public static long hash(int constraint, List<Object> values, TypeCodec[] codecs) {
+    long mixed = constraint;
+    for (int i = 0; i < codecs.length; i++) {
+      mixed = HashCommon.murmurHash3(mixed + 1) ^ codecs[i].hash(values.get(i));
+    }
+    return mixed;
+  }
 
   public static byte[] encode(List<GrantedKey> keys) {
     List<@Nullable Object[]> rows = new ArrayList<>(keys.size());

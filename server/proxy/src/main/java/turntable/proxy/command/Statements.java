@@ -169,9 +169,7 @@ public final class Statements {
           planned,
           plan -> {
             Call call = EarlyReads.suit(plan) ? foreseen.apply(planned) : null;
-            if (call != null) {
-              early.start(plan, planned.arguments(call.parameters()), call.binary());
-            }
+            return call == null ? null : early.start(plan, planned.arguments(call.parameters()), call.binary());
           });
     }
     return prepared;

@@ -30,12 +30,11 @@ public final class EarlyReads {
         && plan.sessionValues().calls().isEmpty();
   }
 
-  public void start(CachedPlan plan, List<@Nullable Object> arguments, List<Boolean> binary) {
+  /** Returns the read if it has started. Its read point should then be asked for through it. */
+ public @Nullable Runner start(CachedPlan plan, List<@Nullable Object> arguments, List<Boolean> binary) {
     end();
     Values values = session.settings().values();
-    if (!suit(plan) || values.traced()) {
-      return;
-    }
+    if (!suit(plan) || values.traced()) { return null; }
     Invocation invocation =
         new Invocation(
             arguments,
@@ -54,6 +53,7 @@ public final class EarlyReads {
     } catch (SqlException _) {
       // It is reported if it still holds at the read point.
     }
+return started;
   }
 
   private boolean mayBeCached(CachedPlan plan, Invocation invocation) {

@@ -1,6 +1,7 @@
 package turntable.proxy.planning;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +51,11 @@ public final class Planning {
   /** A plan that is right for a read point. {@code point} is null if the statement needs none. */
   public record Confirmed(
       CachedPlan plan, Runner runner, @Nullable ReadPoint point, Entries entries) {}
+
+  public interface HeadStart {
+    /** May start the likely plan, and then returns what to ask for the read point. */
+    @Nullable Runner start(CachedPlan plan);
+  }
 
   /** A confirmation that also serves the messages that had arrived before it was asked for. */
   private record Reusable(Confirmed confirmed, long messages) {}
@@ -203,11 +209,11 @@ public final class Planning {
 
   /** Confirms a statement whose types the client is about to learn. */
   public void confirmAndFix(Planned statement) {
-    confirmAndFix(statement, _ -> {});
+    confirmAndFix(statement, _ -> null);
   }
 
   /** {@code meanwhile} is as for {@link #confirm}. */
-  public void confirmAndFix(Planned statement, Consumer<CachedPlan> meanwhile) {
+  public void confirmAndFix(Planned statement, HeadStart meanwhile) {
     long messages = session.client().received();
     reusable = new Reusable(confirm(statement, Place.LAST, meanwhile), messages);
     statement.fixTypes();
@@ -227,17 +233,17 @@ public final class Planning {
 
   /** Binds the statement again if need be, until a newly confirmed read point agrees with it. */
   public Confirmed confirm(Planned statement, Place place) {
-    return confirm(statement, place, _ -> {});
+    return confirm(statement, place, _ -> null);
   }
 
   /** {@code meanwhile} is given the likely plan just before a read point is asked for. */
-  Confirmed confirm(Planned statement, Place place, Consumer<CachedPlan> meanwhile) {
+  Confirmed confirm(Planned statement, Place place, HeadStart meanwhile) {
     return confirm(statement, place, meanwhile, null);
   }
 
   /** {@code taken} is a read point that was asked for after the statement arrived, or null. */
   public Confirmed confirm(
-      Planned statement, Place place, Consumer<CachedPlan> meanwhile, @Nullable ReadPoint taken) {
+      Planned statement, Place place, HeadStart meanwhile, @Nullable ReadPoint taken) {
     for (Reruns reruns = new Reruns(); ; taken = null) {
       Confirmed confirmed = agree(statement, place, meanwhile, taken);
       try {
@@ -272,7 +278,7 @@ public final class Planning {
   }
 
   private Confirmed agree(
-      Planned statement, Place place, Consumer<CachedPlan> meanwhile, @Nullable ReadPoint taken) {
+      Planned statement, Place place, HeadStart meanwhile, @Nullable ReadPoint taken) {
     Reusable earlier = reusable;
     reusable = null;
     for (int attempt = 0; attempt < Reruns.MAX_ATTEMPTS; attempt++) {
@@ -287,15 +293,16 @@ public final class Planning {
       if (plan.selfContained() && !insistsOnEngine() && !runner.holdsLocks()) {
         return new Confirmed(plan, runner, null, transaction.entries());
       }
-      if (attempt == 0 && !(runner instanceof Transaction)) {
+      Runner asking = runner;
+if (attempt == 0 && !(runner instanceof Transaction)) {
         try {
-          meanwhile.accept(plan);
+          asking = requireNonNullElse(meanwhile.start(plan), runner);
         } catch (SqlException _) {
           // It is reported if it still holds at the read point.
         }
       }
       ReadPoint point =
-          attempt == 0 && taken != null ? taken : runner.readPoint(plan.statement().tableIds());
+          attempt == 0 && taken != null ? taken : asking.readPoint(plan.statement().tableIds());
       Entries entries = transaction.view().entriesAt(point);
       // A right on a schema decides whether it is on the search path.
       if (plan.agreesWith(entries)

@@ -1,5 +1,7 @@
 package turntable.catalog.api;
 
+import java.util.function.LongUnaryOperator;
+import it.unimi.dsi.fastutil.HashCommon;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -13,11 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param definitionsAt the position of the newest change to any entry, quiet ones apart
  * @param tables the requested tables that exist; it may hold others too
  * @param locks by table, the lock histories that were requested
+ * @param keys by {@link #aboutKey question}, a version from which on the key has been as it is here
  */
 public record ReadPoint(
-    long position, long definitionsAt, Map<Long, TableHead> tables, Map<Long, LockHistory> locks) {
+    long position, long definitionsAt, Map<Long, TableHead> tables, Map<Long, LockHistory> locks, Map<Long, Long> keys) {
+  private static final long KEY_QUESTION = 1L << 62;
+  private static final int TABLE_ID_BITS = 40;
+  private static final long KEY_HASH_MASK = (1 << 20) - 1;
+
   public ReadPoint(long position, long definitionsAt, Map<Long, TableHead> tables) {
-    this(position, definitionsAt, tables, Map.of());
+    this(position, definitionsAt, tables, Map.of(), Map.of());
   }
 
   /**
@@ -28,16 +35,41 @@ public record ReadPoint(
     return -tableId;
   }
 
+  /**
+   * Beside a table's id, asks since when a key of it has not been written.
+   *
+   * @param keyHash as in {@link Part#keys}
+   */
+  public static long aboutKey(long tableId, long keyHash) {
+    return KEY_QUESTION | ((HashCommon.murmurHash3(keyHash) & KEY_HASH_MASK) << TABLE_ID_BITS) | tableId;
+  }
+
+  public static long tableOf(long keyQuestion) {
+    return keyQuestion & ((1L << TABLE_ID_BITS) - 1);
+  }
+
+  /** Whether the key that was asked about is known to be the same here as at that version. */
+  public boolean hasKeyAsAt(long question, long version) {
+    Long since = keys.get(question);
+    TableHead head = tables.get(tableOf(question));
+    return since != null && head != null && since <= version && version <= head.version();
+  }
+
   /** Answers a request for these ids. */
   public static ReadPoint of(
       long position,
       long definitionsAt,
       long[] requested,
       LongFunction<@Nullable TableHead> heads,
-      LongFunction<LockHistory> histories) {
+      LongFunction<LockHistory> histories, LongUnaryOperator unchangedSince) {
+Map<Long, Long> keys = new HashMap<>(0);
     Map<Long, TableHead> tables = HashMap.newHashMap(requested.length);
     Map<Long, LockHistory> locks = new HashMap<>(0);
     for (long id : requested) {
+      if (id >= KEY_QUESTION) {
+        keys.put(id, unchangedSince.applyAsLong(id));
+        continue;
+      }
       TableHead head = heads.apply(Math.abs(id));
       if (head != null) {
         tables.put(head.id(), head);
@@ -46,7 +78,7 @@ public record ReadPoint(
         }
       }
     }
-    return new ReadPoint(position, definitionsAt, tables, locks);
+    return new ReadPoint(position, definitionsAt, tables, locks, keys);
   }
 
   /** Whether the table's entry of that position has the definition that its rows have here. */

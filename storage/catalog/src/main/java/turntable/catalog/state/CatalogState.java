@@ -71,7 +71,7 @@ public final class CatalogState {
 
   public CatalogState(Limits limits, List<StateChunk> snapshot) {
     StateChunk.Header header = (StateChunk.Header) snapshot.getFirst();
-    tables = new TableSet(limits);
+    tables = new TableSet(limits, header.position());
     entries = new Entries(header.definitionsAt());
     ids = new IdMemory(limits.idPositions());
     counters = new TreeMap<>(header.counters());
@@ -396,7 +396,7 @@ public final class CatalogState {
   }
 
   public synchronized ReadPoint readPoint(long[] tableIds) {
-    return ReadPoint.of(position, entries.definitionsAt(), tableIds, this::headOf, locks::of);
+    return ReadPoint.of(position, entries.definitionsAt(), tableIds, this::headOf, locks::of, tables::unchangedSince);
   }
 
   private @Nullable TableHead headOf(long tableId) {

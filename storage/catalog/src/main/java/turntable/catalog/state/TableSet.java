@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.ReadPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,12 +27,14 @@ final class TableSet {
   private final RowTotals totals = new RowTotals();
   private IdMap<TableState> byId = new IdMap<>(table -> table.head().id());
   private final KeyWindow recentKeys;
+private final KeyBuckets buckets;
   private long keysKept;
   private long tailBytes;
   private long checkpointBytes;
   private long changes;
 
-  TableSet(Limits limits) {
+  TableSet(Limits limits, long position) {
+ buckets = new KeyBuckets(position);
     this.limits = limits;
     recentKeys = new KeyWindow(limits.recentKeys());
     keysKept = limits.recentKeys();
@@ -47,6 +50,14 @@ final class TableSet {
 
   Stream<TableState> all() {
     return byId.copy();
+  }
+
+  /** Answers a {@link ReadPoint#aboutKey question}. Under an older definition, keys were others. */
+  long unchangedSince(long question) {
+    TableState table = get(ReadPoint.tableOf(question));
+    return table == null
+        ? Long.MAX_VALUE
+        : Math.max(table.floor(), table.versionCovering(Math.max(buckets.lastWritten(question), table.head().definedAt())));
   }
 
   KeyWindow recentKeys() {
@@ -194,7 +205,11 @@ final class TableSet {
             timeMillis);
     put(table);
     long[] keys = part.keys();
+    additions.forEach(addition -> buckets.note(addition.tableId(), addition.key(), position));
     if (keys != null && keys.length > 0) {
+      for (long key : keys) {
+        buckets.note(part.tableId(), key, position);
+      }
       recentKeys.add(
           new KeyWindow.Written(part.tableId(), table.head().version(), part.chain(), keys));
     }

@@ -1,5 +1,7 @@
 package turntable.catalog.state;
 
+import java.util.Comparator;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import turntable.catalog.api.Engine;
@@ -114,6 +116,14 @@ record TableState(
         pointer,
         rest,
         rest.stream().mapToLong(TableState::bytesOf).sum());
+  }
+
+  /** The oldest version that is known to have every commit up to this position. */
+  long versionCovering(long position) {
+    Version probe = new Version(0, position, 0, "", Engine.A, 0, 0, 0, NO_BYTES);
+    int index = Collections.binarySearch(tail, probe, Comparator.comparingLong(Version::position));
+    int count = index < 0 ? -index - 1 : index + 1;
+    return checkpointVersion + count;
   }
 
   List<Version> tailAfter(long version) {

@@ -75,6 +75,7 @@ public final class RoundTrips {
 
   private final Testbed bed;
   private final Work work;
+ private int keysUsed;
 
   private RoundTrips(Testbed bed, Work work) {
     this.bed = bed;
@@ -121,7 +122,8 @@ public final class RoundTrips {
     for (int run = 0; run < WARM_UP + RUNS; run++) {
       Pause.upTo(bed.world(), 4 * ONE_WAY_MILLIS);
       long start = bed.world().now();
-      work.run(client, run, 100 + run);
+      keysUsed++;
+ work.run(client, keysUsed, 100 + keysUsed);
       nanos.add(bed.world().now() - start);
     }
     return work.clientTrips() + medianTrips(nanos.subList(WARM_UP, nanos.size()));

@@ -131,6 +131,23 @@ class EarlyReadsTest {
   }
 
   @Test
+  void aKeyReadOutlastsWritesToOtherRowsButNoneToItsOwn() throws Exception {
+    String elsewhere = "UPDATE t SET v = v + 1 WHERE id = 2";
+    overtaken(KEY_READ, elsewhere);
+    assertThat(overtaken(KEY_READ, elsewhere)).isEqualTo("10");
+    assertThat(exactRequests).hasValue(0);
+
+    assertThat(overtaken(KEY_READ, "UPDATE t SET v = 11 WHERE id = 1", elsewhere)).isEqualTo("11");
+    assertThat(overtaken(KEY_READ, "UPDATE t SET id = 3 WHERE id = 1")).isEmpty();
+    assertThat(overtaken(KEY_READ, "UPDATE t SET id = 1 WHERE id = 3")).isEqualTo("11");
+    assertThat(overtaken(KEY_READ, elsewhere + "; DELETE FROM t WHERE id = 1")).isEmpty();
+    assertThat(overtaken(KEY_READ, "BEGIN", "INSERT INTO t VALUES (1, 12)", elsewhere, "COMMIT")).isEqualTo("12");
+    assertThat(overtaken(KEY_READ, "BEGIN; LOCK t; UPDATE t SET v = 13; COMMIT")).isEqualTo("13");
+    assertThat(overtaken(KEY_READ, "ALTER TABLE t ALTER v TYPE int USING 14")).isEqualTo("14");
+    assertThat(overtaken(KEY_READ, "TRUNCATE t")).isEmpty();
+  }
+
+  @Test
   void aKeyReadSendsNothingAfterItsReadPointOnEitherEngineEvenJustAfterAWrite() throws Exception {
     for (String engine : List.of("a", "b")) {
       other.must("ALTER TABLE t SET ENGINE " + engine);

@@ -25,11 +25,7 @@ public final class RowKey implements Comparable<RowKey> {
     this.constraint = constraint;
     this.values = values;
     this.codecs = codecs;
-    long mixed = constraint;
-    for (int i = 0; i < codecs.length; i++) {
-      mixed = HashCommon.murmurHash3(mixed + 1) ^ codecs[i].hash(values.get(i));
-    }
-    this.hash = mixed;
+    this.hash = GrantedKey.hash(constraint, values, codecs);
   }
 
   public int constraint() {

@@ -25,7 +25,7 @@ import turntable.proxy.dispatch.statement.Statement;
  * A read that an engine runs on the newest versions that it has, while the read point is on its
  * way. It decides nothing: the statement is confirmed, authorized and routed as always, and this
  * serves as its first attempt only if it is the very call that would be sent. Its rows count only
- * if their versions are the read point's. It must be closed.
+ * if their versions are the read point's, or the one row that they come from has not changed since. It must be closed.
  */
 public final class EarlyRead implements Runner, AutoCloseable {
   private final Links links;
@@ -34,6 +34,10 @@ public final class EarlyRead implements Runner, AutoCloseable {
   private final Invocation invocation;
   private final Call call;
   private final Exchange exchange;
+  
+  /** About its key, or zero. */
+  private long question;
+
   private boolean taken;
   private boolean used;
 
@@ -60,7 +64,10 @@ public final class EarlyRead implements Runner, AutoCloseable {
 
   @Override
   public ReadPoint readPoint(long[] tableIds) {
-    return dispatcher.readPoint(tableIds);
+    if (statement.earlyOdds().worthAskingAboutKey()) {
+      question = statement.asKeyRead().map(read -> read.question(invocation.parameters())).orElse(0L);
+    }
+    return dispatcher.readPoint(question == 0 ? tableIds : new long[] {tableIds[0], question});
   }
 
   @Override
@@ -97,7 +104,10 @@ public final class EarlyRead implements Runner, AutoCloseable {
     }
     for (int i = 0; i < versions.length; i++) {
       if (scope.head(statement.tableIds()[i]).version() != versions[i]) {
-        return null;
+        statement.earlyOdds().overtaken();
+        if (!scope.point().hasKeyAsAt(question, versions[i])) {
+          return null;
+        }
       }
     }
     used = true;

@@ -9,8 +9,26 @@ public final class EarlyOdds {
   private static final int COST_OF_WASTE = 2;
   private static final int RUNS_TO_SIT_OUT = 32;
 
+/** A question costs far less than a second run. */
+private static final int RUNS_TO_ASK = 128;
+
   private int credit = COST_OF_WASTE;
   private int sittingOut;
+  private int runsToAsk;
+
+  /** For an early read whose table had a newer version. */
+  public void overtaken() {
+    runsToAsk = RUNS_TO_ASK;
+  }
+
+  /** Whether the table is written so often that a read point should be asked about the key. */
+  public boolean worthAskingAboutKey() {
+    int left = runsToAsk;
+    if (left > 0) {
+      runsToAsk = left - 1;
+    }
+    return left > 0;
+  }
 
   public boolean worthTrying() {
     int left = sittingOut;

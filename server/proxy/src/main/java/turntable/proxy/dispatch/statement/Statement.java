@@ -5,10 +5,12 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.Piece;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
@@ -36,6 +38,7 @@ public final class Statement {
   private final Map<ZoneId, Object> notes;
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
+private volatile @Nullable Optional<KeyRead> keyRead;
   private volatile @Nullable Boolean keyedInTransaction;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
@@ -197,6 +200,14 @@ public final class Statement {
     if (known == null) {
       keyedInTransaction =
           known = isKeyedWrite() || (readsOnlyItsRows() && SerialInserts.include(bound));
+    }
+    return known;
+  }
+
+  public Optional<KeyRead> asKeyRead() {
+    Optional<KeyRead> known = keyRead;
+    if (known == null) {
+      keyRead = known = KeyRead.of(bound);
     }
     return known;
   }

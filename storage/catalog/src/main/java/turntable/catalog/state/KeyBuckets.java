@@ -1,0 +1,33 @@
+package turntable.catalog.state;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import turntable.catalog.api.ReadPoint;
+
+/**
+ * About when each key was last written, for read points. Keys share buckets, so an answer may be too
+ * late, but never too early. No outcome depends on it, so it is not stored, and members may differ.
+ */
+final class KeyBuckets {
+  private static final int COUNT = 1 << 16;
+
+  private final long[] writtenAt = new long[COUNT];
+  private final long knownAfter;
+
+  /** Any key may have been written up to the position {@code knownAfter}. */
+  KeyBuckets(long knownAfter) {
+    this.knownAfter = knownAfter;
+  }
+
+  void note(long tableId, long keyHash, long position) {
+    writtenAt[bucketOf(ReadPoint.aboutKey(tableId, keyHash))] = position;
+  }
+
+  /** For a {@link ReadPoint#aboutKey question}: a position after which no part listed the key. */
+  long lastWritten(long question) {
+    return Math.max(knownAfter, writtenAt[bucketOf(question)]);
+  }
+
+  private static int bucketOf(long question) {
+    return (int) HashCommon.murmurHash3(question) & (COUNT - 1);
+  }
+}
