@@ -107,8 +107,7 @@ public final class Delivery {
     shipments.add(shipment);
     // The writer has the tables' newest rows, so the call names no versions.
     ReadPoint none = new ReadPoint(targets.getFirst().position(), 0, Map.of());
-    return new Scope(none, none, false, null, List.of())
-        .call(statement, shipment, invocation, writer, resend);
+    return Scope.of(none).callWithoutTables(statement, shipment, invocation, writer, resend);
   }
 
   /** {@code entries} must have the tables' definitions as of any confirmed read point. */
