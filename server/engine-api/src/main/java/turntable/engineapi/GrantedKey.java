@@ -1,12 +1,12 @@
 package turntable.engineapi;
 
-import turntable.sql.type.TypeCodec;
-import it.unimi.dsi.fastutil.HashCommon;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.type.TypeCodec;
 
 /**
  * One of the keys that a {@link Grant} lists.

@@ -169,7 +169,9 @@ public final class Statements {
           planned,
           plan -> {
             Call call = EarlyReads.suit(plan) ? foreseen.apply(planned) : null;
-            return call == null ? null : early.start(plan, planned.arguments(call.parameters()), call.binary());
+            return call == null
+                ? null
+                : early.start(plan, planned.arguments(call.parameters()), call.binary());
           });
     }
     return prepared;

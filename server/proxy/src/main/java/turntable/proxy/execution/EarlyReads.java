@@ -31,10 +31,13 @@ public final class EarlyReads {
   }
 
   /** Returns the read if it has started. Its read point should then be asked for through it. */
- public @Nullable Runner start(CachedPlan plan, List<@Nullable Object> arguments, List<Boolean> binary) {
+  public @Nullable Runner start(
+      CachedPlan plan, List<@Nullable Object> arguments, List<Boolean> binary) {
     end();
     Values values = session.settings().values();
-    if (!suit(plan) || values.traced()) { return null; }
+    if (!suit(plan) || values.traced()) {
+      return null;
+    }
     Invocation invocation =
         new Invocation(
             arguments,
@@ -53,7 +56,7 @@ public final class EarlyReads {
     } catch (SqlException _) {
       // It is reported if it still holds at the read point.
     }
-return started;
+    return started;
   }
 
   private boolean mayBeCached(CachedPlan plan, Invocation invocation) {

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
@@ -294,7 +293,7 @@ public final class Planning {
         return new Confirmed(plan, runner, null, transaction.entries());
       }
       Runner asking = runner;
-if (attempt == 0 && !(runner instanceof Transaction)) {
+      if (attempt == 0 && !(runner instanceof Transaction)) {
         try {
           asking = requireNonNullElse(meanwhile.start(plan), runner);
         } catch (SqlException _) {

@@ -14,7 +14,6 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
@@ -60,11 +59,11 @@ public final class Listener implements AutoCloseable {
     return new ServerBootstrap()
         .group(loops)
         .childHandler(
-            new ChannelInitializer<SocketChannel>() {
+            new ChannelInitializer<Channel>() {
               @Override
-              protected void initChannel(SocketChannel channel) {
+              protected void initChannel(Channel channel) {
                 take(channel);
-                InetSocketAddress peer = channel.remoteAddress();
+                InetSocketAddress peer = (InetSocketAddress) channel.remoteAddress();
                 new Connection(
                         channel,
                         seating.seatOf(channel),

@@ -1,12 +1,12 @@
 package turntable.catalog.api;
 
-import java.util.function.LongUnaryOperator;
-import it.unimi.dsi.fastutil.HashCommon;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param keys by {@link #aboutKey question}, a version from which on the key has been as it is here
  */
 public record ReadPoint(
-    long position, long definitionsAt, Map<Long, TableHead> tables, Map<Long, LockHistory> locks, Map<Long, Long> keys) {
+    long position,
+    long definitionsAt,
+    Map<Long, TableHead> tables,
+    Map<Long, LockHistory> locks,
+    Map<Long, Long> keys) {
   private static final long KEY_QUESTION = 1L << 62;
   private static final int TABLE_ID_BITS = 40;
   private static final long KEY_HASH_MASK = (1 << 20) - 1;
@@ -41,7 +45,9 @@ public record ReadPoint(
    * @param keyHash as in {@link Part#keys}
    */
   public static long aboutKey(long tableId, long keyHash) {
-    return KEY_QUESTION | ((HashCommon.murmurHash3(keyHash) & KEY_HASH_MASK) << TABLE_ID_BITS) | tableId;
+    return KEY_QUESTION
+        | ((HashCommon.murmurHash3(keyHash) & KEY_HASH_MASK) << TABLE_ID_BITS)
+        | tableId;
   }
 
   public static long tableOf(long keyQuestion) {
@@ -61,8 +67,9 @@ public record ReadPoint(
       long definitionsAt,
       long[] requested,
       LongFunction<@Nullable TableHead> heads,
-      LongFunction<LockHistory> histories, LongUnaryOperator unchangedSince) {
-Map<Long, Long> keys = new HashMap<>(0);
+      LongFunction<LockHistory> histories,
+      LongUnaryOperator unchangedSince) {
+    Map<Long, Long> keys = new HashMap<>(0);
     Map<Long, TableHead> tables = HashMap.newHashMap(requested.length);
     Map<Long, LockHistory> locks = new HashMap<>(0);
     for (long id : requested) {

@@ -88,7 +88,12 @@ public final class Relay {
 
   private static ReadPoint only(long[] ids, ReadPoint merged) {
     return ReadPoint.of(
-        merged.position(), merged.definitionsAt(), ids, merged.tables()::get, merged::locksOf, question -> merged.keys().getOrDefault(question, Long.MAX_VALUE));
+        merged.position(),
+        merged.definitionsAt(),
+        ids,
+        merged.tables()::get,
+        merged::locksOf,
+        question -> merged.keys().getOrDefault(question, Long.MAX_VALUE));
   }
 
   private CompletableFuture<Reply> submit(List<Command> batch, Deadline deadline) {

@@ -396,7 +396,13 @@ public final class CatalogState {
   }
 
   public synchronized ReadPoint readPoint(long[] tableIds) {
-    return ReadPoint.of(position, entries.definitionsAt(), tableIds, this::headOf, locks::of, tables::unchangedSince);
+    return ReadPoint.of(
+        position,
+        entries.definitionsAt(),
+        tableIds,
+        this::headOf,
+        locks::of,
+        tables::unchangedSince);
   }
 
   private @Nullable TableHead headOf(long tableId) {

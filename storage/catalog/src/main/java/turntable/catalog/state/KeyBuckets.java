@@ -4,8 +4,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import turntable.catalog.api.ReadPoint;
 
 /**
- * About when each key was last written, for read points. Keys share buckets, so an answer may be too
- * late, but never too early. No outcome depends on it, so it is not stored, and members may differ.
+ * About when each key was last written, for read points. Keys share buckets, so an answer may be
+ * too late, but never too early. No outcome depends on it, so it is not stored, and members may
+ * differ.
  */
 final class KeyBuckets {
   private static final int COUNT = 1 << 16;

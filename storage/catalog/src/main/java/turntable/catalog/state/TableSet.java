@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import turntable.catalog.api.ReadPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import turntable.catalog.api.Addition;
 import turntable.catalog.api.Corrected;
 import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Part;
+import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.Room;
 import turntable.catalog.api.TableHead;
 
@@ -27,14 +27,14 @@ final class TableSet {
   private final RowTotals totals = new RowTotals();
   private IdMap<TableState> byId = new IdMap<>(table -> table.head().id());
   private final KeyWindow recentKeys;
-private final KeyBuckets buckets;
+  private final KeyBuckets buckets;
   private long keysKept;
   private long tailBytes;
   private long checkpointBytes;
   private long changes;
 
   TableSet(Limits limits, long position) {
- buckets = new KeyBuckets(position);
+    buckets = new KeyBuckets(position);
     this.limits = limits;
     recentKeys = new KeyWindow(limits.recentKeys());
     keysKept = limits.recentKeys();
@@ -57,7 +57,10 @@ private final KeyBuckets buckets;
     TableState table = get(ReadPoint.tableOf(question));
     return table == null
         ? Long.MAX_VALUE
-        : Math.max(table.floor(), table.versionCovering(Math.max(buckets.lastWritten(question), table.head().definedAt())));
+        : Math.max(
+            table.floor(),
+            table.versionCovering(
+                Math.max(buckets.lastWritten(question), table.head().definedAt())));
   }
 
   KeyWindow recentKeys() {

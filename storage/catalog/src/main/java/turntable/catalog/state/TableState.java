@@ -1,8 +1,8 @@
 package turntable.catalog.state;
 
-import java.util.Comparator;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Part;

@@ -218,16 +218,16 @@ class ClusterSimulationTest {
   void transactionsTakeNoMoreRoundTrips() throws Exception {
     assertThat(simulate(RoundTrips.class, 0, 1))
         .containsExactly(
-            "key read: 2 trips, 3 beside writers",
-            "read in a transaction: 3 trips, 4 beside writers",
+            "key read: 2 trips, 2 beside writers",
+            "read in a transaction: 3 trips, 3 beside writers",
             "keyed write: 4 trips, 4 beside writers",
-            "insert with a serial and a foreign key: 9 trips, 10 beside writers",
-            "that insert in a transaction: 9 trips, 10 beside writers",
+            "insert with a serial and a foreign key: 6 trips, 6 beside writers",
+            "that insert in a transaction: 9 trips, 9 beside writers",
             "transfer: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
             "transfer between tables: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
-            "transfer in one piece: 5 trips, 5 beside writers, held for 4, or 4 in a long queue",
+            "transfer in one piece: 4 trips, 4 beside writers, held for 1, or 0 in a long queue",
             "lock, insert and update: 11 trips, 11 beside writers, held for 7, or 7 in a long queue",
-            "read, lock, insert and update: 13 trips, 15 beside writers, held for 7, or 7 in a long queue");
+            "read, lock, insert and update: 13 trips, 13 beside writers, held for 7, or 7 in a long queue");
   }
 
   private List<String> simulate(Class<?> main, long first, long count)

@@ -4,6 +4,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -51,8 +52,17 @@ final class Proxy {
                 "cluster",
                 100,
                 null));
-    acceptor =
-        ((ServerBootstrap) field(field(node, "listener"), "bootstrap")).config().childHandler();
+    acceptor = serverOf(field(node, "listener")).config().childHandler();
+  }
+
+  private static ServerBootstrap serverOf(Object listener) {
+    try {
+      Method server = listener.getClass().getDeclaredMethod("server", boolean.class);
+      server.setAccessible(true);
+      return (ServerBootstrap) server.invoke(listener, false);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static Object field(Object owner, String name) {

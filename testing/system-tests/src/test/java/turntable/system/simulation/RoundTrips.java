@@ -75,7 +75,7 @@ public final class RoundTrips {
 
   private final Testbed bed;
   private final Work work;
- private int keysUsed;
+  private int keysUsed;
 
   private RoundTrips(Testbed bed, Work work) {
     this.bed = bed;
@@ -118,15 +118,20 @@ public final class RoundTrips {
   /** The median of one client. No key comes twice, so the result cache has no answer. */
   private long alone() {
     Client client = bed.client(1);
-    List<Long> nanos = new ArrayList<>();
+    List<Long> counts = new ArrayList<>();
     for (int run = 0; run < WARM_UP + RUNS; run++) {
       Pause.upTo(bed.world(), 4 * ONE_WAY_MILLIS);
-      long start = bed.world().now();
       keysUsed++;
- work.run(client, keysUsed, 100 + keysUsed);
-      nanos.add(bed.world().now() - start);
+      counts.add(work.requests().stream().mapToLong(sql -> wholeTrips(client, sql)).sum());
     }
-    return work.clientTrips() + medianTrips(nanos.subList(WARM_UP, nanos.size()));
+    return work.clientTrips() + counts.stream().skip(WARM_UP).sorted().toList().get(RUNS / 2);
+  }
+
+  /** What is left over is a wait for the next batch to leave, which differs from run to run. */
+  private long wholeTrips(Client client, String sql) {
+    long start = bed.world().now();
+    client.run(sql, keysUsed, 100 + keysUsed);
+    return Duration.ofNanos(bed.world().now() - start).toMillis() / (2 * ONE_WAY_MILLIS);
   }
 
   /** Meanwhile another proxy's clients update other rows. */
@@ -190,9 +195,5 @@ public final class RoundTrips {
         throw new IllegalStateException("a statement failed with " + task.join());
       }
     }
-  }
-
-  private static long medianTrips(List<Long> nanos) {
-    return Math.round(nanos.stream().sorted().toList().get(nanos.size() / 2) / TRIP_NANOS);
   }
 }

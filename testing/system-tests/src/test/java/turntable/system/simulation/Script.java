@@ -174,10 +174,18 @@ final class Script {
 
   private void read(Ledger ledger) {
     boolean byKey = ledger.prefilled() && world.oneIn(2);
- long last = byKey ? key() : ledger.prefilled() ? KEYS - 1 : Integer.MAX_VALUE;
+    long last = byKey ? key() : ledger.prefilled() ? KEYS - 1 : Integer.MAX_VALUE;
     attempt.run("SET turntable.engine = '" + world.anyOf(List.of("auto", "auto", "a", "b")) + "'");
-    List<String[]> rows = attempt.run("SELECT k, n, latest, total::bigint FROM " + ledger.table() + (byKey ? " WHERE k = $1" : " WHERE k <= $1"), last).rows();
-attempt.scans.add(new Scan(ledger, byKey ? last : 0, last, rows.stream().map(Script::seen).toList()));
+    List<String[]> rows =
+        attempt
+            .run(
+                "SELECT k, n, latest, total::bigint FROM "
+                    + ledger.table()
+                    + (byKey ? " WHERE k = $1" : " WHERE k <= $1"),
+                last)
+            .rows();
+    attempt.scans.add(
+        new Scan(ledger, byKey ? last : 0, last, rows.stream().map(Script::seen).toList()));
   }
 
   /** Under its own changes, what a transaction reads must be one committed snapshot. */

@@ -141,7 +141,8 @@ class EarlyReadsTest {
     assertThat(overtaken(KEY_READ, "UPDATE t SET id = 3 WHERE id = 1")).isEmpty();
     assertThat(overtaken(KEY_READ, "UPDATE t SET id = 1 WHERE id = 3")).isEqualTo("11");
     assertThat(overtaken(KEY_READ, elsewhere + "; DELETE FROM t WHERE id = 1")).isEmpty();
-    assertThat(overtaken(KEY_READ, "BEGIN", "INSERT INTO t VALUES (1, 12)", elsewhere, "COMMIT")).isEqualTo("12");
+    assertThat(overtaken(KEY_READ, "BEGIN", "INSERT INTO t VALUES (1, 12)", elsewhere, "COMMIT"))
+        .isEqualTo("12");
     assertThat(overtaken(KEY_READ, "BEGIN; LOCK t; UPDATE t SET v = 13; COMMIT")).isEqualTo("13");
     assertThat(overtaken(KEY_READ, "ALTER TABLE t ALTER v TYPE int USING 14")).isEqualTo("14");
     assertThat(overtaken(KEY_READ, "TRUNCATE t")).isEmpty();

@@ -1,6 +1,5 @@
 package turntable.engine.write.rows;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.GrantedKey;

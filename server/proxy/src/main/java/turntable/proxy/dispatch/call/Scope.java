@@ -117,15 +117,28 @@ public record Scope(
   /** With {@code resend}, the call relies on nothing that the node should have cached. */
   public Call call(
       Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend) {
-    return call(statement, shipment, invocation, node, resend, tables(statement, statement.target(), resend ? null : node));
+    return call(
+        statement,
+        shipment,
+        invocation,
+        node,
+        resend,
+        tables(statement, statement.target(), resend ? null : node));
   }
 
   /** For a node that reads its own newest rows. */
-  public Call callWithoutTables(Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend) {
+  public Call callWithoutTables(
+      Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend) {
     return call(statement, shipment, invocation, node, resend, List.of());
   }
 
-  private Call call(Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend, List<Call.Table> tables) {
+  private Call call(
+      Statement statement,
+      Shipment shipment,
+      Invocation invocation,
+      Member node,
+      boolean resend,
+      List<Call.Table> tables) {
     return new Call(
         shipment.hash(),
         resend || !shipment.isCachedOn(node) ? shipment.textOf(statement) : null,
@@ -140,7 +153,8 @@ public record Scope(
         snapshot.position(),
         work == null ? Map.of() : work.alterations(),
         work == null && statement.target() != null ? invocation.draws().requirements() : List.of(),
-        tables, work == null ? List.of() : work.drawnFor(statement));
+        tables,
+        work == null ? List.of() : work.drawnFor(statement));
   }
 
   /**

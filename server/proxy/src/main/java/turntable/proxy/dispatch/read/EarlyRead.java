@@ -25,7 +25,8 @@ import turntable.proxy.dispatch.statement.Statement;
  * A read that an engine runs on the newest versions that it has, while the read point is on its
  * way. It decides nothing: the statement is confirmed, authorized and routed as always, and this
  * serves as its first attempt only if it is the very call that would be sent. Its rows count only
- * if their versions are the read point's, or the one row that they come from has not changed since. It must be closed.
+ * if their versions are the read point's, or the one row that they come from has not changed since.
+ * It must be closed.
  */
 public final class EarlyRead implements Runner, AutoCloseable {
   private final Links links;
@@ -34,7 +35,7 @@ public final class EarlyRead implements Runner, AutoCloseable {
   private final Invocation invocation;
   private final Call call;
   private final Exchange exchange;
-  
+
   /** About its key, or zero. */
   private long question;
 
@@ -65,7 +66,8 @@ public final class EarlyRead implements Runner, AutoCloseable {
   @Override
   public ReadPoint readPoint(long[] tableIds) {
     if (statement.earlyOdds().worthAskingAboutKey()) {
-      question = statement.asKeyRead().map(read -> read.question(invocation.parameters())).orElse(0L);
+      question =
+          statement.asKeyRead().map(read -> read.question(invocation.parameters())).orElse(0L);
     }
     return dispatcher.readPoint(question == 0 ? tableIds : new long[] {tableIds[0], question});
   }

@@ -9,8 +9,8 @@ public final class EarlyOdds {
   private static final int COST_OF_WASTE = 2;
   private static final int RUNS_TO_SIT_OUT = 32;
 
-/** A question costs far less than a second run. */
-private static final int RUNS_TO_ASK = 128;
+  /** A question costs far less than a second run. */
+  private static final int RUNS_TO_ASK = 128;
 
   private int credit = COST_OF_WASTE;
   private int sittingOut;

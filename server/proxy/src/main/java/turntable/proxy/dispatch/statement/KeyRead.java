@@ -1,25 +1,26 @@
 package turntable.proxy.dispatch.statement;
-import turntable.sql.plan.Exprs;
-import java.util.Optional;
-import turntable.sql.type.Types;
-import turntable.sql.type.TypeKind;
-import turntable.sql.plan.Expr;
-import turntable.sql.plan.Plans;
-import turntable.sql.plan.BoundStatement;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
-import turntable.sql.type.SqlType;
-import java.util.HashMap;
-import turntable.sql.schema.Relation;
-import turntable.sql.schema.Definition;
-import java.util.Set;
-import turntable.catalog.api.ReadPoint;
-import java.util.Map;
+
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.type.TypeCodec;
+import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.GrantedKey;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /** A read whose answer depends on one row only, which its parameters name by its primary key. */
 public final class KeyRead {
@@ -45,7 +46,9 @@ public final class KeyRead {
         || Plans.anyExpression(read.query(), expr -> Exprs.subquery(expr) != null)) {
       return Optional.empty();
     }
-    for (Plan rows = read.query(); Plans.children(rows).size() == 1; rows = Plans.children(rows).getFirst()) {
+    for (Plan rows = read.query();
+        Plans.children(rows).size() == 1;
+        rows = Plans.children(rows).getFirst()) {
       if (rows instanceof Plan.Filter(Plan.Scan scan, Expr condition)) {
         return Optional.ofNullable(of(bound.relations().get(scan.slot()), scan, condition));
       }
@@ -87,10 +90,13 @@ public final class KeyRead {
   private static boolean areAlike(SqlType one, SqlType other) {
     return !one.array()
         && !other.array()
-        && FAMILIES.stream().anyMatch(kinds -> kinds.contains(one.kind()) && kinds.contains(other.kind()));
+        && FAMILIES.stream()
+            .anyMatch(kinds -> kinds.contains(one.kind()) && kinds.contains(other.kind()));
   }
 
-  /** What to {@link ReadPoint#aboutKey ask a read point} about the row, or zero if a value is NULL. */
+  /**
+   * What to {@link ReadPoint#aboutKey ask a read point} about the row, or zero if a value is NULL.
+   */
   public long question(List<@Nullable Object> arguments) {
     List<Object> key = new ArrayList<>(parameters.length);
     for (int parameter : parameters) {

@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
-import turntable.engineapi.Piece;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
@@ -38,7 +37,7 @@ public final class Statement {
   private final Map<ZoneId, Object> notes;
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
-private volatile @Nullable Optional<KeyRead> keyRead;
+  private volatile @Nullable Optional<KeyRead> keyRead;
   private volatile @Nullable Boolean keyedInTransaction;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
