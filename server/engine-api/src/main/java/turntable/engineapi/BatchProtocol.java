@@ -1,6 +1,7 @@
 package turntable.engineapi;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Method;
 import turntable.net.codec.Codec;
@@ -30,8 +31,10 @@ public final class BatchProtocol {
    *
    * @param call with its text and all its staged parts
    * @param stamp unless 0, the executors may write the rows to files, with this stamp
+   * @param saved as in a {@link Draft}
    */
-  public record Start(long id, Call call, Terms terms, long stamp) {}
+  public record Start(
+      long id, Call call, Terms terms, long stamp, Map<Integer, Draft.Saved> saved) {}
 
   /** {@code taken} counts the steps received so far, so that one which was lost is sent again. */
   public record Next(long id, long taken) {}
@@ -49,6 +52,9 @@ public final class BatchProtocol {
 
   /** The rows that follow are only a few that the executors would not write. */
   public record Doubtful() implements Step {}
+
+  /** The rows of the SAVED slots, which the writer needs to check a row again. */
+  public record Saved(Map<Integer, Draft.Saved> slots) implements Step {}
 
   public record Failed(Reply.Failed error) implements Step {}
 

@@ -158,7 +158,8 @@ public final class BatchCall {
       BatchProtocol.Step silent = new BatchProtocol.Unavailable("the batch node does not answer");
       if (ask(
               BatchProtocol.START,
-              new BatchProtocol.Start(id, execution.call(), job.terms(), stamp))
+              new BatchProtocol.Start(
+                  id, execution.call(), job.terms(), stamp, execution.exportSaved()))
           == null) {
         return silent;
       }
@@ -180,6 +181,7 @@ public final class BatchCall {
     private boolean takeIn(BatchProtocol.Step step) {
       switch (step) {
         case BatchProtocol.Piece(byte[] run) -> runs.add(run);
+        case BatchProtocol.Saved(var slots) -> execution.restoreSaved(slots);
         case BatchProtocol.Doubtful _ -> doubtful = true;
         case BatchProtocol.Rows(byte[] rows, boolean more) -> {
           for (ByteBuffer in = ByteBuffer.wrap(rows); in.hasRemaining(); ) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.engine.run.Execution;
@@ -84,9 +85,12 @@ public final class BatchRouting {
     SizeWatch watch = new SizeWatch(asked ? LARGE_WRITE_READS : limit);
     BatchStream unwanted = () -> null;
     try {
-      BatchStream stream =
-          execution.open(
-              query, slot -> watch.over(execution.rowsIn(slot)), watch.over(environment));
+      Function<PlannedQuery, BatchStream> watched =
+          each ->
+              execution.open(
+                  each, slot -> watch.over(execution.rowsIn(slot)), watch.over(environment));
+      execution.openSavedBy(watched);
+      BatchStream stream = watched.apply(query);
       unwanted = stream;
       Deque<Batch> first = new ArrayDeque<>();
       boolean more = take(stream, first, reads ? 0 : SMALL_WRITE_ROWS);
@@ -96,12 +100,12 @@ public final class BatchRouting {
         }
         watch.sizeOpenScans();
       }
-      watch.end();
       unwanted = () -> null;
       return new Resumed(first, more, stream);
     } catch (SizeWatch.OutgrownException _) {
       return null;
     } finally {
+      watch.end();
       unwanted.close();
     }
   }

@@ -40,7 +40,7 @@ final class SizeWatch {
   }
 
   DataSource over(DataSource rows) {
-    return rows instanceof Snapshot table ? new Watched(table) : rows;
+    return !ended && rows instanceof Snapshot table ? new Watched(table) : rows;
   }
 
   /** A query that has drawn from a sequence must not run again. */

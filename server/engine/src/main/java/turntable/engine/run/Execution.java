@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -56,6 +57,7 @@ public final class Execution {
   private @Nullable Snapshot substitute;
   private List<EntryChange> premises = List.of();
   private @Nullable Double fixedDraw;
+  private @Nullable Function<PlannedQuery, BatchStream> savedOpener;
   private final Map<Integer, SavedRows> saved = new HashMap<>(0);
 
   /** A table as it was committed, and with the transaction's own work on top. */
@@ -104,7 +106,7 @@ public final class Execution {
 
   private SavedRows savedRowsOf(PlannedQuery query, Program.Write<PlannedQuery> write) {
     return new SavedRows(
-        () -> open(query),
+        () -> savedOpener == null ? open(query) : savedOpener.apply(query),
         query.types(),
         new SavedRows.Place(services.tables(), slots.get(write.target()).id(), call.position()));
   }
@@ -128,6 +130,11 @@ public final class Execution {
     Map<Integer, Draft.Saved> exported = new HashMap<>();
     saved.forEach((slot, rows) -> exported.compute(slot, (_, _) -> rows.export()));
     return exported;
+  }
+
+  /** Has the queries that fill the SAVED slots run in this way from now on. */
+  public void openSavedBy(Function<PlannedQuery, BatchStream> opener) {
+    savedOpener = opener;
   }
 
   public void restoreSaved(Map<Integer, Draft.Saved> exported) {

@@ -25,15 +25,21 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.table.Change;
 import turntable.table.ChangeWriter;
+import turntable.table.Snapshot;
 import turntable.table.Tables;
+import turntable.table.read.Split;
 
 /**
  * The rows of a SAVED slot. They are computed when first read, and never again. Many rows go to the
  * blob store, where any node can read them, as a table of encoded lots that nothing commits.
  */
-final class SavedRows implements DataSource {
+public final class SavedRows implements DataSource {
   private static final int MAX_BYTES_IN_MEMORY = 8 << 20;
   private static final int LOT_BYTES = 32 << 10;
+  private static final int LOTS_PER_SPLIT = 1_024;
+
+  /** For a reader that may start at any lot. */
+  private static final long ANY_LOT = -1;
 
   /** Until they are computed. Few, so that the planner seeks the target's rows by them. */
   private static final long GUESSED_ROWS = 100;
@@ -144,13 +150,34 @@ final class SavedRows implements DataSource {
   synchronized BatchStream read(int[] fields, long skippedLots) {
     List<Restriction> later =
         List.of(new Restriction.Range(LOT_NUMBER, skippedLots, false, null, false));
-    List<BatchStream> streams =
-        place
-            .tables()
-            .empty(place.tableId(), LOTS)
-            .with(requireNonNull(stored))
-            .scan(new int[] {0, LOT_NUMBER}, later, 1);
-    BatchStream pages = streams.isEmpty() ? () -> null : streams.getFirst();
+    List<BatchStream> streams = lots().scan(new int[] {0, LOT_NUMBER}, later, 1);
+    return unpack(streams.isEmpty() ? () -> null : streams.getFirst(), types, fields, skippedLots);
+  }
+
+  private Snapshot lots() {
+    return place.tables().empty(place.tableId(), LOTS).with(requireNonNull(stored));
+  }
+
+  /** Computes the rows. If they went to files, it gives splits that {@link #unpack} can read. */
+  public synchronized List<Split> splitIfInFiles() {
+    if (kept == null && stored == null) {
+      compute();
+    }
+    return stored == null
+        ? List.of()
+        : lots()
+            .split(
+                new int[] {0, LOT_NUMBER},
+                List.of(),
+                (int) Math.ceilDiv(lots().estimatedRows() + 1, LOTS_PER_SPLIT));
+  }
+
+  public static BatchStream unpack(BatchStream split, List<SqlType> types, int[] fields) {
+    return unpack(split, types, fields, ANY_LOT);
+  }
+
+  private static BatchStream unpack(
+      BatchStream pages, List<SqlType> types, int[] fields, long skippedLots) {
     Deque<byte[]> lots = new ArrayDeque<>();
     return new BatchStream() {
       private long lastNumber = skippedLots;
@@ -165,9 +192,10 @@ final class SavedRows implements DataSource {
           for (int i = 0; i < page.size(); i++) {
             long number = (Long) requireNonNull(page.columns()[1].get(i));
             if (number > skippedLots) {
-              if (number != ++lastNumber) {
+              if (lastNumber != ANY_LOT && number != lastNumber + 1) {
                 throw new IllegalStateException("lot " + number + " is out of order");
               }
+              lastNumber = number;
               lots.add((byte[]) requireNonNull(page.columns()[0].get(i)));
             }
           }

@@ -81,7 +81,7 @@ final class BatchJob {
   private void finishWith(Supplier<Step> work) {
     Step end;
     try {
-      end = job.memory().computing(work);
+      end = job.memory().computing(() -> ClusterEngine.forJob(name, work));
     } catch (SqlException error) {
       end =
           error.state() == SqlState.BEYOND_ENGINE
@@ -116,6 +116,7 @@ final class BatchJob {
       return new BatchProtocol.Refused(verdict.limit());
     }
     execution.loadTables();
+    execution.restoreSaved(start.saved());
     if (start.stamp() == 0 || !writeFiles(execution, text)) {
       try (BatchStream rows =
           open(execution, () -> new ClusterTasks(cluster.door(), cluster.cores(), List.of()))) {
@@ -125,6 +126,7 @@ final class BatchJob {
         }
       }
     }
+    give(new BatchProtocol.Saved(execution.exportSaved()));
     return new BatchProtocol.Rows(new byte[0], false);
   }
 
@@ -146,8 +148,7 @@ final class BatchJob {
         execution::rowsIn,
         Values.decode(start.call().parameters()),
         execution.surroundings(false),
-        tasks,
-        name);
+        tasks);
   }
 
   private void give(Step step) {

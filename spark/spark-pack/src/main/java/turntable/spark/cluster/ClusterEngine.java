@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.dialectb.DialectB;
+import turntable.engine.batch.BatchLimits;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.PlannedQuery;
@@ -32,6 +33,7 @@ import turntable.spark.engine.Tasks;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Ties;
 import turntable.sql.type.Environment;
@@ -48,6 +50,7 @@ final class ClusterEngine implements QueryEngine {
 
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_ATTEMPTS = 4;
+  private static final ScopedValue<String> JOB = ScopedValue.newInstance();
 
   /** The cluster cannot run anything just now. */
   static final class UnavailableException extends RuntimeException {
@@ -119,21 +122,31 @@ final class ClusterEngine implements QueryEngine {
     }
   }
 
-  /** The cluster runs only a statement's first query: a read's only one, or a write's changes. */
   @Override
   public Compiled compile(PlanHash hash, StatementText text) {
     Rewritten statement = ((StatementText.Spark) text).rewritten();
-    Plan plan = DialectB.compile(statement).queries().getFirst();
-    Query first =
-        new Query(
-            (SparkQuery) spark.compile(hash, text).program().queries().getFirst(),
-            new Ties(statement.sources()).mayVaryAnywhere(plan)
-                || Plans.anyExpression(plan, Compiler::isVolatile));
-    Compiled others = new StandInB(driver.resources()).compile(hash, text);
-    AtomicInteger place = new AtomicInteger();
+    List<Plan> plans = DialectB.compile(statement).queries();
+    List<PlannedQuery> onSpark = spark.compile(hash, text).program().queries();
+    // A witness check runs the writer's queries too.
+    List<PlannedQuery> ofWriter =
+        new StandInB(driver.resources()).compile(hash, text).program().queries();
+    AtomicInteger count = new AtomicInteger();
+    Program<Integer> places = statement.program().map(_ -> count.getAndIncrement());
+    Ties ties = new Ties(statement.sources());
     return new Compiled(
-        others.program().map(query -> place.getAndIncrement() == 0 ? first : query),
-        others.sources());
+        places.map(place ->
+            BatchLimits.queriesOnCluster(places).contains(place)
+                ? new Query(
+                    (SparkQuery) onSpark.get(place),
+                    ties.mayVaryAnywhere(plans.get(place))
+                        || Plans.anyExpression(plans.get(place), Compiler::isVolatile))
+                : ofWriter.get(place)),
+        statement.sources());
+  }
+
+  /** Has the stages that this thread's work starts counted for a job. */
+  static <T> T forJob(String job, Supplier<T> work) {
+    return ScopedValue.where(JOB, job).call(work::get);
   }
 
   final class Query implements PlannedQuery {
@@ -159,8 +172,7 @@ final class ClusterEngine implements QueryEngine {
     @Override
     public BatchStream open(
         IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
-      return open(
-          slots, parameters, environment, () -> new ClusterTasks(door, cores(), List.of()), "");
+      return open(slots, parameters, environment, () -> new ClusterTasks(door, cores(), List.of()));
     }
 
     /**
@@ -171,14 +183,14 @@ final class ClusterEngine implements QueryEngine {
         IntFunction<DataSource> slots,
         List<@Nullable Object> parameters,
         Environment environment,
-        Supplier<Tasks> tasks,
-        String job) {
+        Supplier<Tasks> tasks) {
       for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
         awaitExecutors(environment::checkCancelled);
         long before = events.losses();
         try {
           BatchStream rows =
-              query.open(slots, parameters, environment, tasks.get(), Map.of(Events.JOB, job));
+              query.open(
+                  slots, parameters, environment, tasks.get(), Map.of(Events.JOB, JOB.orElse("")));
           if (!varies || !lostSince(before)) {
             return rows;
           }

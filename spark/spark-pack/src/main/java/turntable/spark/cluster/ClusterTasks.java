@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -16,7 +17,10 @@ import scala.Function2;
 import scala.reflect.ClassTag$;
 import turntable.catalog.api.Part;
 import turntable.engine.batch.DoorProtocol;
+import turntable.engine.run.SavedRows;
 import turntable.engineapi.Values;
+import turntable.kernel.DataSource;
+import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
@@ -25,6 +29,7 @@ import turntable.spark.SparkValues;
 import turntable.spark.engine.ColumnTypes;
 import turntable.spark.engine.SparkRun;
 import turntable.spark.engine.Tasks;
+import turntable.sql.plan.Source;
 import turntable.table.Snapshot;
 import turntable.table.format.FileName;
 import turntable.table.read.Split;
@@ -37,6 +42,7 @@ class ClusterTasks implements Tasks {
   /** A lost task then costs some seconds. */
   private static final long MOST_SPLIT_ROWS = 8_000_000;
 
+  private static final long ROWS_PER_SAVED_SPLIT = 1_000_000;
   private static final int MAX_SPLITS = 100_000;
   private static final int SPLITS_PER_CORE = 2;
 
@@ -62,12 +68,46 @@ class ClusterTasks implements Tasks {
     return door.admit(run, grant);
   }
 
-  final void allowReading(Snapshot table) {
-    grant.read().add(FileName.folderOf(table.tableId()));
+  final void allowReading(long tableId) {
+    grant.read().add(FileName.folderOf(tableId));
+  }
+
+  @Override
+  public final DataSource ready(SparkRun run, DataSource rows, Source source) {
+    List<Split> splits = rows instanceof SavedRows saved ? saved.splitIfInFiles() : List.of();
+    return splits.isEmpty() ? run.spool(rows, source) : new SavedInFiles(rows, splits);
+  }
+
+  private record SavedInFiles(DataSource rows, List<Split> splits) implements DataSource {
+    @Override
+    public long estimatedRows() {
+      return splits.size() * ROWS_PER_SAVED_SPLIT;
+    }
+
+    @Override
+    public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
+      return rows.scan(fields, restrictions, maxStreams);
+    }
+  }
+
+  private record Lots(Stored lots, ColumnTypes types, int[] fields) implements Part {
+    @Override
+    public BatchStream open() {
+      return SavedRows.unpack(lots.open(), types.list(), fields);
+    }
   }
 
   @Override
   public final List<Part> divide(SparkRun run, Wanted scan) {
+    if (scan.rows() instanceof SavedInFiles(_, List<Split> splits)) {
+      allowReading(splits.getFirst().tableId());
+      ColumnTypes types =
+          ColumnTypes.of(scan.source(), IntStream.range(0, scan.source().types().size()).toArray());
+      return splits.stream()
+          .<Part>map(
+              split -> new Lots(new Stored(link(run), split.toBytes()), types, scan.fields()))
+          .toList();
+    }
     if (!(scan.rows() instanceof Snapshot table)) {
       return requireNonNull(carried(scan, Long.MAX_VALUE));
     }
@@ -81,7 +121,7 @@ class ClusterTasks implements Tasks {
         Math.max(
             rows / MOST_SPLIT_ROWS,
             Math.min(rows / LEAST_SPLIT_ROWS, (long) SPLITS_PER_CORE * cores));
-    allowReading(table);
+    allowReading(table.tableId());
     Link link = link(run);
     return table
         .split(scan.fields(), scan.restrictions(), Math.clamp(splits, 1, MAX_SPLITS))

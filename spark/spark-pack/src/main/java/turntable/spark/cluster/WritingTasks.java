@@ -100,7 +100,7 @@ final class WritingTasks extends ClusterTasks {
   public void run(SparkRun run, RDD<InternalRow> rows, StructType schema) {
     byte[] storedKeys = null;
     if (inserts && layout.hasPrimaryKey()) {
-      allowReading(target);
+      allowReading(target.tableId());
       storedKeys =
           run.outsideSpark(() -> target.split(layout.keyColumns(RowKey.PRIMARY), List.of(), 1))
               .getFirst()

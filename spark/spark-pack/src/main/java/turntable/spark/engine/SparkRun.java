@@ -127,10 +127,11 @@ public final class SparkRun {
    */
   void fill(int slot, DataSource rows) {
     Source source = sources.get(slot);
-    if (source.role() != Source.Role.SUPPLIED && source.role() != Source.Role.SAVED) {
-      slots.put(slot, rows);
-      return;
-    }
+    boolean filled = source.role() == Source.Role.SUPPLIED || source.role() == Source.Role.SAVED;
+    slots.put(slot, filled ? tasks.ready(this, rows, source) : rows);
+  }
+
+  public DataSource spool(DataSource rows, Source source) {
     Spool spool = new Spool(scratch);
     long count = 0;
     try (BatchStream stream =
@@ -141,7 +142,7 @@ public final class SparkRun {
         count += batch.size();
       }
     }
-    slots.put(slot, new Spooled(spool, count));
+    return new Spooled(spool, count);
   }
 
   private record Spooled(Spool spool, long estimatedRows) implements DataSource {

@@ -28,6 +28,11 @@ public interface Tasks {
       List<Restriction> restrictions,
       long estimatedRows) {}
 
+  /** Makes ready the rows of a slot that a client or another query fills. */
+  default DataSource ready(SparkRun run, DataSource rows, Source source) {
+    return run.spool(rows, source);
+  }
+
   /** At least one, in key order. */
   List<Part> divide(SparkRun run, Wanted scan);
 

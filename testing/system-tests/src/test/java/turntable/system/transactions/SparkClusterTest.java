@@ -145,6 +145,7 @@ class SparkClusterTest {
         "FETCH 3 FROM c",
         "FETCH ALL FROM c",
         "ROLLBACK",
+        "SELECT sum(v * (v - 500)), avg(v * id * id * id), sum(v) FILTER (WHERE id < 0) FROM t",
         "SELECT sum(1 / (id - 654321)) FROM t");
   }
 
@@ -163,6 +164,28 @@ class SparkClusterTest {
     both(update.formatted(600_000, 0), update.formatted(0, 600_000));
     both("UPDATE t SET id = id + 2000000 WHERE id BETWEEN 1 AND 3000");
     requireSameRows("t");
+  }
+
+  /** The second subquery's rows are too many for a message, so they are saved in files. */
+  @Test
+  void writesReadTheirSavedSubqueries() {
+    both(
+        "UPDATE t SET v = g.n FROM (SELECT id % 9 k, count(*) n FROM t GROUP BY 1) g WHERE g.k = id % 20",
+        "UPDATE t SET s = g.m FROM (SELECT id / 2 k, max(md5(s)) m FROM t GROUP BY 1) g WHERE g.k = id",
+        "MERGE INTO t USING (SELECT id * 400 k, sum(v) w FROM t WHERE id < 3000 GROUP BY 1) g ON k = id"
+            + " WHEN MATCHED THEN UPDATE SET v = w WHEN NOT MATCHED THEN INSERT VALUES (k, w)");
+    requireSameRows("t");
+  }
+
+  /** Spark would join these rows with a second copy of them, which may differ. */
+  @Test
+  void rowsThatDependOnTheirOrderAreNotComputedTwice() {
+    for (String sql :
+        List.of(
+            "WITH RECURSIVE r AS (SELECT id FROM t WHERE v = 7 UNION SELECT id / 2 FROM r) SELECT count(*) FROM r",
+            "SELECT count(*) FROM (SELECT id FROM t LIMIT 5) a WHERE 0 < (SELECT count(*) FROM t WHERE id >= a.id)")) {
+      assertThat(batch.run(sql)).isEqualTo("error 0A000");
+    }
   }
 
   @Test

@@ -100,7 +100,7 @@ class SparkEngineTest {
     assertThat(
             one.must(
                 "SELECT count(*), min(substr(wide, many.id, 1)) FROM many JOIN"
-                    + " (SELECT id, repeat('x', 100000 + id) AS wide FROM few) f USING (id)"))
+                    + " (SELECT id, repeat('x', 100000 + id % 2) AS wide FROM few) f USING (id)"))
         .isEqualTo("40000|x");
   }
 
