@@ -5,8 +5,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,8 @@ import turntable.net.Trace;
 /**
  * Sends requests in order, a few batches at a time; whatever arrives meanwhile shares the next
  * batch. When a batch fails, it and all later ones are sent again, in order. Its lock guards the
- * queues, and no future completes under it.
+ * queues. Nothing is encoded under it, no future completes under it, and a caller never waits for
+ * it.
  */
 final class Batcher<I, O> {
   /** Several seconds of a busy node's requests. */
@@ -58,6 +62,16 @@ final class Batcher<I, O> {
   private final int maxInFlight;
 
   private final Exchange<I, O> exchange;
+
+  /** Callers may hold a table's own lock, so they leave their requests here without taking ours. */
+  private final Queue<Waiter<I, O>> arrived = new ConcurrentLinkedQueue<>();
+
+  /**
+   * Above zero while one thread sends, which then also does the work of those who have asked since.
+   */
+  private final AtomicInteger sendsAskedFor = new AtomicInteger();
+
+  private volatile boolean full;
   private final Deque<Waiter<I, O>> waiting = new ArrayDeque<>();
   private final List<Batch<I, O>> inFlight = new ArrayList<>();
   private boolean paused;
@@ -82,35 +96,63 @@ final class Batcher<I, O> {
     Waiter<I, O> waiter =
         new Waiter<>(
             request, deadline, new CompletableFuture<>(), trace, trace == null ? 0 : trace.nanos());
-    synchronized (this) {
-      if (waiting.size() >= MAX_WAITING || link.isClosed()) {
-        return CompletableFuture.failedFuture(link.unanswered());
-      }
-      waiting.add(waiter);
+    if (full || link.isClosed()) {
+      return CompletableFuture.failedFuture(link.unanswered());
+    }
+    arrived.add(waiter);
+    if (link.isClosed()) {
+      expire();
     }
     sender.execute(this::sendWhatFits);
     return waiter.result();
   }
 
   private void sendWhatFits() {
-    while (true) {
-      Batch<I, O> batch;
-      CompletableFuture<Reply> sent;
-      synchronized (this) {
-        if (paused
-            || waiting.isEmpty()
-            || inFlight.size() >= maxInFlight
-            || isTooSoon()
-            || !takeSlot()) {
-          return;
-        }
-        lastSent = link.scheduler().nanoTime();
-        batch = new Batch<>();
-        inFlight.add(batch);
-        sent = fillAndSend(batch);
-      }
-      var _ = sent.whenComplete((reply, failure) -> answered(batch, reply, failure));
+    if (sendsAskedFor.getAndIncrement() > 0) {
+      return;
     }
+    try {
+      for (int asked = 1; asked > 0; asked = sendsAskedFor.addAndGet(-asked)) {
+        for (Batch<I, O> batch = nextBatch(); batch != null; batch = nextBatch()) {
+          Batch<I, O> sent = batch;
+          var _ = send(sent).whenComplete((reply, failure) -> answered(sent, reply, failure));
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      // As when the heap is full. The next caller must be able to send.
+      sendsAskedFor.set(0);
+      throw e;
+    }
+  }
+
+  private synchronized @Nullable Batch<I, O> nextBatch() {
+    takeArrivals();
+    if (paused
+        || waiting.isEmpty()
+        || inFlight.size() >= maxInFlight
+        || isTooSoon()
+        || !takeSlot()) {
+      return null;
+    }
+    lastSent = link.scheduler().nanoTime();
+    Batch<I, O> batch = new Batch<>();
+    inFlight.add(batch);
+    for (long weight = 0; weight < MAX_BATCH_WEIGHT && !waiting.isEmpty(); ) {
+      Waiter<I, O> waiter = waiting.remove();
+      batch.waiters.add(waiter);
+      weight += exchange.weight(waiter.request());
+      if (batch.trace == null && waiter.trace() != null) {
+        batch.trace = new Trace();
+      }
+    }
+    return batch;
+  }
+
+  private synchronized void takeArrivals() {
+    for (Waiter<I, O> waiter = arrived.poll(); waiter != null; waiter = arrived.poll()) {
+      waiting.add(waiter);
+    }
+    full = waiting.size() >= MAX_WAITING;
   }
 
   private synchronized boolean isTooSoon() {
@@ -134,22 +176,14 @@ final class Batcher<I, O> {
     sendWhatFits();
   }
 
-  private synchronized CompletableFuture<Reply> fillAndSend(Batch<I, O> batch) {
+  private CompletableFuture<Reply> send(Batch<I, O> batch) {
     try {
-      List<I> requests = new ArrayList<>();
-      for (long weight = 0;
-          weight < MAX_BATCH_WEIGHT && !waiting.isEmpty();
-          weight += exchange.weight(requests.getLast())) {
-        batch.waiters.add(waiting.remove());
-        requests.add(batch.waiters.getLast().request());
-        if (batch.trace == null && batch.waiters.getLast().trace() != null) {
-          batch.trace = new Trace();
-        }
-      }
+      List<I> requests = new ArrayList<>(batch.waiters.size());
+      batch.waiters.forEach(waiter -> requests.add(waiter.request()));
       return batch.trace == null
           ? exchange.send(requests)
           : batch.trace.during(() -> exchange.send(requests));
-    } catch (RuntimeException unencodable) {
+    } catch (RuntimeException | Error unencodable) {
       return CompletableFuture.failedFuture(unencodable);
     }
   }
@@ -209,6 +243,7 @@ final class Batcher<I, O> {
     boolean closed = link.isClosed();
     Predicate<Waiter<I, O>> isLate = waiter -> closed || waiter.deadline().nanoTime() - now <= 0;
     synchronized (this) {
+      takeArrivals();
       Stream.concat(inFlight.stream().flatMap(batch -> batch.waiters.stream()), waiting.stream())
           .filter(isLate)
           .forEach(late::add);
