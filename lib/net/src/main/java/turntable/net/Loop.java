@@ -140,6 +140,12 @@ public final class Loop implements Executor {
     return itself != null ? itself : EagerThreads.home();
   }
 
+  /** The {@link #current} loop. Without one, a task runs at once on the thread that submits it. */
+  public static Executor currentOrCaller() {
+    Loop loop = current();
+    return loop == null ? Runnable::run : loop;
+  }
+
   static @Nullable Loop ofThisThread() {
     return Thread.currentThread() instanceof FastThreadLocalThread ? OF_THREAD.getIfExists() : null;
   }

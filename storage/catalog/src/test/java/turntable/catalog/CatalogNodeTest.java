@@ -24,6 +24,7 @@ import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.net.Address;
+import turntable.net.Credentials;
 import turntable.net.Deadline;
 import turntable.net.Network;
 import turntable.net.RpcException;
@@ -109,6 +110,35 @@ class CatalogNodeTest {
       assertThat(((Outcome.Committed) await(outcome)).versions()).containsExactly(++written);
     }
     write(1);
+  }
+
+  @Test
+  void aChainThatManyThreadsExtendStaysInOrder() throws IOException {
+    startGroup(3);
+    TableHead head = await(client.allTables(soon())).tables().get(TABLE);
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    try (Network loops = new Network(null, new Credentials(new byte[32], null), 4)) {
+      List<CompletableFuture<Void>> submitted = new ArrayList<>();
+      for (int i = 0; i < 10_000; i++) {
+        submitted.add(
+            CompletableFuture.runAsync(
+                () -> {
+                  synchronized (outcomes) {
+                    outcomes.add(
+                        client.commit(
+                            Commits.write(
+                                new CommitId(1, ++unique),
+                                Commits.link(head, 9, outcomes.size(), 1)),
+                            soon()));
+                  }
+                },
+                loops.loops()));
+      }
+      submitted.forEach(CompletableFuture::join);
+      for (CompletableFuture<Outcome> outcome : outcomes) {
+        assertThat(((Outcome.Committed) await(outcome)).versions()).containsExactly(++written);
+      }
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
@@ -28,6 +29,7 @@ import turntable.engineapi.Ending;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.StagedPart;
+import turntable.net.Loop;
 import turntable.table.Change;
 
 /** Stages or commits a change whose rows are locked. */
@@ -168,15 +170,20 @@ final class LockedChange {
                       run.request().call().shape(),
                       encoded);
                 }));
-    return outcome.thenApply(ended -> {
-      head.settleSoon();
-      return switch (ended) {
-        case Outcome.Committed _ -> answer;
-        case Outcome.Rejected(var reason, var _) when reason == Outcome.Reason.NO_ROOM ->
-            throw CatalogFull.error();
-        case Outcome.Rejected _ -> new Reply.Again(Reply.Why.OVERTAKEN);
-        case Outcome.Unknown _ -> new Reply.InDoubt(answer);
-      };
-    });
+    // All outcomes arrive on one loop. The request's own must wake anyway, to send the reply.
+    Executor own = Loop.currentOrCaller();
+    return outcome.thenApplyAsync(
+        ended -> {
+          // As a task, so that the reply leaves first.
+          own.execute(head::settleSoon);
+          return switch (ended) {
+            case Outcome.Committed _ -> answer;
+            case Outcome.Rejected(var reason, var _) when reason == Outcome.Reason.NO_ROOM ->
+                throw CatalogFull.error();
+            case Outcome.Rejected _ -> new Reply.Again(Reply.Why.OVERTAKEN);
+            case Outcome.Unknown _ -> new Reply.InDoubt(answer);
+          };
+        },
+        own);
   }
 }

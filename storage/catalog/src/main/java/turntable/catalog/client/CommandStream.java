@@ -69,8 +69,7 @@ public final class CommandStream {
 
   public CompletableFuture<Command.Result> submit(Command command, Deadline deadline) {
     // Whatever else this loop commits in the same burst shares the batch.
-    Loop loop = Loop.current();
-    return loop == null ? batcher.add(command, deadline) : batcher.add(command, deadline, loop);
+    return batcher.add(command, deadline, Loop.currentOrCaller());
   }
 
   public void expire() {
