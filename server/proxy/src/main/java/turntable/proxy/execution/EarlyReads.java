@@ -2,6 +2,7 @@ package turntable.proxy.execution;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
@@ -72,7 +73,9 @@ public final class EarlyReads {
 
   /** The runner that makes use of what was started, if anything was. */
   Runner inPlaceOf(Runner runner) {
-    return started == null || runner instanceof Transaction ? runner : started;
+    return started == null || runner instanceof Transaction || runner instanceof QueryView
+        ? runner
+        : started;
   }
 
   public void end() {

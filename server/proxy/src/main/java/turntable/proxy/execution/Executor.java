@@ -233,7 +233,10 @@ public final class Executor {
             planning.confirm(
                 statement,
                 call.place(),
-                plan -> early.start(plan, statement.arguments(call.parameters()), call.binary()),
+                plan ->
+                    call.asValues()
+                        ? null
+                        : early.start(plan, statement.arguments(call.parameters()), call.binary()),
                 taken);
         statement.releasePlan();
         if (!source.holdsUnder(confirmed.entries())) {
