@@ -21,6 +21,7 @@ import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
 import turntable.engine.write.Writer;
 import turntable.engine.write.apply.Preview;
+import turntable.engine.write.piece.Assistant;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.Call;
@@ -28,6 +29,7 @@ import turntable.engineapi.Draft;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Input;
 import turntable.engineapi.KeyedWrite;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
@@ -100,7 +102,7 @@ public final class EngineNode implements AutoCloseable {
             new StagedViews(tables, settings.cacheBytes() / 2),
             settings.batchAnswers());
     writer = new Writer(services, settings.self().address());
-    sweeper = new Sweeper(transport, catalog, writer.transactions(), jobs);
+    sweeper = new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().assistant());
     departure = new Departure(services, settings.self(), writer.transactions().writers(), jobs);
     serve(transport, tables);
     if (engine == Engine.B) {
@@ -113,7 +115,7 @@ public final class EngineNode implements AutoCloseable {
   private void serve(Transport transport, Tables tables) {
     transport.serve(
         EngineProtocol.RUN,
-        request -> jobs.start(request, costs.timerFor(request), job -> run(job, request.work())));
+        request -> jobs.start(request, costs.timerFor(request), job -> run(job, request)));
     transport.serve(EngineProtocol.LASTING_WORK, _ -> jobs.countLasting());
     transport.serve(EngineProtocol.FETCH, id -> jobs.fetch(id.request()));
     transport.serve(
@@ -136,7 +138,11 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(
         EngineProtocol.STILL_OPEN,
         owners -> CompletableFuture.completedFuture(writer.pieces().stillOpen(owners)));
-    Transactions transactions = writer.transactions();
+    Assistant assistant = writer.pieces().assistant();
+transport.serveBlocking(Partnership.RUN, assistant::run);
+transport.serveBlocking(Partnership.AWAIT, assistant::await);
+transport.serveBlocking(Partnership.END, silently(end -> count(assistant.end(end))));
+Transactions transactions = writer.transactions();
     transport.serveBlocking(EngineProtocol.LOCKED_TABLES, _ -> transactions.lockedTables());
     transport.serveBlocking(EngineProtocol.RENEW, transactions::renew);
     transport.serveBriefly(EngineProtocol.HAND_OVER, transactions::handOver);
@@ -210,7 +216,7 @@ public final class EngineNode implements AutoCloseable {
     return false;
   }
 
-  private CompletableFuture<Reply> run(Job job, Request.Work work) {
+  private CompletableFuture<Reply> run(Job job, Request request) { Request.Work work = request.work();
     if (startsHeavily(work)) {
       EagerThreads.giveWay();
     }
@@ -261,7 +267,7 @@ public final class EngineNode implements AutoCloseable {
         yield writer.write(job, write, execution);
       }
       case Request.RunPiece run ->
-          writer.pieces().run(job, run).thenApply(reply -> counted(run.piece(), reply));
+          writer.pieces().run(job, request).thenApply(reply -> counted(run.piece(), reply));
       case Request.Recall recall ->
           CompletableFuture.completedFuture(
               writer.recall(recall, new Execution(services, job, recall.call())));
@@ -274,17 +280,14 @@ public final class EngineNode implements AutoCloseable {
   }
 
   private Reply counted(Piece piece, Reply reply) {
-    long statements =
-        switch (reply) {
-          case Reply.Written _ -> piece.steps().size();
-          case Reply.Ran ran -> ran.answers().size() + (ran.failure() == null ? 0 : 1);
-          default -> 0;
-        };
-    for (int i = 0; i < statements; i++) {
-      costs.countStatement();
-    }
-    return reply;
-  }
+    count(switch (reply) {
+case Reply.Written _ -> piece.steps().stream().filter(step -> !step.atPartner()).count();
+case Reply.Ran ran -> piece.steps().stream().limit(ran.answers().size() + 1L).filter(step -> !step.atPartner()).count();
+default -> 0;
+});
+return reply; }
+
+private void count(long statements) { for (int i = 0; i < statements; i++) { costs.countStatement(); } }
 
   /** Any other early write is sent again, and counted then. */
   private Reply countedIfAnswer(Reply reply) {

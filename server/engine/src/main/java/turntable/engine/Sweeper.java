@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
+import turntable.engine.write.piece.Assistant;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
@@ -44,12 +45,13 @@ final class Sweeper implements AutoCloseable {
   private final Transport transport;
   private final Transactions transactions;
   private final Jobs jobs;
+private final Assistant assistant;
   private final Set<Address> beingAsked = ConcurrentHashMap.newKeySet();
   private final Map<Address, Deadline> silent = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
-  Sweeper(Transport transport, Catalog catalog, Transactions transactions, Jobs jobs) {
+  Sweeper(Transport transport, Catalog catalog, Transactions transactions, Jobs jobs, Assistant assistant) { this.assistant = assistant;
     this.transport = transport;
     this.transactions = transactions;
     this.jobs = jobs;
@@ -67,7 +69,7 @@ final class Sweeper implements AutoCloseable {
   }
 
   private void sweep() {
-    transactions.dropIdleWriters();
+    transactions.dropIdleWriters(); assistant.sweep();
     Map<Address, Set<Long>> owners = new HashMap<>();
     BiConsumer<Address, Long> note =
         (proxy, owner) -> owners.computeIfAbsent(proxy, _ -> new HashSet<>()).add(owner);

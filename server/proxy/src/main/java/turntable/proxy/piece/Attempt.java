@@ -93,13 +93,13 @@ final class Attempt implements Runner {
   public Result run(Statement statement, Invocation invocation, ReadPoint assumed) {
     Blueprint.Step step = blueprint.steps().get(admitted.size());
     Call call = delivery.callOf(statement, invocation, resend);
-    if (call != null && (delivery.engine() == Engine.A || invocation.guard().admitsB(assumed))) {
-      admitted.add(new Piece.Step(call, step.checks(), step.passing(), step.last()));
+    if (call != null && (delivery.engineFor(statement) == Engine.A || invocation.guard().admitsB(assumed))) {
+      admitted.add(new Piece.Step(call, step.checks(), step.passing(), step.last(), delivery.isAtPartner(statement)));
       goOn();
     }
     if (receipt instanceof Delivery.Answered(Reply.Ran ran, boolean _)) {
       if (step.statement() < ran.answers().size()) {
-        return HeldResult.of(Reply.Rows.NONE, 0, delivery.engine());
+        return HeldResult.of(Reply.Rows.NONE, 0, delivery.engineFor(statement));
       }
       if (step.statement() == ran.answers().size() && ran.failure() != null) {
         throw ran.failure().toException();

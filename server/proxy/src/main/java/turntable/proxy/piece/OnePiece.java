@@ -108,7 +108,7 @@ public final class OnePiece {
       Blueprint blueprint = Blueprint.of(statements, session, planning, engines);
       Delivery delivery =
           blueprint != null && courier.isWorthTrying(blueprint.shape())
-              ? courier.to(blueprint.tableIds(), attempt > 0)
+              ? courier.to(blueprint.tableIds(), blueprint.lead(), attempt > 0)
               : null;
       if (blueprint == null || delivery == null) {
         return;
@@ -124,7 +124,7 @@ public final class OnePiece {
       switch (new Attempt(blueprint, premises, delivery, engines, attempt > 0).make()) {
         case Delivery.Answered answered -> {
           courier.noteSuited(blueprint.shape(), true);
-          keep(answered, statements, blueprint, delivery.engine());
+          keep(answered, statements, blueprint, delivery);
           return;
         }
         case Delivery.Returned(Reply.Why why) when why == Reply.Why.STEP_BY_STEP -> {
@@ -156,7 +156,7 @@ public final class OnePiece {
   }
 
   private void keep(
-      Delivery.Answered answered, List<Sent> statements, Blueprint blueprint, Engine engine) {
+      Delivery.Answered answered, List<Sent> statements, Blueprint blueprint, Delivery delivery) {
     ranIn = transaction.number();
     committedIn = answered.committed() ? ranIn : -1;
     Reply.Ran ran = answered.answers();
@@ -169,7 +169,7 @@ public final class OnePiece {
           Outcome.of(
                   plan,
                   sent.call().fieldsOf(sent.statement()),
-                  HeldResult.of(answer.rows(), answer.count(), engine))
+                  HeldResult.of(answer.rows(), answer.count(), delivery.engineFor(blueprint.steps().getFirst().plan().statement())))
               .answer());
     }
     Reply.Failed failure = ran.failure();

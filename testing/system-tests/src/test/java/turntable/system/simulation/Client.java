@@ -109,7 +109,12 @@ final class Client {
   }
 
   /** The parameters are written $1, $2 and so on. */
-  Answer run(String sql, long... parameters) {
+  Answer run(String sql, long... parameters) { return run(sql, parameters, false); }
+
+/** For several statements: the answer of the first that returns rows. */
+Answer runToRows(String sql, long... parameters) { return run(sql, parameters, true); }
+
+private Answer run(String sql, long[] parameters, boolean skipsCounts) {
     try {
       if (connection == null || connection.isClosed()) {
         connection = proxy.connect();
@@ -120,7 +125,9 @@ final class Client {
         for (var use = PARAMETER.matcher(sql); use.find(); next++) {
           statement.setLong(next, parameters[Integer.parseInt(use.group(1)) - 1]);
         }
-        return statement.execute()
+        boolean hasRows = statement.execute();
+while (skipsCounts && !hasRows && statement.getUpdateCount() >= 0) { hasRows = statement.getMoreResults(); }
+return hasRows
             ? rows(statement.getResultSet())
             : new Answer(statement.getUpdateCount(), List.of());
       }

@@ -129,9 +129,14 @@ class PieceAnswersTest {
     clients.forEach(client -> client.must(SCHEMA));
     Random random = new Random(mode.length());
     for (int round = 0; round < TRANSACTIONS; round++) {
-      if (round == TRANSACTIONS / 2) {
-        TABLES.forEach(table -> clients.get(1).must("ALTER TABLE " + table + " SET ENGINE b"));
-      }
+      if (round % 20 == 19) {
+boolean together = random.nextBoolean();
+for (String table : TABLES) {
+boolean toB = together ? round % 40 == 19 : random.nextBoolean();
+// The lock tells the old writer of the flip, which would otherwise draw in vain.
+clients.get(1).must("ALTER TABLE " + table + " SET ENGINE " + (toB ? "b" : "a"), "BEGIN; LOCK " + table + " IN ROW EXCLUSIVE MODE; COMMIT");
+}
+}
       List<String> statements = transaction(random, round);
       String body = String.join("; ", statements);
       String sql = random.nextBoolean() ? body : "BEGIN; " + body + "; COMMIT";

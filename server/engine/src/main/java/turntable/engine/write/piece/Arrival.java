@@ -1,44 +1,49 @@
 package turntable.engine.write.piece;
 
 import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import turntable.engine.run.Execution;
-import turntable.engine.run.Job;
-import turntable.engine.run.PlannedQuery;
-import turntable.engine.write.table.TableWriter;
-import turntable.engine.write.table.TableWriters;
 import turntable.engineapi.Piece;
+import java.util.List;
+import turntable.engine.run.PlannedQuery;
+import turntable.sql.plan.Program;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
-import turntable.sql.plan.Program;
-
+import java.util.concurrent.CompletableFuture;
+import turntable.engine.run.Job;
+import turntable.engine.write.table.TableWriter;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+import turntable.engine.run.Execution;
 /** A piece, from its arrival to its reply. One thread has it at a time. */
 final class Arrival {
   /** Each wait is for a lock further on, so only a piece that keeps losing its turn gets here. */
   private static final int MAX_WAITS = 16;
 
   private final Job job;
-  private final Request.RunPiece request;
-  private final List<TableWriter> writers = new ArrayList<>();
-  private final List<Execution> steps = new ArrayList<>();
+  private final Request request;
+  private final Request.RunPiece work;
+  private final boolean atPartner;
+  private final Map<Long, TableWriter> writers = new HashMap<>(8);
+  private final List<@Nullable Execution> steps = new ArrayList<>();
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private final List<Need> waitedFor = new ArrayList<>(0);
   private boolean foretold;
 
-  /** Does on the request's own thread all that needs no lock. */
-  Arrival(Job job, Request.RunPiece request, Workshop shop) {
+  /** Does all that needs no lock. {@code atPartner} says which of its two writers this node is. */
+  Arrival(Job job, Request request, Workshop shop, boolean atPartner) {
     this.job = job;
     this.request = request;
+    this.work = (Request.RunPiece) request.work();
+    this.atPartner = atPartner;
     for (Piece.Step step : piece().steps()) {
-      steps.add(new Execution(shop.services(), job, step.call()));
+      steps.add(isHere(step.atPartner()) ? new Execution(shop.services(), job, step.call()) : null);
     }
-    TableWriters open = shop.transactions().writers();
     for (Piece.Table table : piece().tables()) {
-      writers.add(
-          table.definition() == null
-              ? open.ifOpen(table.target())
-              : open.of(table.target(), table.definition()));
+      if (isHere(table.atPartner())) {
+        writers.put(table.id(), shop.writerOf(table));
+      }
     }
   }
 
@@ -46,32 +51,41 @@ final class Arrival {
     return job;
   }
 
-  Request.RunPiece request() {
+  Request request() {
     return request;
   }
 
+  CommitId id() {
+    return work.id();
+  }
+
   Piece piece() {
-    return request.piece();
+    return work.piece();
   }
 
-  /** One for each of the piece's tables. */
-  List<TableWriter> writers() {
-    return writers;
+  boolean isHere(boolean ofPartner) {
+    return ofPartner == atPartner;
   }
 
-  /** The lowest id among the tables that its steps write or lock. */
-  long lowestTarget() {
-    long lowest = Long.MAX_VALUE;
-    for (Execution step : steps) {
-      if (step.statement().program() instanceof Program.Write<PlannedQuery> write) {
-        lowest = Math.min(lowest, step.relation(write.target()).id());
-      }
-    }
-    return lowest;
+  boolean has(long tableId) {
+    return writers.containsKey(tableId);
   }
 
-  Execution step(int index) {
-    return steps.get(index);
+  TableWriter writer(long tableId) {
+    return requireNonNull(writers.get(tableId));
+  }
+
+  /** The lowest id among the tables that its steps here write or lock. */
+long lowestTarget() {
+long lowest = Long.MAX_VALUE;
+for (Execution step : steps) {
+if (step != null && step.statement().program() instanceof Program.Write<PlannedQuery> write) { lowest = Math.min(lowest, step.relation(write.target()).id()); }
+}
+return lowest;
+}
+
+Execution step(int index) {
+    return requireNonNull(steps.get(index));
   }
 
   CompletableFuture<Reply> reply() {
@@ -89,15 +103,15 @@ final class Arrival {
   }
 
   /**
-   * The locks to queue for, so that the next run gets further than the last. They are in the
+   * The locks to queue for, so that the next run gets past the last of these. They are in the
    * client's order, so holding one while waiting for the next makes no deadlock that PostgreSQL
    * lacks. Empty if it has waited too often.
    */
-  List<Need> pathPast(Verdict.Blocked blocked) {
+  List<Need> pathPast(List<Need> needs) {
     if (waitedFor.size() == MAX_WAITS) {
       return List.of();
     }
-    waitedFor.add(blocked.needs().getLast());
-    return blocked.needs().stream().filter(waitedFor::contains).distinct().toList();
+    waitedFor.add(needs.getLast());
+    return needs.stream().filter(waitedFor::contains).distinct().toList();
   }
 }

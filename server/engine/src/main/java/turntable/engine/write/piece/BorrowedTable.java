@@ -1,5 +1,6 @@
 package turntable.engine.write.piece;
 
+import turntable.table.Snapshot;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -22,7 +23,10 @@ final class BorrowedTable {
     /** The modes that its locks on the key keep off. */
     int blocked;
 
-    boolean read;
+    boolean looked;
+
+/** Whether a lock keeps what was found as it is. */
+boolean read;
     @Nullable Row found;
     boolean written;
     @Nullable Row left;
@@ -35,7 +39,9 @@ final class BorrowedTable {
   private final Map<RowKey, Slot> slots = new HashMap<>();
   private final Map<RowKey, LockMode> kept = new HashMap<>(0);
 
-  BorrowedTable(Locking locking) {
+  private long base;
+
+BorrowedTable(Locking locking) {
     this.locking = locking;
     this.since = writer().head().version().position();
     this.sight = writer().head().new Sight();
@@ -76,7 +82,7 @@ final class BorrowedTable {
       return slot.left;
     }
     if (!slot.read) {
-      slot.found = writer().head().newest(key);
+      slot.found = writer().head().newest(key); slot.looked = true;
       slot.read = (slot.blocked & LockMode.CHANGE.bit()) != 0;
     }
     return slot.found;
@@ -128,7 +134,34 @@ final class BorrowedTable {
     }
   }
 
-  boolean keepsLocks() {
+  /** For commits that will not be on the chain: waits until all that the batch has found is committed. */
+void awaitCommitted() {
+Head head = writer().head();
+if (slots.keySet().stream().anyMatch(head::isPending)) { head.drain(); }
+Version version = head.version();
+base = version.number();
+if (isDisturbed()) {
+Snapshot table = writer().changes().at(version);
+slots.forEach((key, slot) -> {
+if (slot.looked && !isAsFound(key, slot, key.findIn(table))) { throw AgainException.overtaken(); }
+});
+}
+}
+
+private static boolean isAsFound(RowKey key, Slot slot, @Nullable Row row) {
+return (slot.read && key.primary()) || row == null || slot.found == null ? RowKey.stampOf(row) == RowKey.stampOf(slot.found) : row.id() == slot.found.id();
+}
+
+/** The version that {@link #awaitCommitted} last found it all in. */
+long base() { return base; }
+
+/** Whether a piece of the batch has changed what is at a key, or with {@code onlyId} put another row there. */
+boolean hasChanged(RowKey key, boolean onlyId) {
+Slot slot = slotOf(key);
+return slot.written && !(onlyId && slot.found != null && slot.left != null && slot.found.id() == slot.left.id());
+}
+
+boolean keepsLocks() {
     return !kept.isEmpty();
   }
 

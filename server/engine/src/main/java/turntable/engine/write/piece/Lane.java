@@ -1,5 +1,7 @@
 package turntable.engine.write.piece;
 
+import java.util.Objects;
+import turntable.net.Address;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -60,14 +62,11 @@ final class Lane {
   private void drain() {
     while (true) {
       List<Arrival> batch = new ArrayList<>();
-      List<Loan> loans;
+      List<Loan> loans; Address partner;
       synchronized (this) {
-        while (batch.size() < MAX_BATCH && !queue.isEmpty()) {
-          batch.add(queue.remove());
-        }
         loans = List.copyOf(granted);
         granted.clear();
-        if (batch.isEmpty() && loans.isEmpty()) {
+        if (queue.isEmpty() && loans.isEmpty()) {
           running = false;
           closed = vigils.isEmpty();
           if (closed) {
@@ -75,11 +74,13 @@ final class Lane {
           }
           return;
         }
+partner = loans.isEmpty() ? queue.getFirst().piece().partner() : loans.getFirst().partner().address();
+queue.removeIf(piece -> batch.size() < MAX_BATCH && Objects.equals(piece.piece().partner(), partner) && batch.add(piece));
       }
       try {
         // A batch has one owner, and would have to wait for the locks of any other.
         loans.stream().skip(1).forEach(Loan::end);
-        new Round(shop, loans.isEmpty() ? new Loan(shop) : loans.getFirst(), batch)
+        new Round(shop, loans.isEmpty() ? new Loan(shop, partner) : loans.getFirst(), batch)
             .play()
             .forEach(this::setAside);
       } catch (RpcException noIds) {
@@ -88,8 +89,8 @@ final class Lane {
     }
   }
 
-  private synchronized void setAside(Arrival piece, Verdict.Blocked blocked) {
-    List<Need> path = piece.pathPast(blocked);
+  private synchronized void setAside(PieceRun blocked) { Arrival piece = blocked.arrival();
+    List<Need> path = piece.pathPast(blocked.needs());
     if (path.isEmpty()) {
       piece.sendBack(Reply.Why.WOULD_WAIT);
       return;

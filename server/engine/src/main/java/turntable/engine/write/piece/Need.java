@@ -1,9 +1,33 @@
 package turntable.engine.write.piece;
 
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.LockMode;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.table.TableWriter;
-import turntable.engineapi.LockMode;
+import java.util.Map;
+import turntable.engine.write.lock.LockedKeys;
+import turntable.engineapi.Partnership;
+import java.nio.ByteBuffer;
+/** A lock that a piece needs. */
+sealed interface Need {
+  long tableId();
 
-/** A lock that a piece needs. A null key stands for the table. */
-record Need(TableWriter writer, @Nullable RowKey key, LockMode mode) {}
+  /** A null key stands for the table. */
+  record Here(TableWriter writer, @Nullable RowKey key, LockMode mode) implements Need {
+    static Here of(Partnership.Lock lock, TableWriter writer) {
+      return new Here(writer,
+          lock.key().length == 0 ? null : LockedKeys.decode(lock.key(), writer.layout()).keySet().iterator().next(), lock.mode());
+    }
+
+    @Override
+    public long tableId() {
+      return writer.tableId();
+    }
+
+    Partnership.Lock at(int position) {
+      return new Partnership.Lock(position, tableId(), LockedKeys.encode(key == null ? Map.of() : Map.of(key, mode)), mode);
+    }
+  }
+
+  record AtPartner(long tableId, ByteBuffer key, LockMode mode) implements Need {}
+}

@@ -21,8 +21,7 @@ final class PassedRows {
     return parameters;
   }
 
-  void add(Piece.Passing passing, List<Batch> batches) {
-    List<@Nullable Object[]> rows = Batches.rows(Batches.stream(batches));
+  void add(Piece.Passing passing, List<@Nullable Object[]> rows) {
     add(
         passing.touches(),
         WriteSteps.asPassed(rows, passing.types(), passing.width(), passing.types().size()));

@@ -1,354 +1,372 @@
 package turntable.engine.write.piece;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
-import turntable.engine.run.AgainException;
-import turntable.engine.run.Execution;
-import turntable.engine.run.PlannedQuery;
-import turntable.engine.run.Services;
-import turntable.engine.run.Speculation;
-import turntable.engine.write.apply.KeyLog;
-import turntable.engine.write.apply.LockedRows;
-import turntable.engine.write.apply.RowWrite;
-import turntable.engine.write.apply.WriteRun;
-import turntable.engine.write.rows.Changes;
-import turntable.engine.write.rows.Layout;
-import turntable.engine.write.rows.Proposal;
-import turntable.engine.write.rows.RowKey;
-import turntable.engine.write.table.TableWriter;
-import turntable.engineapi.Ending;
-import turntable.engineapi.KeyReport;
-import turntable.engineapi.KeyedWrite;
-import turntable.engineapi.LockMode;
 import turntable.engineapi.Piece;
-import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.plan.Program;
+import turntable.sql.type.SequenceRef;
+import turntable.engine.write.rows.Changes;
+import turntable.engine.run.Services;
+import java.util.ArrayList;
+import turntable.engine.write.rows.Layout;
+import turntable.sql.SqlState;
+import java.util.SortedMap;
+import java.util.function.LongPredicate;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
-import turntable.kernel.vector.Batch;
+import java.util.Arrays;
 import turntable.kernel.vector.BatchStream;
-import turntable.kernel.vector.Batches;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import turntable.sql.plan.Program;
-import turntable.sql.schema.PartitionBounds;
-import turntable.sql.schema.Relation;
-import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
+import turntable.sql.schema.Relation;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.Reply;
+import java.util.TreeMap;
+import java.util.Iterator;
+import turntable.sql.SqlException;
+import java.util.Collection;
+import turntable.engineapi.KeyReport;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
 import turntable.table.Row;
-import turntable.table.Snapshot;
-
-/**
- * One run of a piece's statements, in the client's order, on the rows that its batch has so far.
- */
+import java.util.List;
+import turntable.engine.run.Speculation;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.AgainException;
+import turntable.sql.memory.Effort;
+import turntable.engineapi.Partnership;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import turntable.sql.schema.Definition;
+import turntable.catalog.api.EntryChange;
+import turntable.kernel.IndexOffer;
+import static java.util.Objects.requireNonNull;
+import turntable.engine.run.Execution;
+import turntable.engineapi.Partnership.Account;
+import turntable.engineapi.Partnership.Output;
+import turntable.engineapi.Partnership.Stop;
+/** One run of a piece's statements, in the client's order, on the rows that its batch has so far. */
 final class PieceRun implements Speculation {
   /** A statement by key takes a handful of steps. Longer work would hold up the whole lane. */
   private static final int MAX_WORK_PER_STEP = 256;
 
-  private static final class BlockedException extends RuntimeException {
-    BlockedException() {
-      super(null, null, false, false);
-    }
-  }
-
-  /** Keys that a step gave to rows, and whose parents have yet to be found. */
-  private record Children(Piece.KeyCheck check, List<@Nullable Object[]> keys) {}
+  /** A key that a step gave to a row, and whose parent has yet to be found. */
+  private record Child(Piece.KeyCheck check, List<Object> key) {}
 
   private final Services services;
   private final Arrival arrival;
-  private final Loan loan;
+  private final List<Piece.Step> steps;
   private final Serials serials;
-  private final SortedMap<Long, PieceTable> tables = new TreeMap<>();
-  private final List<Need> needs = new ArrayList<>();
+  private final Counterpart other;
+  private final RunTables tables;
   private final List<Row> written = new ArrayList<>();
-  private final List<Children> unchecked = new ArrayList<>(0);
-  private final List<Piece.Answer> answers = new ArrayList<>();
-  private final SequencedMap<Long, Reply.LastValue> drawn = new LinkedHashMap<>(2);
+  private final List<Child> unchecked = new ArrayList<>(0);
+  private final List<Output> outputs = new ArrayList<>();
   private final PassedRows passed = new PassedRows();
   private final long firstStamp;
-  private final Verdict verdict;
-  private int work;
 
-  /** Runs it. */
-  PieceRun(Services services, Arrival arrival, Loan loan, Serials serials) {
+  /** Those of the step that is running. */
+  private List<Reply.LastValue> drawn = List.of();
+
+  /** As in {@link Partnership.Influence}. */
+  private int position;
+
+  private int work;
+  private @Nullable Stop ownStop;
+  private @Nullable Throwable refusal;
+
+  /** Runs it, beside the other writer's last run if it has one. */
+  PieceRun(Services services, Arrival arrival, Loan loan, Serials serials, Account theirs) {
     this.services = services;
     this.arrival = arrival;
-    this.loan = loan;
+    this.steps = arrival.piece().steps();
     this.serials = serials;
-    this.firstStamp = services.ids().range(arrival.piece().steps().size());
-    this.verdict = run();
-  }
-
-  Verdict verdict() {
-    return verdict;
-  }
-
-  Reply.@Nullable Failed failure() {
-    return verdict instanceof Verdict.Done(Reply.Ran ran) ? ran.failure() : null;
-  }
-
-  /** Whether it ended at a key that it wanted to add. */
-  boolean metTakenKey() {
-    Reply.Failed failure = failure();
-    return failure != null
-        ? failure.state() == SqlState.UNIQUE_VIOLATION
-        : verdict instanceof Verdict.Blocked && needs.getLast().mode() == LockMode.CHANGE_KEY;
+    this.other = new Counterpart(theirs);
+    this.tables = new RunTables(arrival, loan);
+    this.firstStamp = services.ids().range(steps.size());
+    run();
   }
 
   Arrival arrival() {
     return arrival;
   }
 
+  Account theirs() {
+    return other.account();
+  }
+
   /** Those that it has used, by rising id. */
   Collection<PieceTable> tables() {
-    return tables.values();
+    return tables.all();
   }
 
   boolean writes() {
-    return tables().stream().anyMatch(PieceTable::isWritten);
+    return theirs().writes() || tables().stream().anyMatch(PieceTable::isWritten);
+  }
+
+  boolean isInDoubt() {
+    return theirs().inDoubt() || tables().stream().anyMatch(PieceTable::isInDoubt);
   }
 
   /** Tells the stamps of its rows. */
   LongPredicate stamps() {
     long first = firstStamp;
-    long end = first + arrival.piece().steps().size();
+    long end = first + steps.size();
     return stamp -> stamp >= first && stamp < end;
   }
 
-  private Verdict run() {
-    Reply.Failed failure = null;
+  /** An error counts only if the other writer could do its part of that step. */
+  private @Nullable Stop stop() {
+    Stop theirs = other.stopAt(position);
+    return theirs != null && (ownStop == null || ownStop.failure() != null) ? theirs : ownStop;
+  }
+
+  Reply.@Nullable Failed failure() {
+    Stop stop = stop();
+    return stop == null ? null : stop.failure();
+  }
+
+  /** Whether it ran to its end, or to an error. */
+  boolean hasAnswers() {
+    return stop() == null || failure() != null;
+  }
+
+  /** Unless null, the request is to end with this, and to have no effect. */
+  @Nullable Throwable refused() {
+    Stop stop = stop();
+    return refusal != null || stop == null || stop.refusal() == null ? refusal : new AgainException(stop.refusal());
+  }
+
+  /** Whether it ended here, at a key that it wanted to add. */
+  boolean metTakenKey() {
+    Stop stop = ownStop;
+    return stop != null && stop.refusal() == null
+        && (stop.failure() != null
+            ? stop.failure().state() == SqlState.UNIQUE_VIOLATION
+            : tables.wanted().getLast().need().mode() == LockMode.CHANGE_KEY);
+  }
+
+  Partnership.Influence influence() {
+    return other.influence(ownStop);
+  }
+
+  /** For the leader. */
+  Account account(Partnership.@Nullable Seal seal) {
+    List<Partnership.Lock> locks =
+        hasAnswers() ? List.of() : tables.wanted().stream().map(each -> each.need().at(each.position())).toList();
+    return new Account(influence(), outputs, isInDoubt(), writes(), locks, seal);
+  }
+
+  /** For one that ended at a lock: both writers' locks in the client's order, and that one last. */
+  List<Need> needs() {
+    SortedMap<Integer, List<Need>> byTime = new TreeMap<>();
+    int ownLater = ownStop != null ? 1 : 0;
+    tables.wanted().forEach(each -> byTime.computeIfAbsent(2 * each.position() + ownLater, _ -> new ArrayList<>()).add(each.need()));
+    for (Partnership.Lock lock : theirs().locks()) {
+      byTime.computeIfAbsent(2 * lock.position() + 1 - ownLater, _ -> new ArrayList<>())
+          .add(new Need.AtPartner(lock.tableId(), ByteBuffer.wrap(lock.key()), lock.mode()));
+    }
+    return byTime.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** What the commit requires of the sequences that were drawn from here. */
+  List<EntryChange> requirements() {
+    List<EntryChange> all = new ArrayList<>(1);
+    outputs.forEach(output -> output.drawn().forEach(last -> all.add(serials.requirementOf(last.sequenceId()))));
+    return all;
+  }
+
+  /** What its client is to be told, from the steps of both writers. */
+  Reply.Ran answers() {
+    List<Output> all = new ArrayList<>(outputs);
+    all.addAll(theirs().outputs());
+    all.sort(Comparator.comparingInt(Output::step));
+    List<Piece.Answer> answers = new ArrayList<>(all.size());
+    List<Reply.LastValue> values = new ArrayList<>(1);
+    Piece.Answer answer = null;
+    for (Output output : all) {
+      values.addAll(output.drawn());
+      answer = output.answer() != null ? output.answer() : answer;
+      if (steps.get(output.step()).last() && 2 * output.step() < position) {
+        answers.add(requireNonNull(answer));
+      }
+    }
+    return new Reply.Ran(answers, failure(), values);
+  }
+
+  private void run() {
     try {
       arrival.job().throwIfCancelled();
-      runSteps();
-    } catch (BlockedException _) {
-      return new Verdict.Blocked(needs);
-    } catch (SqlException error) {
-      if (!tellsOfRows(error)) {
-        return new Verdict.Refused(
-            error.state() == SqlState.QUERY_CANCELED ? error : AgainException.stepByStep());
+      for (advance(); position < 2 * steps.size() && other.stopAt(position) == null; advance()) {
+        position++;
       }
-      failure = Reply.Failed.of(error);
-      tables().forEach(PieceTable::rollBack);
-    } catch (RuntimeException | StackOverflowError other) {
-      return new Verdict.Refused(other);
+    } catch (RunTables.BlockedException _) {
+      ownStop = new Stop(position, null, null);
+    } catch (SqlException error) {
+      if (tellsOfRows(error)) {
+        ownStop = new Stop(position, Reply.Failed.of(error), null);
+      } else {
+        refuse(error.state() == SqlState.QUERY_CANCELED ? error : refusal());
+      }
+    } catch (Effort.Stopped stopped) {
+      refuse(stopped.reason());
+    } catch (RuntimeException | StackOverflowError failure) {
+      refuse(failure);
     }
-    return tables().stream().anyMatch(PieceTable::isInDoubt)
-        ? new Verdict.Refused(new AgainException(Reply.Why.WOULD_WAIT))
-        : new Verdict.Done(new Reply.Ran(answers, failure, List.copyOf(drawn.values())));
+    if (stop() != null) {
+      tables().forEach(PieceTable::rollBack);
+    }
   }
 
   private static boolean tellsOfRows(SqlException error) {
     return error.state().code().startsWith("2");
   }
 
-  private void runSteps() {
-    List<Piece.Step> steps = arrival.piece().steps();
-    Piece.Answer answer = null;
-    for (int i = 0; i < steps.size(); i++) {
-      Piece.Step step = steps.get(i);
-      work = 0;
-      Piece.Answer own =
-          runStep(step, arrival.step(i).within(this, passed.parameters()), firstStamp + i);
-      answer = own != null ? own : answer;
-      if (step.last()) {
-        findParents(false);
-        answers.add(requireNonNull(answer));
-        passed.clear();
-      }
-    }
-    findParents(true);
+  private void refuse(Throwable reason) {
+    refusal = reason;
+    ownStop = new Stop(position, null, reason instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT);
   }
 
-  /** Null if its rows are only for later steps. */
-  private Piece.@Nullable Answer runStep(Piece.Step step, Execution execution, long stamp) {
-    Output output =
-        switch (execution.statement().program()) {
-          case Program.Read<PlannedQuery> read -> read(execution, read.query());
-          case Program.Write<PlannedQuery> write -> write(step, execution, write, stamp);
-        };
-    List<SqlType> types = output.types();
-    Piece.Passing passing = step.passing();
+  /** Does this writer's part of the present position. */
+  private void advance() {
+    int index = position / 2;
+    if (index == steps.size() || position % 2 == 1) {
+      if (index == steps.size() || steps.get(index).last()) {
+        findParents(index == steps.size());
+        passed.clear();
+      }
+    } else if (arrival.isHere(steps.get(index).atPartner())) {
+      runStep(index);
+    } else {
+      standBy(index);
+    }
+  }
+
+  /** For a step of the other writer's. */
+  private void standBy(int index) {
+    for (Partnership.Key key : other.askedAt(position)) {
+      PieceTable table = toRead(key.tableId());
+      other.tell(key, table.find(table.writer().layout().key(key.constraint(), valuesOf(key))));
+    }
+    Piece.Passing passing = steps.get(index).passing();
     if (passing != null) {
-      passed.add(passing, output.rows());
+      passed.add(passing, other.passedBy(index));
+    }
+  }
+
+  private static List<Object> valuesOf(Partnership.Key key) {
+    return List.copyOf(Values.decode(key.values()));
+  }
+
+  private void runStep(int index) {
+    Piece.Step step = steps.get(index);
+    Execution execution = arrival.step(index).within(this, passed.parameters());
+    work = 0;
+    drawn = List.of();
+    Piece.Answer answer = null;
+    try {
+      answer =
+          switch (execution.statement().program()) {
+            case Program.Read<PlannedQuery> read -> {
+              try (BatchStream rows = execution.open(read.query())) {
+                yield answer(execution, 0, Batches.drain(rows), read.query());
+              }
+            }
+            case Program.Write<PlannedQuery> program -> {
+              StepWrite write = write(step, execution, program, firstStamp + index);
+              yield answer(execution, write.count(), write.returned(), program.returning());
+            }
+          };
+    } finally {
+      outputs.add(new Output(index, answer, drawn));
+    }
+  }
+
+  /** Null if the rows are only for later steps. */
+  private Piece.@Nullable Answer answer(Execution execution, long count, List<Batch> rows, @Nullable PlannedQuery query) {
+    List<SqlType> types = query == null ? List.of() : query.types();
+    Piece.Passing passing = steps.get(position / 2).passing();
+    boolean shown = !rows.isEmpty();
+    if (passing != null) {
+      List<@Nullable Object[]> values = Batches.rows(Batches.stream(rows));
+      passed.add(passing, values);
+      if (arrival.piece().partner() != null && passing.feeds() >= 0) {
+        other.pass(position / 2, values);
+      }
       if (passing.feeds() >= 0) {
         return null;
       }
       if (passing.touches() >= 0) {
-        if (passing.width() == 0) {
-          return new Piece.Answer(output.count(), Reply.Rows.NONE);
-        }
+        shown &= passing.width() > 0;
         types = types.subList(0, passing.width());
       }
     }
-    return new Piece.Answer(
-        output.count(),
-        output.rows().isEmpty()
-            ? Reply.Rows.NONE
-            : execution.answer(Batches.stream(output.rows()), types));
+    return new Piece.Answer(count, shown ? execution.answer(Batches.stream(rows), types) : Reply.Rows.NONE);
   }
 
-  private record Output(long count, List<Batch> rows, List<SqlType> types) {}
-
-  private static Output read(Execution execution, PlannedQuery query) {
-    try (BatchStream rows = execution.open(query)) {
-      return new Output(0, Batches.drain(rows), query.types());
-    }
-  }
-
-  private Output write(
-      Piece.Step step, Execution execution, Program.Write<PlannedQuery> program, long stamp) {
-    if (program.changes().isReadSingly() || program.lateTies() != null) {
-      throw refusal();
-    }
-    PieceTable table = table(execution.relation(program.target()).id());
-    lock(table, null, program.command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE);
-    try (KeyLog log = new KeyLog(step.checks().stream().map(Piece.KeyCheck::watch).toList())) {
-      WriteRun run = runOf(step, execution, program, table, stamp, log);
-      LockedRows rows = LockedRows.over(run, table::find);
-      RowWrite write = new RowWrite(run, rows);
-      List<Batch> returned;
-      try {
-        List<Proposal> proposals = run.proposals(run.open());
-        if (written.size() + proposals.size() > Changes.MAX_LISTED_ROWS) {
-          throw refusal();
-        }
-        returned = run.returned(write.apply(proposals));
-      } catch (SqlException error) {
-        // PostgreSQL might have waited for one of these rows, and then found no error.
-        if (!rows.taken().entrySet().stream()
-            .allMatch(key -> table.tryLock(key.getKey(), key.getValue()))) {
-          throw new AgainException(Reply.Why.WOULD_WAIT);
-        }
-        throw error;
-      }
-      keep(rows.effect(), table, run);
-      noteChildren(step, log);
-      PlannedQuery returning = program.returning();
-      return new Output(write.count(), returned, returning == null ? List.of() : returning.types());
-    }
-  }
-
-  private WriteRun runOf(
-      Piece.Step step,
-      Execution execution,
-      Program.Write<PlannedQuery> program,
-      PieceTable table,
-      long stamp,
-      KeyLog log) {
-    TableWriter writer = table.writer();
-    Snapshot committed = writer.head().snapshot();
-    Request.Attempt attempt =
-        new Request.Attempt(step.call(), table.target(), 0, 0, List.of(), PartitionBounds.NONE);
-    return new WriteRun(
-        services,
-        arrival.job(),
-        new KeyedWrite(attempt, List.of(), Ending.STAGE),
-        execution,
-        program,
-        writer.layout(),
-        writer.changes(),
-        new Execution.View(committed, committed, false),
-        stamp,
-        log);
-  }
-
-  private void keep(LockedRows.Effect effect, PieceTable table, WriteRun run) {
-    written.addAll(effect.rows());
+  private StepWrite write(Piece.Step step, Execution execution, Program.Write<PlannedQuery> program, long stamp) {
+    PieceTable table = tables.get(execution.relation(program.target()).id());
+    tables.lock(position, table, null, program.command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE);
+    StepWrite write = StepWrite.of(services, arrival.job(), step, execution, table, stamp);
+    written.addAll(write.effect().rows());
     if (!Changes.isSmall(written)) {
       throw refusal();
     }
-    effect.locks().forEach((key, mode) -> lock(table, key, mode));
-    table.add(effect, run.operation(), run.request().call().shape());
+    write.effect().locks().forEach((key, mode) -> tables.lock(position, table, key, mode));
+    table.add(write.effect(), write.operation(), step.call().shape());
+    for (int i = 0; i < write.keys().size(); i++) {
+      noteChildren(step.checks().get(i), write.keys().get(i));
+    }
+    return write;
   }
 
-  private void noteChildren(Piece.Step step, KeyLog log) {
-    List<KeyReport> reports = log.reports();
-    for (int i = 0; i < reports.size(); i++) {
-      Piece.KeyCheck check = step.checks().get(i);
-      List<@Nullable Object[]> keys = Values.decodeRows(reports.get(i).keys());
-      if (check.watch().referenced() && !keys.isEmpty()) {
+  private void noteChildren(Piece.KeyCheck check, KeyReport report) {
+    for (@Nullable Object[] key : Values.decodeRows(report.keys())) {
+      if (check.watch().referenced()) {
         // The children of a key that has gone cannot be found by a key.
         throw refusal();
       }
-      unchecked.add(new Children(check, keys));
+      if (!Arrays.asList(key).contains(null)) {
+        unchecked.add(new Child(check, List.copyOf(Arrays.asList(key))));
+      }
     }
   }
 
   private void findParents(boolean deferredToo) {
-    for (Iterator<Children> each = unchecked.iterator(); each.hasNext(); ) {
-      Children children = each.next();
-      if (deferredToo || !children.check().deferred()) {
+    for (Iterator<Child> each = unchecked.iterator(); each.hasNext(); ) {
+      Child child = each.next();
+      Piece.KeyCheck check = child.check();
+      if (deferredToo || !check.deferred()) {
         each.remove();
-        for (@Nullable Object[] key : children.keys()) {
-          if (!Arrays.asList(key).contains(null)) {
-            lockParent(children.check(), List.of(key));
-          }
+        if (arrival.has(check.parentId())) {
+          tables.lockParent(position, check.parentId(), check.constraint(), child.key());
+        } else {
+          var _ = other.ask(position, check.parentId(), check.constraint(), child.key());
         }
       }
     }
+    other.askedAt(position).forEach(key -> tables.lockParent(position, key.tableId(), key.constraint(), valuesOf(key)));
   }
 
-  /** The ordinary path has the words for a parent that is missing. */
-  private void lockParent(Piece.KeyCheck check, List<Object> values) {
-    PieceTable parents = table(check.parentId());
-    lock(parents, null, LockMode.ROW_SHARE);
-    Layout layout = parents.writer().layout();
-    RowKey key = layout.key(check.constraint(), values);
-    Row unlocked = parents.findParent(key);
-    if (unlocked == null) {
-      throw new AgainException(Reply.Why.WOULD_WAIT);
-    }
-    RowKey primary = layout.primaryKey(unlocked);
-    lock(parents, primary, LockMode.FOR_KEY_SHARE);
-    Row parent = parents.findParent(key);
-    if (parent == null || !layout.primaryKey(parent).equals(primary)) {
-      throw new AgainException(Reply.Why.WOULD_WAIT);
-    }
-    parents.noteParent(key, parent);
-  }
-
-  private void lock(PieceTable table, @Nullable RowKey key, LockMode mode) {
-    needs.add(new Need(table.writer(), key, mode));
-    if (!table.tryLock(key, mode)) {
-      throw new BlockedException();
-    }
-  }
-
-  private PieceTable table(long id) {
-    return tables.computeIfAbsent(
-        id,
-        _ -> {
-          List<Piece.Table> all = arrival.piece().tables();
-          int index = 0;
-          while (all.get(index).id() != id) {
-            index++;
-          }
-          return new PieceTable(loan.table(arrival.writers().get(index)), all.get(index).target());
-        });
+  private PieceTable toRead(long tableId) {
+    PieceTable table = tables.get(tableId);
+    tables.lock(position, table, null, LockMode.ACCESS_SHARE);
+    return table;
   }
 
   @Override
   public DataSource rowsOf(Relation relation) {
-    PieceTable table = table(relation.id());
-    lock(table, null, LockMode.ACCESS_SHARE);
-    return new RowsByKey(table);
+    if (!arrival.has(relation.id())) {
+      return new RowsByKey(new Layout((Definition.Table) relation.definition()), IndexOffer.NONE, key -> other.find(position, relation.id(), key));
+    }
+    PieceTable table = toRead(relation.id());
+    return new RowsByKey(table.writer().layout(), table.writer().head().snapshot().indexes(), table::find);
   }
 
   @Override
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
     SequenceRef.Drawn values = serials.take(sequence, count);
-    drawn.putLast(sequence.id(), new Reply.LastValue(sequence.id(), values.last(), 0));
+    drawn = new ArrayList<>(drawn);
+    drawn.removeIf(last -> last.sequenceId() == sequence.id());
+    drawn.add(new Reply.LastValue(sequence.id(), values.last(), 0));
     return values;
   }
 

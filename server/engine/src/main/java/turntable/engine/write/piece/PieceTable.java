@@ -85,7 +85,9 @@ final class PieceTable {
     return inDoubt;
   }
 
-  boolean tryLock(@Nullable RowKey key, LockMode mode) {
+  void doubt() { inDoubt = true; }
+
+boolean tryLock(@Nullable RowKey key, LockMode mode) {
     if (key != null) {
       locks.merge(key, mode, LockMode::and);
     }
@@ -118,7 +120,13 @@ final class PieceTable {
     written.forEach(table::put);
   }
 
-  void keepUnwrittenLocks() {
+  void keepAllLocks() { locks.forEach(table::keepUntilOutcome); }
+
+boolean restsOnBatch() {
+return seen.keys().stream().anyMatch(key -> table.hasChanged(key, false)) || parents.keySet().stream().anyMatch(key -> table.hasChanged(key, true));
+}
+
+void keepUnwrittenLocks() {
     locks.forEach((key, mode) -> {
       if (!written.containsKey(key)) {
         table.keepUntilOutcome(key, mode);
@@ -165,43 +173,24 @@ final class PieceTable {
         !written.keySet().containsAll(locks.keySet()));
   }
 
-  /** Its part of the commit, whose rows have these stamps. */
-  Head.Share share(LongPredicate stamps) {
-    TableWriter writer = writer();
-    Change change =
-        changes.isEmpty()
-            ? Changes.NONE
-            : changes.size() == 1
-                ? changes.getFirst()
-                : writer.changes().combine(changes, target.position());
-    byte[] encoded = writer.changes().encode(change);
-    long[] keys =
-        written.keySet().stream()
-            .filter(key -> !key.primary() || writer.layout().hasPrimaryKey())
-            .mapToLong(RowKey::hash)
-            .toArray();
-    return new Head.Share(
-        writer.head(),
-        stamps,
-        change,
-        written,
-        (base, chain, link) -> {
-          requireCurrent();
-          return new Part(
-              writer.tableId(),
-              target.head().route().engine(),
-              writer.epoch(),
-              writer.epoch(),
-              writer.definedAt(),
-              base,
-              chain,
-              link,
-              keys,
-              Long.MAX_VALUE,
-              rowDelta,
-              operation,
-              shape,
-              encoded);
-        });
-  }
+  Change change() {
+return changes.isEmpty() ? Changes.NONE : changes.size() == 1 ? changes.getFirst() : writer().changes().combine(changes, target.position());
+}
+
+/** Its link of the chain, whose rows have these stamps. */
+Head.Share share(LongPredicate stamps) {
+Change change = change();
+Head.Sealer sealer = sealerOf(change);
+return new Head.Share(writer().head(), stamps, change, written, (base, chain, link) -> { requireCurrent(); return sealer.seal(base, chain, link); });
+}
+
+/** Its part of a commit that another writer sends. */
+Part guestPart(long chain, long link) { return sealerOf(change()).seal(table.base(), chain, link); }
+
+private Head.Sealer sealerOf(Change change) {
+TableWriter writer = writer();
+byte[] encoded = writer.changes().encode(change);
+long[] keys = written.keySet().stream().filter(key -> !key.primary() || writer.layout().hasPrimaryKey()).mapToLong(RowKey::hash).toArray();
+return (base, chain, link) -> new Part(writer.tableId(), target.head().route().engine(), writer.epoch(), writer.epoch(), writer.definedAt(), base, chain, link, keys, Long.MAX_VALUE, rowDelta, operation, shape, encoded);
+}
 }

@@ -1,5 +1,6 @@
 package turntable.engine.write.piece;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,7 @@ import turntable.table.Row;
 /**
  * A table as a piece's queries read it. It refuses any scan that does not name its rows by a key.
  */
-record RowsByKey(PieceTable table) implements DataSource {
+record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable Row> finder) implements DataSource {
   /** So many that a join always looks its rows up. */
   private static final long CLAIMED_ROWS = 1L << 30;
 
@@ -29,17 +30,12 @@ record RowsByKey(PieceTable table) implements DataSource {
     return CLAIMED_ROWS;
   }
 
-  @Override
-  public IndexOffer indexes() {
-    return table.writer().head().snapshot().indexes();
-  }
 
   @Override
   public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
-    Layout layout = table.writer().layout();
     List<Row> rows = new ArrayList<>(1);
     for (RowKey key : keysNamedBy(restrictions, layout)) {
-      Row row = table.find(key);
+      Row row = finder.apply(key);
       if (row != null) {
         rows.add(row);
       }

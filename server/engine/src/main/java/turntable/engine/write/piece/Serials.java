@@ -114,7 +114,9 @@ final class Serials {
     supplies.values().forEach(supply -> supply.usedAtMark = supply.used);
   }
 
-  boolean hasGuessedSinceMark() {
+  boolean hasGuessed() { return supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount); }
+
+boolean hasGuessedSinceMark() {
     return supplies.values().stream()
         .anyMatch(supply -> supply.used > Math.max(supply.usedAtMark, supply.drawnCount));
   }

@@ -31,10 +31,10 @@ final class Vigil {
 
   private final Workshop shop;
   private final List<Need> path;
-  private final Request.Work work;
+  private final Arrival first;
   private final Map<Arrival, CompletableFuture<Void>> members = new LinkedHashMap<>();
   private boolean over;
-  private @Nullable Job standIn;
+  private Runnable giveUp = () -> {};
 
   /** The lock that is waited for now, and who is in the way. */
   private volatile Need awaited;
@@ -44,7 +44,7 @@ final class Vigil {
   Vigil(Workshop shop, List<Need> path, Arrival first) {
     this.shop = shop;
     this.path = path;
-    this.work = first.request();
+    this.first = first;
     this.awaited = path.getFirst();
     var _ = join(first);
   }
@@ -67,17 +67,15 @@ final class Vigil {
   @Nullable Loan awaitLocks() {
     Loan loan = null;
     try {
-      loan = new Loan(shop);
+      loan = new Loan(shop, first.piece().partner());
       Job job = standInFor(loan);
       for (Need need : path) {
         awaited = need;
         Waiting waiting = shop.waits().unlisted(job);
-        loan.await(
-            need,
-            (event, inTheWay) -> {
-              cause = inTheWay;
-              waiting.until(event, inTheWay);
-            });
+switch (need) {
+case Need.AtPartner there -> loan.partner().await(there, first.request());
+case Need.Here here -> loan.await(here, (event, inTheWay) -> { cause = inTheWay; waiting.until(event, inTheWay); });
+}
       }
       return loan;
     } catch (RuntimeException failure) {
@@ -85,20 +83,16 @@ final class Vigil {
       Reply.Why why = failure instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT;
       dismiss().forEach(piece -> piece.sendBack(why));
       if (loan != null) {
-        loan.end();
+        loan.partner().dismiss(); loan.end();
       }
       return null;
     }
   }
 
-  /** Each member has its own patience, so this one needs no end to its own. */
   private synchronized Job standInFor(Loan loan) {
-    Job job =
-        new Job(new Request(loan.id(), loan.id(), shop.self(), work, Terms.NONE, Long.MAX_VALUE));
-    standIn = job;
-    if (over) {
-      job.cancel();
-    }
+if (over) { throw AgainException.overtaken(); }
+Job job = loan.standIn(first.request(), Terms.NONE);
+giveUp = () -> { job.cancel(); loan.partner().dismiss(); };
     return job;
   }
 
@@ -119,12 +113,11 @@ final class Vigil {
     }
     try {
       if (!isCrowded() || piece.job().terms().lockTimeoutMillis() != 0) {
-        Need need = awaited;
-        need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), since);
+        if (awaited instanceof Need.Here need) { need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), since); }
         throw new AgainException(Reply.Why.WOULD_WAIT);
       }
       shop.waits()
-          .of(piece.job(), awaited.writer().tableId())
+          .of(piece.job(), awaited.tableId())
           .until(dismissed, () -> cause.blockers());
     } catch (RuntimeException reason) {
       if (leave(piece)) {
@@ -134,8 +127,7 @@ final class Vigil {
   }
 
   private boolean isCrowded() {
-    Need need = awaited;
-    int others = need.writer().locks().queueLength(need.key()) - 1;
+    int others = awaited instanceof Need.Here need ? need.writer().locks().queueLength(need.key()) - 1 : 0;
     synchronized (this) {
       return members.size() + others > FEW;
     }
@@ -147,9 +139,7 @@ final class Vigil {
       return false;
     }
     over = members.isEmpty();
-    if (over && standIn != null) {
-      standIn.cancel();
-    }
+    if (over) { giveUp.run(); }
     return true;
   }
 }

@@ -1,5 +1,8 @@
 package turntable.engine.write.piece;
 
+import java.util.Objects;
+import turntable.engineapi.Piece;
+import turntable.engine.write.table.TableWriter;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Set;
@@ -22,7 +25,7 @@ record Workshop(
     Waits waits,
     Address self,
     Set<Long> borrowers,
-    Cache<Long, SequenceState> sequences) {
+    Cache<Long, SequenceState> sequences, Cache<TableWriter, Assistance.GuestChain> guestChains) {
   /** Forgetting one costs a question to the catalog. */
   private static final int KNOWN_SEQUENCES = 10_000;
 
@@ -33,6 +36,15 @@ record Workshop(
         waits,
         self,
         ConcurrentHashMap.newKeySet(),
-        Caffeine.newBuilder().maximumSize(KNOWN_SEQUENCES).executor(Runnable::run).build());
+        Caffeine.newBuilder().maximumSize(KNOWN_SEQUENCES).executor(Runnable::run).build(), Caffeine.newBuilder().weakKeys().executor(Runnable::run).build());
   }
+
+/** It blocks until the writer is open. */
+TableWriter writerOf(Piece.Table table) {
+return table.definition() == null ? transactions.writers().ifOpen(table.target()) : transactions.writers().of(table.target(), table.definition());
+}
+
+Assistance.GuestChain takeGuestChain(TableWriter writer) {
+return Objects.requireNonNullElseGet(guestChains.asMap().remove(writer), () -> new Assistance.GuestChain(services.ids().next(), 0));
+}
 }

@@ -29,8 +29,7 @@ final class Companions {
   }
 
   void noteApart(long[] tableIds) {
-    if (tableIds.length > 1
-        && counts
+    if ( counts
                 .get(Arrays.stream(tableIds).boxed().toList(), _ -> new AtomicInteger())
                 .incrementAndGet()
             == OFTEN) {

@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch.piece;
 
+import java.util.HashMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -56,15 +57,11 @@ public final class Courier {
   }
 
   /**
-   * Null unless the tables, which are in rising order, have one writer.
+   * Null unless the tables, which are in rising order, have one writer or two. That of the table {@code lead} commits.
    *
    * @param confirm whether to ask for a read point even if their routes are known
    */
-  public @Nullable Delivery to(long[] tableIds, boolean confirm) {
-    if (writerOn(Engine.A, tableIds) == null && writerOn(Engine.B, tableIds) == null) {
-      companions.noteApart(tableIds);
-      return null;
-    }
+  public @Nullable Delivery to(long[] tableIds, long lead, boolean confirm) {
     List<Request.Target> targets = confirm ? null : known(tableIds);
     ReadPoint point = null;
     if (targets == null) {
@@ -81,16 +78,16 @@ public final class Courier {
         links.written().note(targets.getLast());
       }
     }
-    Engine engine = targets.getFirst().head().route().engine();
-    Member writer = writerOn(engine, tableIds);
-    if (writer == null) {
-      companions.noteApart(tableIds);
-    }
-    return writer != null
-            && targets.stream().allMatch(each -> each.head().route().engine() == engine)
-        ? new Delivery(links, foretold, writer, targets, point)
-        : null;
-  }
+    Map<Long, Member> writers = new HashMap<>(8);
+for (Request.Target target : targets) {
+Member writer = links.nodes().writer(target.head().route().engine(), target.head().id());
+if (writer == null) { return null; }
+writers.put(target.head().id(), writer);
+}
+long distinct = writers.values().stream().distinct().count();
+if (distinct > 1) { companions.noteApart(tableIds); }
+return distinct > 2 ? null : new Delivery(links, foretold, writers, lead, targets, point);
+}
 
   public boolean isWorthTrying(long shape) {
     EarlyOdds odds = unsuited.getIfPresent(shape);
@@ -118,13 +115,4 @@ public final class Courier {
     return links.positions().keepFresh() == 0 ? null : targets;
   }
 
-  private @Nullable Member writerOn(Engine engine, long[] tableIds) {
-    Member first = links.nodes().writer(engine, tableIds[0]);
-    for (int i = 1; i < tableIds.length; i++) {
-      if (!Objects.equals(first, links.nodes().writer(engine, tableIds[i]))) {
-        return null;
-      }
-    }
-    return first;
-  }
 }

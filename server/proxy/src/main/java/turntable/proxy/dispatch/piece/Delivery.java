@@ -22,6 +22,7 @@ import turntable.engineapi.Request;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Premises;
+import turntable.net.Address;
 import turntable.net.RpcException;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Scope;
@@ -32,6 +33,8 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.staged.StagedTable;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Statement;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 
 /** One attempt to have a piece committed, which leaves no doubt about that or throws 08007. */
 public final class Delivery {
@@ -46,27 +49,34 @@ public final class Delivery {
 
   private final Links links;
   private final Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold;
-  private final Member writer;
+  private final Map<Long, Member> writers;
+private final Member leader;
   private final List<Request.Target> targets;
   private final @Nullable ReadPoint confirmed;
-  private final List<Shipment> shipments = new ArrayList<>();
+  private final List<Runnable> notesOfTexts = new ArrayList<>();
 
   Delivery(
       Links links,
       Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold,
-      Member writer,
-      List<Request.Target> targets,
+      Map<Long, Member> writers, long lead, List<Request.Target> targets,
       @Nullable ReadPoint confirmed) {
     this.links = links;
     this.foretold = foretold;
-    this.writer = writer;
+    this.writers = writers; this.leader = requireNonNull(writers.get(lead));
     this.targets = targets;
     this.confirmed = confirmed;
   }
 
-  public Engine engine() {
-    return targets.getFirst().head().route().engine();
-  }
+  /** The writer of its target, or of a table that it reads. */
+private Member nodeFor(Statement statement) {
+Relation target = statement.target();
+long[] tables = statement.tableIds();
+return tables.length == 0 ? leader : requireNonNull(writers.get(target != null ? target.id() : tables[0]));
+}
+
+public Engine engineFor(Statement statement) { return nodeFor(statement).role() == Member.Role.ENGINE_A ? Engine.A : Engine.B; }
+
+public boolean isAtPartner(Statement statement) { return !nodeFor(statement).equals(leader); }
 
   /** Null if the tables' routes are only remembered. */
   public @Nullable ReadPoint confirmed() {
@@ -98,13 +108,14 @@ public final class Delivery {
   /** Null if the engine has no form of the statement. With {@code resend} it carries its text. */
   public @Nullable Call callOf(Statement statement, Invocation invocation, boolean resend) {
     Shipment shipment =
-        engine() == Engine.A
+        engineFor(statement) == Engine.A
             ? links.shipments().forA(statement)
             : links.shipments().forB(statement, invocation.zone()).shipment();
     if (shipment == null) {
       return null;
     }
-    shipments.add(shipment);
+    Member writer = nodeFor(statement);
+notesOfTexts.add(() -> shipment.noteCachedOn(writer));
     // The writer has the tables' newest rows, so the call names no versions.
     ReadPoint none = new ReadPoint(targets.getFirst().position(), 0, Map.of());
     return Scope.of(none).callWithoutTables(statement, shipment, invocation, writer, resend);
@@ -114,15 +125,13 @@ public final class Delivery {
   public Receipt send(
       List<Piece.Step> steps, Premises premises, Entries entries, Cancellation cancellation) {
     List<Piece.Table> tables = new ArrayList<>(targets.size());
-    for (Request.Target target : targets) {
-      tables.add(
-          new Piece.Table(
-              target,
-              confirmed == null
-                  ? null
-                  : StagedTable.definitionOf(
-                      entries.asRelation(requireNonNull(entries.byId(target.head().id()))))));
-    }
+    Address partner = null;
+for (Request.Target target : targets) {
+Member writer = requireNonNull(writers.get(target.head().id()));
+partner = writer.equals(leader) ? partner : writer.address();
+Definition.Table definition = confirmed == null ? null : StagedTable.definitionOf(entries.asRelation(requireNonNull(entries.byId(target.head().id()))));
+tables.add(new Piece.Table(target, definition, !writer.equals(leader)));
+}
     long id = links.newId();
     AtomicReference<Reply.@Nullable Ran> answers = new AtomicReference<>();
     try (RetryBudget budget = RetryBudget.resume()) {
@@ -132,12 +141,12 @@ public final class Delivery {
       Request.RunPiece request =
           new Request.RunPiece(
               new CommitId(Math.max(position(), links.positions().fresh()), id),
-              new Piece(premises.conditions(), tables, steps));
+              new Piece(premises.conditions(), tables, steps, partner));
       Reply reply = exchange(request, cancellation, budget);
       if (reply instanceof Reply.Again(Reply.Why why)) {
         return new Returned(why);
       }
-      shipments.forEach(shipment -> shipment.noteCachedOn(writer));
+      notesOfTexts.forEach(Runnable::run);
       return switch (reply) {
         case Reply.Ran ran -> new Answered(ran, false);
         case Reply.Written _ ->
@@ -161,8 +170,7 @@ public final class Delivery {
     long id = work.id().unique();
     Exchange exchange =
         Exchange.start(
-            links,
-            writer,
+            links, leader,
             new Request(
                 id,
                 id,

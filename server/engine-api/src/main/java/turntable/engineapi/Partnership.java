@@ -1,0 +1,107 @@
+package turntable.engineapi;
+
+import turntable.catalog.api.LockTrace;
+import turntable.net.codec.Codec;
+import java.time.Duration;
+import turntable.catalog.api.EntryChange;
+import turntable.net.Method;
+import java.util.List;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Part;
+
+/**
+ * How two writers run a batch of pieces whose tables they share between them. Each runs its own
+ * steps, on what the other last told it, until neither has anything new to tell. The one that the
+ * pieces were sent to leads, and commits for both.
+ */
+public final class Partnership {
+  public static final Method<Turn, Accounts> RUN = Method.of("engine.partner.run", Turn.class, Accounts.class);
+
+  /** Has the partner queue for a lock, which the batch then has.  */
+  public static final Method<Await, Awaited> AWAIT = Method.of("engine.partner.await", Await.class, Awaited.class);
+
+  public static final Method<End, Method.Nothing> END = Method.of("engine.partner.end", End.class, Method.Nothing.class);
+
+  /** Long enough for a long queue. Only a statement by itself can tell a client's longer hold from a fault. */
+  public static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
+
+  /** With {@code draws}, the batch has settled, and the partner draws the values that it guessed. */
+  public record Turn(long batch, List<Entry> pieces, boolean draws) {}
+
+  /** {@code request} is null if the partner has it from an earlier turn. */
+  public record Entry(long id, @Nullable Request request, Influence leaders) {}
+
+  /** One for each piece of the turn, or none if they must be sent again. */
+public record Accounts(List<Account> list, boolean ranAgain) {}
+
+  /**
+   * All of one writer's run of a piece that the other's run depends on.
+   *
+   * <p>A position counts through the piece: twice a step's index for the step, one more for the
+   * foreign keys that are checked after it, and twice the number of steps for deferred ones.
+   *
+   * @param asked the keys of the other's tables that it read, or at odd positions wants as parents
+   * @param told the rows at the keys that the other has read
+   */
+  public record Influence(@Nullable Stop stop, List<Key> asked, List<Told> told, List<Passed> passed) {
+    public static final Influence NONE = new Influence(null, List.of(), List.of(), List.of());
+
+    private static final Codec<Influence> CODEC = Codec.tagged(Influence.class);
+
+    public boolean isSameAs(Influence other) {
+      return equals(other) || Arrays.equals(CODEC.toBytes(this), CODEC.toBytes(other));
+    }
+  }
+
+  /** Where the run ended early: with an error, with a refusal, or with neither at another's lock. */
+  public record Stop(int position, Reply.@Nullable Failed failure, Reply.@Nullable Why refusal) {}
+
+  /** Here and below, values are as {@link Values} encodes them. */
+  public record Key(int position, long tableId, int constraint, byte[] values) {
+    public boolean isSameAs(Key other) {
+      return position == other.position && tableId == other.tableId && constraint == other.constraint && Arrays.equals(values, other.values);
+    }
+  }
+
+  public record Told(Key key, byte @Nullable [] row) {}
+
+  /** The rows that a step hands on to the later ones of its statement. */
+  public record Passed(int step, byte[] rows) {}
+
+  /** What a step gave its client, if anything, and the last values that it drew. */
+  public record Output(int step, Piece.@Nullable Answer answer, List<Reply.LastValue> drawn) {}
+
+  /** {@code key} is empty for the table's own lock. Only the partner reads it. */
+  public record Lock(int position, long tableId, byte[] key, LockMode mode) {}
+
+  /**
+   * The partner's run of one piece.
+   *
+   * @param inDoubt whether it read a row that another transaction has changed
+   * @param locks those that it wanted, if either run ended at one
+   * @param seal null while any value is only guessed, or if the piece has no answers
+   */
+  public record Account(Influence influence, List<Output> outputs, boolean inDoubt, boolean writes, List<Lock> locks, @Nullable Seal seal) {
+    public static Account of(Influence influence) {
+      return new Account(influence, List.of(), false, false, List.of(), null);
+    }
+  }
+
+  /** The partner's share of a piece's commit. With {@code restsOnBatch}, it has read an earlier piece's row in a table where it has no part. */
+  public record Seal(List<Part> parts, List<LockTrace> traces, List<EntryChange> conditions, boolean restsOnBatch) {
+    public static final Seal NONE = new Seal(List.of(), List.of(), List.of(), false);
+  }
+
+  public record Await(long batch, Request waiter, Lock lock) {}
+
+public record Awaited(Reply.@Nullable Why refusal) {}
+
+  /** With {@code inDoubt}, further commits of the batch may have applied, or may yet. */
+  public record End(long batch, List<Made> commits, boolean inDoubt) {}
+
+  /** {@code versions} has one for each part of the piece's seal. */
+  public record Made(long id, long position, long[] versions) {}
+
+  private Partnership() {}
+}

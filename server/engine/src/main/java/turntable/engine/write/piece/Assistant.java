@@ -1,0 +1,74 @@
+package turntable.engine.write.piece;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import turntable.engineapi.Partnership;
+import turntable.engineapi.Reply;
+import java.util.List;
+import turntable.net.TimeLimits;
+import turntable.engine.run.AgainException;
+import turntable.net.Deadline;
+import turntable.sql.SqlException;
+/** Serves the leaders of batches that have some of their tables on this node. Its calls block. */
+public final class Assistant {
+  /** A batch, how many messages about it are being served, and when the last one was. */
+  private record Open(Assistance work, int busy, Deadline silentAfter) {}
+
+  private final Workshop shop;
+  private final Map<Long, Open> batches = new ConcurrentHashMap<>();
+
+  Assistant(Workshop shop) {
+    this.shop = shop;
+  }
+
+  /** No accounts say that the pieces must be sent again. */
+  public Partnership.Accounts run(Partnership.Turn turn) {
+    try {
+      return open(turn.batch()).take(turn);
+    } catch (AgainException _) {
+      return new Partnership.Accounts(List.of(), true);
+    } finally {
+      rest(turn.batch());
+    }
+  }
+
+  public Partnership.Awaited await(Partnership.Await wish) {
+    try {
+      open(wish.batch()).await(wish);
+      return new Partnership.Awaited(null);
+    } catch (AgainException again) {
+      return new Partnership.Awaited(again.why());
+    } catch (SqlException _) {
+      return new Partnership.Awaited(Reply.Why.WOULD_WAIT);
+    } finally {
+      rest(wish.batch());
+    }
+  }
+
+  /** Returns how many of this node's steps were committed. */
+  public long end(Partnership.End end) {
+    Open open = batches.remove(end.batch());
+    return open == null ? 0 : open.work().end(end);
+  }
+
+  /** Frees the locks of the batches whose leaders have fallen silent. It does not block. */
+  public void sweep() {
+    batches.forEach((id, open) -> {
+      if (open.busy() == 0 && open.silentAfter().passed() && batches.remove(id, open)) {
+        Thread.startVirtualThread(() -> open.work().end(new Partnership.End(id, List.of(), true)));
+      }
+    });
+  }
+
+  private Assistance open(long id) {
+    return batches.compute(id, (_, open) -> open == null ? heard(new Assistance(shop, id), 1) : heard(open.work(), open.busy() + 1)).work();
+  }
+
+  private void rest(long id) {
+    batches.computeIfPresent(id, (_, open) -> heard(open.work(), Math.max(0, open.busy() - 1)));
+  }
+
+  private static Open heard(Assistance work, int busy) {
+    return new Open(work, busy, Deadline.after(TimeLimits.SILENCE));
+  }
+}

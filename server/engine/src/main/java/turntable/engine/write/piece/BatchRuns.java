@@ -1,0 +1,52 @@
+package turntable.engine.write.piece;
+
+import turntable.engineapi.Partnership;
+import turntable.engine.run.Services;
+import turntable.engineapi.Reply;
+import turntable.net.EagerThreads;
+import java.util.List;
+/** Runs the pieces of one batch on this node, each on the rows that the one before left. */
+record BatchRuns(Services services, Loan loan, Serials serials) {
+  BatchRuns(Workshop shop, Loan loan) {
+    this(shop.services(), loan, new Serials(shop));
+  }
+
+  /** Throws away all runs so far. The locks and the drawn values stay. */
+  void startOver() {
+    serials.rewind();
+    loan.tables().forEach(BorrowedTable::forgetWrites);
+  }
+
+  PieceRun next(Arrival piece, Partnership.Account theirs) {
+    serials.mark();
+    PieceRun run = runOnce(piece, theirs);
+    if (run.metTakenKey() && serials.hasGuessedSinceMark()) {
+      // Another node may have drawn the value. The run must still show how many the piece needs.
+      Reply.Failed near = run.failure();
+      serials.guessFar();
+      run = runOnce(piece, theirs);
+      if (near != null && near.equals(run.failure())) {
+        serials.backToMark();
+        run = runOnce(piece, theirs);
+      }
+    }
+    if (run.hasAnswers()) {
+      run.tables().forEach(PieceTable::publish);
+    } else {
+      serials.backToMark();
+    }
+    EagerThreads.giveWayIfDue();
+    return run;
+  }
+
+  private PieceRun runOnce(Arrival piece, Partnership.Account theirs) {
+    piece.job().startSlice();
+    return piece.job().memory().computing(() -> new PieceRun(services, piece, loan, serials, theirs));
+  }
+
+  /** Call it before the commits of these runs are sent. */
+  void prepareToCommit(List<PieceRun> runs) {
+    runs.forEach(run -> run.tables().forEach(PieceTable::keepUnwrittenLocks));
+    loan.tables().forEach(table -> table.prepareToCommit(services.ids()::next));
+  }
+}

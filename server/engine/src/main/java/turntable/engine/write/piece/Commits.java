@@ -1,0 +1,147 @@
+package turntable.engine.write.piece;
+
+import java.util.SequencedMap;
+import turntable.engineapi.Partnership;
+import turntable.catalog.api.LockTrace;
+import turntable.engine.run.Services;
+import turntable.engine.write.chain.Head;
+import turntable.engineapi.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+import turntable.catalog.api.EntryChange;
+import java.util.function.Function;
+import turntable.engine.run.AgainException;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Part;
+/** Sends the commits of one batch, replies to its pieces, and gives its locks back. */
+final class Commits {
+  private final Services services;
+  private final Loan loan;
+
+  /** Of all that it has sent. */
+  private final List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+
+  /** Of the pieces that write. */
+  private final SequencedMap<Arrival, CompletableFuture<Outcome>> writes = new LinkedHashMap<>();
+
+  Commits(Services services, Loan loan) {
+    this.services = services;
+    this.loan = loan;
+  }
+
+  /** It never throws, as a piece whose commit is on its way must get no other reply than its outcome. */
+  void send(List<PieceRun> runs) {
+    for (int i = 0; i < runs.size(); i++) {
+      try {
+        PieceRun run = runs.get(i);
+        outcomes.add(run.writes() ? commit(run) : confirm(run));
+      } catch (RuntimeException | Error failure) {
+        if (!(failure instanceof AgainException)) {
+          runs.get(i).arrival().reply().complete(replyTo(new Outcome.Unknown()));
+          outcomes.add(CompletableFuture.completedFuture(new Outcome.Unknown()));
+        }
+        // The later ones ran on this one's rows.
+        runs.subList(i, runs.size()).forEach(run -> run.arrival().reply().completeExceptionally(failure));
+        return;
+      }
+    }
+  }
+
+  private CompletableFuture<Outcome> commit(PieceRun run) {
+    Arrival arrival = run.arrival();
+if (loan.partner().sealOf(arrival).restsOnBatch() && !writes.values().stream().allMatch(each -> each.join() instanceof Outcome.Committed)) { throw AgainException.overtaken(); }
+CommitId id = arrival.job().startCommit(arrival.id());
+    if (id == null) {
+      throw AgainException.overtaken();
+    }
+    List<Head.Share> shares = new ArrayList<>();
+    for (PieceTable table : run.tables()) {
+      // Only as a link, if an empty one, does it fall with the links whose rows it has read.
+      if (table.isWritten() || table.restsOnChain()) {
+        shares.add(table.share(run.stamps()));
+      } else {
+        table.requireCurrent();
+      }
+    }
+    CompletableFuture<Outcome> outcome = Head.appendAll(shares, sender(run, id, true));
+    writes.put(arrival, outcome);
+    var _ = outcome.thenAccept(ended -> arrival.reply().complete(replyTo(ended)));
+    return outcome;
+  }
+
+  private Function<List<Part>, CompletableFuture<Outcome>> sender(PieceRun run, CommitId id, boolean withParts) {
+    Partnership.Seal theirs = loan.partner().sealOf(run.arrival());
+    List<LockTrace> traces = new ArrayList<>(theirs.traces());
+    run.tables().forEach(table -> traces.add(table.trace()));
+    List<EntryChange> conditions = new ArrayList<>(run.arrival().piece().premises());
+    conditions.addAll(run.requirements());
+    conditions.addAll(theirs.conditions());
+    return own -> {
+      List<Part> parts = new ArrayList<>(own);
+      parts.addAll(withParts ? theirs.parts() : List.of());
+      return services.catalog().commit(new Commit(id, parts, conditions), traces, Services.catalogDeadline());
+    };
+  }
+
+  private static Reply replyTo(Outcome outcome) {
+    Reply.Written done = new Reply.Written(0, Reply.Rows.NONE, null);
+    return switch (outcome) {
+      case Outcome.Committed _ -> done;
+      case Outcome.Unknown _ -> new Reply.InDoubt(done);
+      case Outcome.Rejected(var reason, var _) ->
+          new Reply.Again(reason == Outcome.Reason.NO_ROOM ? Reply.Why.STEP_BY_STEP : Reply.Why.OVERTAKEN);
+    };
+  }
+
+  /**
+   * For a piece that failed or changed nothing. Its answers are true once the commits before it have
+   * applied, and an empty one has shown that its tables had no other writer.
+   */
+  private CompletableFuture<Outcome> confirm(PieceRun run) {
+    List<CompletableFuture<Boolean>> before = new ArrayList<>();
+    for (PieceTable table : run.tables()) {
+      before.add(table.writer().head().allCommit());
+      table.requireCurrent();
+    }
+    if (loan.partner().exists()) {
+      writes.values().forEach(each -> before.add(each.thenApply(Outcome.Committed.class::isInstance)));
+    }
+    Arrival arrival = run.arrival();
+    // Under the piece's own id, its proxy could take this for the piece's commit.
+    CommitId id = new CommitId(arrival.id().position(), services.ids().next());
+    CompletableFuture<Outcome> outcome = sender(run, id, false).apply(List.of());
+    Reply.Ran answers = run.answers();
+    var _ = before.stream()
+        .reduce(outcome.thenApply(Outcome.Committed.class::isInstance), (one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+        .thenAccept(stands -> arrival.reply().complete(stands ? answers : new Reply.Again(Reply.Why.OVERTAKEN)));
+    return outcome;
+  }
+
+  /** A partner has no chain to rest on, so the next batch waits until it has heard the outcomes. */
+  void giveBack() {
+    loan.tables().forEach(BorrowedTable::giveBack);
+    CompletableFuture<Void> ended = CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
+    if (loan.partner().exists()) {
+      ended.join();
+      loan.partner().end(writes, isInDoubt());
+    }
+    var _ = ended.thenRun(this::endLoan);
+  }
+
+  private boolean isInDoubt() {
+    return outcomes.stream().anyMatch(outcome -> outcome.join() instanceof Outcome.Unknown);
+  }
+
+  private void endLoan() {
+    loan.tables().forEach(table -> table.writer().head().settleSoon());
+    if (isInDoubt() && loan.tables().stream().anyMatch(BorrowedTable::keepsLocks)) {
+      loan.endInDoubt();
+    } else {
+      loan.end();
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package turntable.engine.write.piece;
+
+import turntable.table.Row;
+import turntable.engine.write.rows.RowKey;
+import turntable.engineapi.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Partnership.Account;
+import turntable.engineapi.Partnership.Influence;
+import turntable.engineapi.Partnership.Key;
+import turntable.engineapi.Partnership.Passed;
+import turntable.engineapi.Partnership.Stop;
+import turntable.engineapi.Partnership.Told;
+/** What one run of a piece knows of the other writer's last run, and what it has to tell that writer. */
+final class Counterpart {
+  static final Account UNHEARD = Account.of(Influence.NONE);
+
+  private final Account theirs;
+  private final List<Key> asked = new ArrayList<>(0);
+  private final List<Told> told = new ArrayList<>(0);
+  private final List<Passed> passed = new ArrayList<>(0);
+
+  Counterpart(Account theirs) {
+    this.theirs = theirs;
+  }
+
+  Account account() {
+    return theirs;
+  }
+
+  @Nullable Stop stopAt(int position) {
+    Stop stop = theirs.influence().stop();
+    return stop != null && stop.position() == position ? stop : null;
+  }
+
+  /** The keys of this writer's tables that the other wants at a position. */
+  List<Key> askedAt(int position) {
+    List<Key> all = theirs.influence().asked();
+    return all.isEmpty() ? all : all.stream().filter(key -> key.position() == position).toList();
+  }
+
+  void tell(Key key, @Nullable Row row) {
+    told.add(new Told(key, row == null ? null : Values.encode(Arrays.asList(row.values()))));
+  }
+
+  Key ask(int position, long tableId, int constraint, List<Object> values) {
+    asked.add(new Key(position, tableId, constraint, Values.encode(new ArrayList<>(values))));
+    return asked.getLast();
+  }
+
+  /** A row of the other's table. It seems absent until the other has told it, and the run is repeated. */
+  @Nullable Row find(int position, long tableId, RowKey key) {
+    Key wanted = ask(position, tableId, key.constraint(), key.values());
+    for (Told each : theirs.influence().told()) {
+      if (each.row() != null && each.key().isSameAs(wanted)) {
+        // The id and the stamp of a new row differ from run to run, and only its writer needs them.
+        return new Row(key.hash(), 1, false, Values.decode(each.row()).toArray());
+      }
+    }
+    return null;
+  }
+
+  void pass(int step, List<@Nullable Object[]> rows) {
+    passed.add(new Passed(step, Values.encodeRows(rows.iterator(), Integer.MAX_VALUE)));
+  }
+
+  List<@Nullable Object[]> passedBy(int step) {
+    for (Passed each : theirs.influence().passed()) {
+      if (each.step() == step) {
+        return Values.decodeRows(each.rows());
+      }
+    }
+    return List.of();
+  }
+
+  Influence influence(@Nullable Stop own) {
+    return new Influence(own, asked, told, passed);
+  }
+}

@@ -1,0 +1,139 @@
+package turntable.engine.write.piece;
+
+import turntable.net.Transport;
+import java.util.Map;
+import turntable.net.RpcException;
+import turntable.engineapi.Request;
+import turntable.engineapi.Partnership;
+import java.util.concurrent.atomic.AtomicBoolean;
+import turntable.engineapi.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import turntable.net.TimeLimits;
+import turntable.sql.memory.Futures;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import turntable.net.Address;
+import turntable.net.Method;
+import turntable.engine.run.AgainException;
+import turntable.net.Deadline;
+import static java.util.Objects.requireNonNull;
+import turntable.catalog.api.Outcome;
+import turntable.engineapi.Partnership.Account;
+import turntable.engineapi.Partnership.Influence;
+/** The other writer of a batch, as its leader sees it. Most batches have none, and this does nothing. */
+final class Partner {
+  private final Transport transport;
+  private final @Nullable Address address;
+  private final long batch;
+
+  /** What it was told of each piece in the last turn, and what it answered. */
+  private final Map<Arrival, Influence> told = new HashMap<>(0);
+
+  private final Map<Arrival, Account> accounts = new HashMap<>(0);
+  private final AtomicBoolean open = new AtomicBoolean();
+
+  Partner(Transport transport, @Nullable Address address, long batch) {
+    this.transport = transport;
+    this.address = address;
+    this.batch = batch;
+  }
+
+  @Nullable Address address() {
+    return address;
+  }
+
+  boolean exists() {
+    return address != null;
+  }
+
+  Account accountOf(Arrival piece) {
+    return accounts.getOrDefault(piece, Counterpart.UNHEARD);
+  }
+
+  Partnership.Seal sealOf(Arrival piece) {
+    return exists() ? requireNonNull(accountOf(piece).seal()) : Partnership.Seal.NONE;
+  }
+
+  boolean hasNewsFrom(PieceRun run) {
+    Influence last = told.get(run.arrival());
+    return exists() && (last == null || !last.isSameAs(run.influence()));
+  }
+
+  /** Whether its last turn had pieces that have dropped out since. */
+  boolean hasOthersThan(List<PieceRun> runs) {
+    return told.size() > runs.size() && !runs.isEmpty();
+  }
+
+  /** Returns whether the partner has run the batch again. */
+  boolean takeTurn(List<PieceRun> runs, boolean draws) {
+    List<Partnership.Entry> entries = new ArrayList<>(runs.size());
+    for (PieceRun run : runs) {
+      Request request = run.arrival().request();
+      entries.add(new Partnership.Entry(request.id(), told.containsKey(run.arrival()) ? null : request, run.influence()));
+    }
+    Partnership.Accounts answer = call(Partnership.RUN, new Partnership.Turn(batch, entries, draws), TimeLimits.SILENCE);
+    if (answer.list().isEmpty()) {
+      throw AgainException.overtaken();
+    }
+    told.clear();
+    for (int i = 0; i < runs.size(); i++) {
+      told.put(runs.get(i).arrival(), entries.get(i).leaders());
+      accounts.put(runs.get(i).arrival(), answer.list().get(i));
+    }
+    return answer.ranAgain();
+  }
+
+  /** Has it draw any values that it has guessed. Returns whether its runs still stand. */
+  boolean draw(List<PieceRun> runs) {
+    return !exists()
+        || runs.stream().noneMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null)
+        || !takeTurn(runs, true);
+  }
+
+  void await(Need.AtPartner need, Request waiter) {
+    Partnership.Lock lock = new Partnership.Lock(0, need.tableId(), need.key().array(), need.mode());
+    Reply.Why why = call(Partnership.AWAIT, new Partnership.Await(batch, waiter, lock), Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE)).refusal();
+    if (why != null) {
+      throw new AgainException(why);
+    }
+  }
+
+  /** If it fails, the pieces go statement by statement, where their proxies find a stand-in. */
+  private <Q, R> R call(Method<Q, R> method, Q message, Duration patience) {
+    open.set(true);
+    try {
+      return Transport.await(transport.call(requireNonNull(address), method, message, Deadline.after(patience)));
+    } catch (RpcException _) {
+      dismiss();
+      throw new AgainException(Reply.Why.WOULD_WAIT);
+    }
+  }
+
+  /** Tells it the outcomes, and waits until its locks are free. */
+  void end(Map<Arrival, CompletableFuture<Outcome>> outcomes, boolean inDoubt) {
+    List<Partnership.Made> made = new ArrayList<>();
+    outcomes.forEach((piece, outcome) -> {
+      if (outcome.join() instanceof Outcome.Committed(long position, long[] versions)) {
+        int first = versions.length - sealOf(piece).parts().size();
+        made.add(new Partnership.Made(piece.request().id(), position, Arrays.copyOfRange(versions, first, versions.length)));
+      }
+    });
+    Futures.awaitFor(tellEnd(made, inDoubt), TimeLimits.RELEASE.toNanos());
+  }
+
+  /** For a batch that commits nothing. It does not block, and any thread may call it. */
+  void dismiss() {
+    var _ = tellEnd(List.of(), false);
+  }
+
+  /** If the message is lost, the partner soon frees its locks as after a failure. */
+  private CompletableFuture<?> tellEnd(List<Partnership.Made> made, boolean inDoubt) {
+    return open.getAndSet(false)
+        ? transport.call(requireNonNull(address), Partnership.END, new Partnership.End(batch, made, inDoubt), Deadline.after(TimeLimits.SILENCE))
+        : CompletableFuture.completedFuture(null);
+  }
+}

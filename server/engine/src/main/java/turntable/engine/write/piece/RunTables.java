@@ -1,0 +1,74 @@
+package turntable.engine.write.piece;
+
+import turntable.engineapi.LockMode;
+import turntable.engine.write.rows.RowKey;
+import turntable.engineapi.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import turntable.table.Row;
+import java.util.Collection;
+import turntable.engine.write.rows.Layout;
+import java.util.SortedMap;
+import turntable.engine.run.AgainException;
+/** The tables that one run of a piece has used on this node, and the locks that it has wanted. */
+final class RunTables {
+  /** The last lock that was wanted is another's. */
+  static final class BlockedException extends RuntimeException {
+    BlockedException() {
+      super(null, null, false, false);
+    }
+  }
+
+  record Wanted(int position, Need.Here need) {}
+
+  private final Arrival arrival;
+  private final Loan loan;
+  private final SortedMap<Long, PieceTable> byId = new TreeMap<>();
+  private final List<Wanted> wanted = new ArrayList<>();
+
+  RunTables(Arrival arrival, Loan loan) {
+    this.arrival = arrival;
+    this.loan = loan;
+  }
+
+  /** By rising id. */
+  Collection<PieceTable> all() {
+    return byId.values();
+  }
+
+  List<Wanted> wanted() {
+    return wanted;
+  }
+
+  PieceTable get(long id) {
+    return byId.computeIfAbsent(id, _ -> new PieceTable(loan.table(arrival.writer(id)), arrival.piece().table(id).target()));
+  }
+
+  void lock(int position, PieceTable table, @Nullable RowKey key, LockMode mode) {
+    wanted.add(new Wanted(position, new Need.Here(table.writer(), key, mode)));
+    if (!table.tryLock(key, mode)) {
+      throw new BlockedException();
+    }
+  }
+
+  /** The ordinary path has the words for a parent that is missing. */
+  void lockParent(int position, long tableId, int constraint, List<Object> values) {
+    PieceTable parents = get(tableId);
+    lock(position, parents, null, LockMode.ROW_SHARE);
+    Layout layout = parents.writer().layout();
+    RowKey key = layout.key(constraint, values);
+    Row unlocked = parents.findParent(key);
+    if (unlocked == null) {
+      throw new AgainException(Reply.Why.WOULD_WAIT);
+    }
+    RowKey primary = layout.primaryKey(unlocked);
+    lock(position, parents, primary, LockMode.FOR_KEY_SHARE);
+    Row parent = parents.findParent(key);
+    if (parent == null || !layout.primaryKey(parent).equals(primary)) {
+      throw new AgainException(Reply.Why.WOULD_WAIT);
+    }
+    parents.noteParent(key, parent);
+  }
+}
