@@ -1,20 +1,14 @@
 /*
- * A design that is not built yet: a transaction that arrives in one piece commits on the chain of its busiest writer.
+ * A transaction that arrives in one piece runs at a writer, under borrowed locks, and commits on that writer's chain.
  * See journal/decisions/one-piece-commits.md.
  *
  * Every client adds one to the fee row, draws a serial, and then adds one to an account, so PostgreSQL would see no deadlock.
- * Two send that in one piece, and take the account first, as a borrowed lock. A third sends it statement by statement, or
- * changes only the account. Either table may flip, and either writer may crash. Define a NO_... name to take one rule out.
+ * Two send that in one piece. The fee row's writer leads, and the accounts' is its partner: the harder case, as with one writer
+ * all rows are on chains. Each batch has one piece. A third client goes statement by statement, or changes only the account.
+ * Either table may flip, and either writer may crash. Define a NO_... name to take one rule out.
  */
 #define PIECES 2
-#ifdef SECOND_TRY
-#define TRIES 2
-#define UPSETS 1
-#else
-#define TRIES 1
 #define UPSETS 2
-#endif
-#define IDS (PIECES * TRIES)
 #define NOBODY 9
 
 /* Rows 0 and 1 are accounts, in table 0. The fee row is in table 1. */
@@ -23,27 +17,28 @@
 mtype = { none, committed, rejected };
 
 /* The catalog. For the fee row: the chain that wrote it last, and its value after the last write by another. */
-byte epoch[2], value[3], lastChain, otherAt, lastSerial;
-mtype outcome[IDS] = none;
+byte epoch[2], value[3], lastChain, otherAt, serials, lastSerial;
+mtype outcome[PIECES] = none;
 #define outsiderAfter(chain, base) ((chain == lastChain -> otherAt : value[FEE]) > base)
 
-/* The writers. One goes on under its old epoch until it hands over. */
+/* The writers. One goes on under its old epoch until it hands over. A leader's term ends at that, or at its crash. */
 byte writerEpoch[2], holder[3] = NOBODY;
-byte chain = 1, head = NOBODY, serials;
+byte chain = 1, head = NOBODY, term;
 
-/* An attempt: the account's sealed part, and what the fee row's writer adds to it. */
+/* A piece's commit, and the answer that its proxy has. */
 typedef Link {
-  bool forwarded, appended, answered;
-  byte accountEpoch, account, feeEpoch, fee, base, inChain, follows, serial
+  bool appended, answered;
+  byte accountEpoch, account, feeEpoch, fee, base, inChain, follows, serial, foretold
 };
-Link link[IDS];
+Link link[PIECES];
 
-/* A cancel can decide a link before an earlier one, so a writer waits for all that it remembers, even of an ended chain. */
+/* A cancel can decide a link before an earlier one, so a writer waits for all that it remembers. */
 byte firstKnownChain = 1;
-#define over(id) (link[(id) % IDS].inChain < firstKnownChain || outcome[(id) % IDS] != none)
-#define settled (over(0) && over(1) && over(2) && over(3))
+#define over(id) (link[id].inChain < firstKnownChain || outcome[id] != none)
+#define settled (over(0) && over(1))
+#define newestFee (head == NOBODY -> value[FEE] : link[head % PIECES].fee + 1)
 
-bool failed, paid[PIECES + 1];
+bool failed, feeBorrowed, paid[PIECES + 1];
 
 inline endChain() {
   head = NOBODY; chain++
@@ -69,7 +64,7 @@ inline stepByStep(row, withFee) {
     atomic { holder[FEE] == NOBODY -> holder[FEE] = _pid }
     atomic {
 #if defined(NO_SETTLING)
-      fee = (head == NOBODY -> value[FEE] : link[head].fee + 1);
+      fee = newestFee;
 #elif defined(NO_SETTLING_ALL)
       head == NOBODY || outcome[head] != none -> fee = value[FEE];
 #else
@@ -110,38 +105,60 @@ inline stepByStep(row, withFee) {
   }
 }
 
+/* A piece's batch, and then its proxy. */
 active [PIECES] proctype piece() {
-  byte id = _pid * TRIES, fee, account, serial;
-attempt:
+  byte fee, account, serial, began, sawHead;
+#ifdef NO_LATE_DRAW
+  atomic { serials++; link[_pid].serial = serials }
+#endif
+  /* The two writers take their locks in any order. */
   atomic {
     holder[_pid] == NOBODY -> holder[_pid] = _pid;
-    link[id].account = value[_pid]; link[id].accountEpoch = writerEpoch[0];
-#ifdef NO_LATE_DRAW
-    serials++; link[id].serial = serials;
-#endif
-    link[id].forwarded = true
+    link[_pid].account = value[_pid]; link[_pid].accountEpoch = writerEpoch[0]
   }
   if
-  :: outcome[id] != none
-#ifdef NO_WAITING
-  :: atomic { link[id].appended -> link[id].answered = true }; outcome[id] != none
+  :: atomic {
+      holder[FEE] == NOBODY -> holder[FEE] = _pid; feeBorrowed = true; began = term; sawHead = head;
+      link[_pid].fee = newestFee; link[_pid].base = (head == NOBODY -> value[FEE] : link[head % PIECES].base)
+    }
+#ifndef NO_LATE_DRAW
+    atomic { serials++; link[_pid].serial = serials }
 #endif
-#if defined(NO_GIVING_BACK)
-  :: failed
-#elif defined(NO_CANCEL_FIRST)
-  :: free(_pid)
+    atomic {
+#ifndef NO_FORETELLING
+      link[_pid].foretold = link[_pid].serial;
+#endif
+      if
+#ifdef NO_CHECK_AT_APPEND
+      :: began == term ->
 #else
-  :: skip /* Another wants the borrowed lock, or a writer is silent. */
+      :: began == term && sawHead == head ->
+#endif
+        link[_pid].appended = true; link[_pid].feeEpoch = writerEpoch[1];
+        link[_pid].inChain = chain; link[_pid].follows = head; head = _pid
+      :: else
+      fi;
+      feeBorrowed = feeBorrowed && holder[FEE] != _pid; free(FEE); began = 0; sawHead = 0
+    }
+#ifdef NO_PARTNER_KEEPING
+    free(_pid);
+#endif
+#ifdef NO_WAITING
+    link[_pid].answered = link[_pid].appended
+#endif
+#ifndef NO_GIVING_BACK
+  :: holder[FEE] != NOBODY
 #endif
   fi;
+  /* The proxy may find the writer silent at any time, and cancel the commit. */
   atomic {
-    outcome[id] = (outcome[id] == none -> rejected : outcome[id]);
-    assert(outcome[id] == committed || !link[id].answered); /* what the client heard stays true */
+    outcome[_pid] = (outcome[_pid] == none -> rejected : outcome[_pid]);
+    assert(outcome[_pid] == committed || !link[_pid].answered); /* what the client heard stays true */
+    assert(outcome[_pid] == rejected || !failed || link[_pid].foretold == link[_pid].serial); /* no answer is lost */
     free(_pid)
   }
   if
-  :: outcome[id] == committed
-  :: outcome[id] == rejected && (id + 1) % TRIES != 0 -> id++; goto attempt
+  :: outcome[_pid] == committed
   :: else -> stepByStep(_pid, true)
   fi;
   assert(paid[_pid] || failed)
@@ -154,19 +171,6 @@ active proctype interactive() {
   stepByStep(0, paysFee)
 }
 
-/* It may append an attempt that has been cancelled, and behind a link that has been rejected. */
-inline append(id) {
-  link[id].forwarded && holder[FEE] == NOBODY ->
-  link[id].forwarded = false; link[id].appended = true;
-  link[id].feeEpoch = writerEpoch[1]; link[id].inChain = chain; link[id].follows = head;
-  link[id].fee = (head == NOBODY -> value[FEE] : link[head].fee + 1);
-  link[id].base = (head == NOBODY -> value[FEE] : link[head].base);
-#ifndef NO_LATE_DRAW
-  serials++; link[id].serial = serials;
-#endif
-  head = id
-}
-
 inline apply(id) {
   link[id].appended && outcome[id] == none ->
   if
@@ -175,12 +179,12 @@ inline apply(id) {
   :: link[id].follows != NOBODY && outcome[link[id].follows] != committed -> outcome[id] = rejected
 #endif
 #ifndef NO_ROWS
-  :: link[id].account != value[id / TRIES] || outsiderAfter(link[id].inChain, link[id].base) -> outcome[id] = rejected
+  :: link[id].account != value[id] || outsiderAfter(link[id].inChain, link[id].base) -> outcome[id] = rejected
 #endif
   :: else ->
-    assert(link[id].account == value[id / TRIES]);
-    value[id / TRIES]++;
-    payFee(id / TRIES, link[id].inChain, link[id].fee, link[id].serial);
+    assert(link[id].account == value[id]);
+    value[id]++;
+    payFee(id, link[id].inChain, link[id].fee, link[id].serial);
     outcome[id] = committed
   fi
 }
@@ -193,16 +197,8 @@ active proctype cluster() {
   byte upsets;
 end:
   do
-  :: d_step { append(0) }
-  :: d_step { append(1) }
   :: d_step { apply(0) }
   :: d_step { apply(1) }
-#if TRIES == 2
-  :: d_step { append(2) }
-  :: d_step { append(3) }
-  :: d_step { apply(2) }
-  :: d_step { apply(3) }
-#endif
   :: d_step { head != NOBODY && outcome[head] == rejected -> endChain() }
   :: d_step { upsets < UPSETS -> upsets++; epoch[0]++ }
   :: d_step { upsets < UPSETS -> upsets++; epoch[1]++ }
@@ -212,10 +208,13 @@ end:
       holder[0] = NOBODY
 #endif
     }
-  :: d_step { writerEpoch[1] != epoch[1] -> writerEpoch[1] = epoch[1]; endChain(); firstKnownChain = chain }
+  :: d_step {
+      writerEpoch[1] != epoch[1] -> writerEpoch[1] = epoch[1]; term++; endChain(); firstKnownChain = chain;
+      holder[FEE] = (feeBorrowed -> NOBODY : holder[FEE]); feeBorrowed = false /* A leader's borrowed lock is not handed over. */
+    }
   :: d_step { upsets < UPSETS -> crash(0); holder[0] = NOBODY; holder[1] = NOBODY }
   :: d_step {
-      upsets < UPSETS -> crash(1); holder[FEE] = NOBODY;
+      upsets < UPSETS -> crash(1); holder[FEE] = NOBODY; term++;
 #ifndef NO_NEW_CHAIN
       endChain(); firstKnownChain = chain
 #else
