@@ -1,14 +1,14 @@
 package turntable.engineapi;
 
-import turntable.catalog.api.LockTrace;
-import turntable.net.codec.Codec;
 import java.time.Duration;
-import turntable.catalog.api.EntryChange;
-import turntable.net.Method;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Part;
+import turntable.net.Method;
+import turntable.net.codec.Codec;
 
 /**
  * How two writers run a batch of pieces whose tables they share between them. Each runs its own
@@ -16,24 +16,32 @@ import turntable.catalog.api.Part;
  * pieces were sent to leads, and commits for both.
  */
 public final class Partnership {
-  public static final Method<Turn, Accounts> RUN = Method.of("engine.partner.run", Turn.class, Accounts.class);
+  public static final Method<Turn, Accounts> RUN =
+      Method.of("engine.partner.run", Turn.class, Accounts.class);
 
-  /** Has the partner queue for a lock, which the batch then has.  */
-  public static final Method<Await, Awaited> AWAIT = Method.of("engine.partner.await", Await.class, Awaited.class);
+  /** Has the partner queue for a lock, which the batch then has. */
+  public static final Method<Await, Awaited> AWAIT =
+      Method.of("engine.partner.await", Await.class, Awaited.class);
 
-  public static final Method<End, Method.Nothing> END = Method.of("engine.partner.end", End.class, Method.Nothing.class);
+  public static final Method<End, Method.Nothing> END =
+      Method.of("engine.partner.end", End.class, Method.Nothing.class);
 
-  /** Long enough for a long queue. Only a statement by itself can tell a client's longer hold from a fault. */
+  /**
+   * Long enough for a long queue. Only a statement by itself can tell a client's longer hold from a
+   * fault.
+   */
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
 
-  /** With {@code draws}, the batch has settled, and the partner draws the values that it guessed. */
+  /**
+   * With {@code draws}, the batch has settled, and the partner draws the values that it guessed.
+   */
   public record Turn(long batch, List<Entry> pieces, boolean draws) {}
 
   /** {@code request} is null if the partner has it from an earlier turn. */
   public record Entry(long id, @Nullable Request request, Influence leaders) {}
 
   /** One for each piece of the turn, or none if they must be sent again. */
-public record Accounts(List<Account> list, boolean ranAgain) {}
+  public record Accounts(List<Account> list, boolean ranAgain) {}
 
   /**
    * All of one writer's run of a piece that the other's run depends on.
@@ -44,7 +52,8 @@ public record Accounts(List<Account> list, boolean ranAgain) {}
    * @param asked the keys of the other's tables that it read, or at odd positions wants as parents
    * @param told the rows at the keys that the other has read
    */
-  public record Influence(@Nullable Stop stop, List<Key> asked, List<Told> told, List<Passed> passed) {
+  public record Influence(
+      @Nullable Stop stop, List<Key> asked, List<Told> told, List<Passed> passed) {
     public static final Influence NONE = new Influence(null, List.of(), List.of(), List.of());
 
     private static final Codec<Influence> CODEC = Codec.tagged(Influence.class);
@@ -54,13 +63,18 @@ public record Accounts(List<Account> list, boolean ranAgain) {}
     }
   }
 
-  /** Where the run ended early: with an error, with a refusal, or with neither at another's lock. */
+  /**
+   * Where the run ended early: with an error, with a refusal, or with neither at another's lock.
+   */
   public record Stop(int position, Reply.@Nullable Failed failure, Reply.@Nullable Why refusal) {}
 
   /** Here and below, values are as {@link Values} encodes them. */
   public record Key(int position, long tableId, int constraint, byte[] values) {
     public boolean isSameAs(Key other) {
-      return position == other.position && tableId == other.tableId && constraint == other.constraint && Arrays.equals(values, other.values);
+      return position == other.position
+          && tableId == other.tableId
+          && constraint == other.constraint
+          && Arrays.equals(values, other.values);
     }
   }
 
@@ -82,20 +96,33 @@ public record Accounts(List<Account> list, boolean ranAgain) {}
    * @param locks those that it wanted, if either run ended at one
    * @param seal null while any value is only guessed, or if the piece has no answers
    */
-  public record Account(Influence influence, List<Output> outputs, boolean inDoubt, boolean writes, List<Lock> locks, @Nullable Seal seal) {
+  public record Account(
+      Influence influence,
+      List<Output> outputs,
+      boolean inDoubt,
+      boolean writes,
+      List<Lock> locks,
+      @Nullable Seal seal) {
     public static Account of(Influence influence) {
       return new Account(influence, List.of(), false, false, List.of(), null);
     }
   }
 
-  /** The partner's share of a piece's commit. With {@code restsOnBatch}, it has read an earlier piece's row in a table where it has no part. */
-  public record Seal(List<Part> parts, List<LockTrace> traces, List<EntryChange> conditions, boolean restsOnBatch) {
+  /**
+   * The partner's share of a piece's commit. With {@code restsOnBatch}, it has read an earlier
+   * piece's row in a table where it has no part.
+   */
+  public record Seal(
+      List<Part> parts,
+      List<LockTrace> traces,
+      List<EntryChange> conditions,
+      boolean restsOnBatch) {
     public static final Seal NONE = new Seal(List.of(), List.of(), List.of(), false);
   }
 
   public record Await(long batch, Request waiter, Lock lock) {}
 
-public record Awaited(Reply.@Nullable Why refusal) {}
+  public record Awaited(Reply.@Nullable Why refusal) {}
 
   /** With {@code inDoubt}, further commits of the batch may have applied, or may yet. */
   public record End(long batch, List<Made> commits, boolean inDoubt) {}

@@ -1,10 +1,10 @@
 package turntable.engineapi;
 
-import turntable.net.Address;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
+import turntable.net.Address;
 import turntable.net.Method;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
@@ -17,13 +17,15 @@ import turntable.sql.type.SqlType;
  * @param tables all that it writes, reads or finds parents in, by rising id
  * @param partner the writer of those that have another than the node that it is sent to
  */
-public record Piece(List<EntryChange> premises, List<Table> tables, List<Step> steps, @Nullable Address partner) {
+public record Piece(
+    List<EntryChange> premises, List<Table> tables, List<Step> steps, @Nullable Address partner) {
   /** Gives a proxy the answers of its pieces before they commit, as the writer may then die. */
   public static final Method<Foretold, Method.Nothing> FORETELL =
       Method.of("proxy.foretell", Foretold.class, Method.Nothing.class);
 
   /** {@code definition} is null if the target may be old. No writer is then opened for it. */
-  public record Table(Request.Target target, Definition.@Nullable Table definition, boolean atPartner) {
+  public record Table(
+      Request.Target target, Definition.@Nullable Table definition, boolean atPartner) {
     public long id() {
       return target.head().id();
     }
@@ -34,7 +36,12 @@ public record Piece(List<EntryChange> premises, List<Table> tables, List<Step> s
    *
    * @param last whether its statement ends with it
    */
-  public record Step(Call call, List<KeyCheck> checks, @Nullable Passing passing, boolean last, boolean atPartner) {}
+  public record Step(
+      Call call,
+      List<KeyCheck> checks,
+      @Nullable Passing passing,
+      boolean last,
+      boolean atPartner) {}
 
   /**
    * One side of a foreign key that a step may affect.
@@ -60,8 +67,12 @@ public record Piece(List<EntryChange> premises, List<Table> tables, List<Step> s
   /** By the id of the request. */
   public record Foretold(Map<Long, Reply.Ran> answers) {}
 
-public Table table(long id) {
-for (Table table : tables) { if (table.id() == id) { return table; } }
-throw new IllegalArgumentException("the piece has no table " + id);
-}
+  public Table table(long id) {
+    for (Table table : tables) {
+      if (table.id() == id) {
+        return table;
+      }
+    }
+    throw new IllegalArgumentException("the piece has no table " + id);
+  }
 }

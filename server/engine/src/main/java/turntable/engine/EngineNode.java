@@ -102,7 +102,8 @@ public final class EngineNode implements AutoCloseable {
             new StagedViews(tables, settings.cacheBytes() / 2),
             settings.batchAnswers());
     writer = new Writer(services, settings.self().address());
-    sweeper = new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().assistant());
+    sweeper =
+        new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().assistant());
     departure = new Departure(services, settings.self(), writer.transactions().writers(), jobs);
     serve(transport, tables);
     if (engine == Engine.B) {
@@ -139,10 +140,10 @@ public final class EngineNode implements AutoCloseable {
         EngineProtocol.STILL_OPEN,
         owners -> CompletableFuture.completedFuture(writer.pieces().stillOpen(owners)));
     Assistant assistant = writer.pieces().assistant();
-transport.serveBlocking(Partnership.RUN, assistant::run);
-transport.serveBlocking(Partnership.AWAIT, assistant::await);
-transport.serveBlocking(Partnership.END, silently(end -> count(assistant.end(end))));
-Transactions transactions = writer.transactions();
+    transport.serveBlocking(Partnership.RUN, assistant::run);
+    transport.serveBlocking(Partnership.AWAIT, assistant::await);
+    transport.serveBlocking(Partnership.END, silently(end -> count(assistant.end(end))));
+    Transactions transactions = writer.transactions();
     transport.serveBlocking(EngineProtocol.LOCKED_TABLES, _ -> transactions.lockedTables());
     transport.serveBlocking(EngineProtocol.RENEW, transactions::renew);
     transport.serveBriefly(EngineProtocol.HAND_OVER, transactions::handOver);
@@ -216,7 +217,8 @@ Transactions transactions = writer.transactions();
     return false;
   }
 
-  private CompletableFuture<Reply> run(Job job, Request request) { Request.Work work = request.work();
+  private CompletableFuture<Reply> run(Job job, Request request) {
+    Request.Work work = request.work();
     if (startsHeavily(work)) {
       EagerThreads.giveWay();
     }
@@ -280,14 +282,24 @@ Transactions transactions = writer.transactions();
   }
 
   private Reply counted(Piece piece, Reply reply) {
-    count(switch (reply) {
-case Reply.Written _ -> piece.steps().stream().filter(step -> !step.atPartner()).count();
-case Reply.Ran ran -> piece.steps().stream().limit(ran.answers().size() + 1L).filter(step -> !step.atPartner()).count();
-default -> 0;
-});
-return reply; }
+    count(
+        switch (reply) {
+          case Reply.Written _ -> piece.steps().stream().filter(step -> !step.atPartner()).count();
+          case Reply.Ran ran ->
+              piece.steps().stream()
+                  .limit(ran.answers().size() + 1L)
+                  .filter(step -> !step.atPartner())
+                  .count();
+          default -> 0;
+        });
+    return reply;
+  }
 
-private void count(long statements) { for (int i = 0; i < statements; i++) { costs.countStatement(); } }
+  private void count(long statements) {
+    for (int i = 0; i < statements; i++) {
+      costs.countStatement();
+    }
+  }
 
   /** Any other early write is sent again, and counted then. */
   private Reply countedIfAnswer(Reply reply) {

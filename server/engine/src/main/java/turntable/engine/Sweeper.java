@@ -45,13 +45,19 @@ final class Sweeper implements AutoCloseable {
   private final Transport transport;
   private final Transactions transactions;
   private final Jobs jobs;
-private final Assistant assistant;
+  private final Assistant assistant;
   private final Set<Address> beingAsked = ConcurrentHashMap.newKeySet();
   private final Map<Address, Deadline> silent = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
-  Sweeper(Transport transport, Catalog catalog, Transactions transactions, Jobs jobs, Assistant assistant) { this.assistant = assistant;
+  Sweeper(
+      Transport transport,
+      Catalog catalog,
+      Transactions transactions,
+      Jobs jobs,
+      Assistant assistant) {
+    this.assistant = assistant;
     this.transport = transport;
     this.transactions = transactions;
     this.jobs = jobs;
@@ -69,7 +75,8 @@ private final Assistant assistant;
   }
 
   private void sweep() {
-    transactions.dropIdleWriters(); assistant.sweep();
+    transactions.dropIdleWriters();
+    assistant.sweep();
     Map<Address, Set<Long>> owners = new HashMap<>();
     BiConsumer<Address, Long> note =
         (proxy, owner) -> owners.computeIfAbsent(proxy, _ -> new HashSet<>()).add(owner);

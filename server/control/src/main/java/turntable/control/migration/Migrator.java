@@ -106,7 +106,10 @@ public final class Migrator {
     List<List<Long>> waves =
         Waves.plan(
             elsewhere.stream().filter(table -> !held.contains(table)).toList(),
-            survey.usedTogether());
+            Stream.concat(
+                    Waves.writtenTogether(entries.objects().values(), catalog.fleet()),
+                    survey.usedTogether().stream())
+                .toList());
     int nodes = catalog.fleet().withRole(Member.Role.ENGINE_B).size();
     Pace pace = new Pace(traffic);
     Preloading preloading =

@@ -3,10 +3,15 @@ package turntable.control.migration;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.Fleet;
+import turntable.sql.schema.StoredObject;
 
 /**
  * Cuts tables into waves that start small and double, keeping tables that are used together in one.
@@ -16,6 +21,16 @@ final class Waves {
   static final int LARGEST = 1_000;
 
   private Waves() {}
+
+  /** Pairs of tables that share a writer, or that a foreign key joins. */
+  static Stream<long[]> writtenTogether(Collection<Entry> entries, Fleet fleet) {
+    return Stream.concat(
+        fleet.homes().keySet().stream().map(table -> new long[] {table, fleet.homeOf(table)}),
+        entries.stream()
+            .filter(entry -> entry.kind() == Entry.Kind.CONSTRAINT)
+            .map(entry -> (StoredObject.ForeignKey) StoredObject.fromBytes(entry.definition()))
+            .map(key -> new long[] {key.child().tableId(), key.parent().tableId()}));
+  }
 
   static List<List<Long>> plan(List<Long> tables, List<long[]> usedTogether) {
     Map<Long, List<Long>> groupOf = new HashMap<>();

@@ -3,8 +3,10 @@ package turntable.control.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import turntable.catalog.api.Fleet;
 
 class WavesTest {
   private static final List<Long> TABLES = LongStream.rangeClosed(1, 5_000).boxed().toList();
@@ -34,5 +36,13 @@ class WavesTest {
         Waves.plan(TABLES, TABLES.stream().map(table -> new long[] {table, table + 1}).toList());
     assertThat(waves).allMatch(wave -> wave.size() <= Waves.LARGEST);
     assertThat(waves.stream().flatMap(List::stream).sorted().toList()).isEqualTo(TABLES);
+  }
+
+  @Test
+  void keepsTablesThatShareAWriterTogether() {
+    Fleet fleet =
+        new Fleet(1, List.of(), List.of(), Map.of(), Map.of(4_000L, new Fleet.Home(1, 4_000)));
+    assertThat(Waves.plan(TABLES, Waves.writtenTogether(List.of(), fleet).toList()))
+        .anyMatch(wave -> wave.containsAll(List.of(1L, 4_000L)));
   }
 }

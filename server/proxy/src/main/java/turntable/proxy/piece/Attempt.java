@@ -93,8 +93,11 @@ final class Attempt implements Runner {
   public Result run(Statement statement, Invocation invocation, ReadPoint assumed) {
     Blueprint.Step step = blueprint.steps().get(admitted.size());
     Call call = delivery.callOf(statement, invocation, resend);
-    if (call != null && (delivery.engineFor(statement) == Engine.A || invocation.guard().admitsB(assumed))) {
-      admitted.add(new Piece.Step(call, step.checks(), step.passing(), step.last(), delivery.isAtPartner(statement)));
+    if (call != null
+        && (delivery.engineFor(statement) == Engine.A || invocation.guard().admitsB(assumed))) {
+      admitted.add(
+          new Piece.Step(
+              call, step.checks(), step.passing(), step.last(), delivery.isAtPartner(statement)));
       goOn();
     }
     if (receipt instanceof Delivery.Answered(Reply.Ran ran, boolean _)) {

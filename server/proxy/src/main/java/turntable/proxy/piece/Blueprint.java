@@ -1,6 +1,7 @@
 package turntable.proxy.piece;
 
 import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,11 +86,15 @@ final class Blueprint {
   }
 
   /** The table whose writer commits. Pieces that write the same tables then meet in one batch. */
-long lead() {
-return steps.stream().filter(step -> step.plan().writes()).mapToLong(step -> requireNonNull(step.plan().statement().target()).id()).min().orElseThrow();
-}
+  long lead() {
+    return steps.stream()
+        .filter(step -> step.plan().writes())
+        .mapToLong(step -> requireNonNull(step.plan().statement().target()).id())
+        .min()
+        .orElseThrow();
+  }
 
-long[] tableIds() {
+  long[] tableIds() {
     return tableIds.stream().mapToLong(Long::longValue).toArray();
   }
 

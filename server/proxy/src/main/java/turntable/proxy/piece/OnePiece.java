@@ -5,7 +5,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
@@ -169,7 +168,10 @@ public final class OnePiece {
           Outcome.of(
                   plan,
                   sent.call().fieldsOf(sent.statement()),
-                  HeldResult.of(answer.rows(), answer.count(), delivery.engineFor(blueprint.steps().getFirst().plan().statement())))
+                  HeldResult.of(
+                      answer.rows(),
+                      answer.count(),
+                      delivery.engineFor(blueprint.steps().getFirst().plan().statement())))
               .answer());
     }
     Reply.Failed failure = ran.failure();

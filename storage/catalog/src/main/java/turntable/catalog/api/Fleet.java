@@ -98,8 +98,13 @@ public record Fleet(
 
   /** The writer that the table would have if only the usable nodes were alive. */
   public @Nullable Member writer(Engine engine, long tableId, Predicate<Member> usable) {
+    return byKey(engine, homeOf(tableId), usable);
+  }
+
+  /** The same for all the tables of a group that shares a writer. */
+  public long homeOf(long tableId) {
     Home home = homes.isEmpty() ? null : homes.get(tableId);
-    return byKey(engine, home == null ? tableId : home.key(), usable);
+    return home == null ? tableId : home.key();
   }
 
   /** The writers between which a table has moved, or will move, to be with other tables. */

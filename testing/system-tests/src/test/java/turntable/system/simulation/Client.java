@@ -109,12 +109,16 @@ final class Client {
   }
 
   /** The parameters are written $1, $2 and so on. */
-  Answer run(String sql, long... parameters) { return run(sql, parameters, false); }
+  Answer run(String sql, long... parameters) {
+    return run(sql, parameters, false);
+  }
 
-/** For several statements: the answer of the first that returns rows. */
-Answer runToRows(String sql, long... parameters) { return run(sql, parameters, true); }
+  /** For several statements: the answer of the first that returns rows. */
+  Answer runToRows(String sql, long... parameters) {
+    return run(sql, parameters, true);
+  }
 
-private Answer run(String sql, long[] parameters, boolean skipsCounts) {
+  private Answer run(String sql, long[] parameters, boolean skipsCounts) {
     try {
       if (connection == null || connection.isClosed()) {
         connection = proxy.connect();
@@ -126,8 +130,10 @@ private Answer run(String sql, long[] parameters, boolean skipsCounts) {
           statement.setLong(next, parameters[Integer.parseInt(use.group(1)) - 1]);
         }
         boolean hasRows = statement.execute();
-while (skipsCounts && !hasRows && statement.getUpdateCount() >= 0) { hasRows = statement.getMoreResults(); }
-return hasRows
+        while (skipsCounts && !hasRows && statement.getUpdateCount() >= 0) {
+          hasRows = statement.getMoreResults();
+        }
+        return hasRows
             ? rows(statement.getResultSet())
             : new Answer(statement.getUpdateCount(), List.of());
       }

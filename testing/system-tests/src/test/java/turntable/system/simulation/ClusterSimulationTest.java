@@ -61,15 +61,27 @@ class ClusterSimulationTest {
     }
   }
 
-  @Test void paymentsInOnePieceKeepOneOrderThroughFlipsAndFaults() throws Exception {
-long count = Long.getLong("simulation.count", 15);
-List<String> report = simulate(PaymentSeeds.class, Long.getLong("simulation.first", 0), count);
-report.forEach(System.out::println);
-assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
-if (count >= 15) { assertThat(report.getFirst()).contains("paid=", "error 23505=", "error 23514=", "flips=", "KILL="); }
-}
+  @Test
+  void paymentsInOnePieceKeepOneOrderThroughFlipsAndFaults() throws Exception {
+    long count = Long.getLong("simulation.count", 15);
+    List<String> report = simulate(PaymentSeeds.class, Long.getLong("simulation.first", 0), count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
+    if (count >= 15) {
+      assertThat(report.getFirst())
+          .contains(
+              "pieces for one writer",
+              "pieces for two",
+              "waits at a partner",
+              "paid=",
+              "error 23505=",
+              "error 23514=",
+              "flips=",
+              "KILL=");
+    }
+  }
 
-@Test
+  @Test
   void oneFaultStallsClientsOnlyBriefly() throws Exception {
     List<String> report =
         simulate(

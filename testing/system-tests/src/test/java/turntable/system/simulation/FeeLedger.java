@@ -1,11 +1,12 @@
 package turntable.system.simulation;
 
-import java.util.List;
-import java.util.Set;
-import java.util.Map;
-import turntable.catalog.simulation.World;
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import turntable.catalog.simulation.World;
+
 /**
  * Sends payments, notes what each was told, and audits them. Each adds one to the fee row and then
  * writes its new count into an entry, so the entries must count 1, 2, 3 in the order of their ids.
@@ -57,7 +58,9 @@ final class FeeLedger {
   }
 
   void create(Client client) {
-    insist(client, """
+    insist(
+        client,
+        """
         CREATE TABLE IF NOT EXISTS accounts (id bigint PRIMARY KEY, cents bigint CHECK (cents >= 0 OR id = 0));
         CREATE TABLE IF NOT EXISTS payments (id bigint PRIMARY KEY);
         CREATE TABLE IF NOT EXISTS fees (id bigint PRIMARY KEY, count bigint);
@@ -65,25 +68,31 @@ final class FeeLedger {
           payment bigint REFERENCES payments, account bigint REFERENCES accounts, count bigint);
         INSERT INTO fees VALUES (0, 0) ON CONFLICT DO NOTHING;
         INSERT INTO accounts SELECT g, %d FROM generate_series(0, %d) g ON CONFLICT DO NOTHING
-        """.formatted(OPENING, ACCOUNTS - 1));
+        """
+            .formatted(OPENING, ACCOUNTS - 1));
   }
 
   void pay(Client client) {
     long payment = payments > 0 && world.oneIn(8) ? payments : ++payments;
-    long[] parameters = {payment, 1 + world.random.nextInt(ACCOUNTS - 1), world.random.nextInt(21) - 11};
+    long[] parameters = {
+      payment, 1 + world.random.nextInt(ACCOUNTS - 1), world.random.nextInt(21) - 11
+    };
     long heardBefore = highestCountHeard;
     doubts.merge(payment, 1, Integer::sum);
     try {
       List<String> entry = List.of(send(client, parameters).rows().getFirst());
       long count = Long.parseLong(entry.getLast());
-      require(count > heardBefore, "payment " + payment + " came before one that had been answered");
+      require(
+          count > heardBefore, "payment " + payment + " came before one that had been answered");
       require(receipts.put(payment, entry) == null, "payment " + payment + " was paid twice");
       highestCountHeard = Math.max(highestCountHeard, count);
       journal.count("paid");
     } catch (Client.Failure failure) {
       journal.count("error " + failure.state);
       boolean ordinary = List.of(DECLINED, DUPLICATE).contains(failure.state);
-      require(ordinary || (!calm && failure.state.matches("40001|08.*|57P0.")), "payment " + payment + " got " + failure.getMessage());
+      require(
+          ordinary || (!calm && failure.state.matches("40001|08.*|57P0.")),
+          "payment " + payment + " got " + failure.getMessage());
       if (failure.state.equals(DUPLICATE)) {
         foundPaid.add(payment);
       }
@@ -99,7 +108,8 @@ final class FeeLedger {
     return switch (world.random.nextInt(10)) {
       case 0 -> {
         client.run("BEGIN");
-        List<Client.Answer> answers = STATEMENTS.stream().map(sql -> client.run(sql, parameters)).toList();
+        List<Client.Answer> answers =
+            STATEMENTS.stream().map(sql -> client.run(sql, parameters)).toList();
         client.run("COMMIT");
         yield answers.getLast();
       }
@@ -113,8 +123,16 @@ final class FeeLedger {
   void look(Client client) {
     long heardBefore = highestCountHeard;
     try {
-      String[] row = client.run("SELECT count, (SELECT count(*) FROM entries), count + (SELECT sum(cents) FROM accounts) FROM fees").rows().getFirst();
-      require(Long.parseLong(row[0]) >= heardBefore && row[0].equals(row[1]) && Long.parseLong(row[2]) == ACCOUNTS * OPENING,
+      String[] row =
+          client
+              .run(
+                  "SELECT count, (SELECT count(*) FROM entries), count + (SELECT sum(cents) FROM accounts) FROM fees")
+              .rows()
+              .getFirst();
+      require(
+          Long.parseLong(row[0]) >= heardBefore
+              && row[0].equals(row[1])
+              && Long.parseLong(row[2]) == ACCOUNTS * OPENING,
           "a snapshot had " + List.of(row) + " after " + heardBefore);
     } catch (Client.Failure failure) {
       require(!calm, "a read got " + failure.getMessage());
@@ -123,13 +141,19 @@ final class FeeLedger {
 
   void audit(Client client) {
     Map<Long, List<String>> saved = new HashMap<>();
-    for (String[] row : insist(client, "SELECT id, count, payment FROM entries ORDER BY id").rows()) {
+    for (String[] row :
+        insist(client, "SELECT id, count, payment FROM entries ORDER BY id").rows()) {
       long payment = Long.parseLong(row[2]);
-      require(saved.put(payment, List.of(row[0], row[1])) == null, "payment " + payment + " was saved twice");
+      require(
+          saved.put(payment, List.of(row[0], row[1])) == null,
+          "payment " + payment + " was saved twice");
       require(Long.parseLong(row[1]) == saved.size(), "entry " + List.of(row) + " is out of order");
       require(doubts.getOrDefault(payment, 0) > 0, "payment " + payment + " was refused and saved");
     }
-    receipts.forEach((payment, entry) -> require(entry.equals(saved.get(payment)), "payment " + payment + " was told " + entry + " and saved as " + saved.get(payment)));
+    receipts.forEach((payment, entry) ->
+        require(
+            entry.equals(saved.get(payment)),
+            "payment " + payment + " was told " + entry + " and saved as " + saved.get(payment)));
     require(saved.keySet().containsAll(foundPaid), "a duplicate's first payment is not saved");
     look(client);
   }

@@ -3,10 +3,12 @@ package turntable.system.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import turntable.catalog.simulation.World;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import turntable.catalog.api.Member.Role;
+import turntable.catalog.simulation.World;
+import turntable.engineapi.Partnership;
+import turntable.engineapi.Request;
 
 /**
  * Payments through one fee row, most of them in one piece, while their tables flip together and
@@ -35,7 +37,23 @@ public final class PaymentSeeds {
     ledger = new FeeLedger(world, journal, calm);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> ledger.complain("crash: " + failure));
     Cluster.Shape shape = new Cluster.Shape(false, false, false, Duration.ofMinutes(1));
-    cluster = new Cluster(world, calm ? Weather.mild(world) : Weather.any(world), journal, shape, this::startClients);
+    cluster =
+        new Cluster(
+            world,
+            calm ? Weather.mild(world) : Weather.any(world),
+            journal,
+            shape,
+            this::startClients);
+    cluster.wires.listener =
+        message -> {
+          if (message instanceof Request request
+              && request.work() instanceof Request.RunPiece run) {
+            journal.count(
+                run.piece().partner() == null ? "pieces for one writer" : "pieces for two");
+          } else if (message instanceof Partnership.Await) {
+            journal.count("waits at a partner");
+          }
+        };
   }
 
   public static void main(String[] arguments) {
@@ -45,7 +63,12 @@ public final class PaymentSeeds {
   private Run.Report run() {
     cluster.boxes.forEach(Box::startIfDown);
     world.runFor(Duration.ofSeconds(3));
-    cluster.visit("founder", client -> { ledger.create(client); filled = true; });
+    cluster.visit(
+        "founder",
+        client -> {
+          ledger.create(client);
+          filled = true;
+        });
     await("the tables", () -> filled);
     if (calm) {
       for (Role role : List.of(Role.ENGINE_A, Role.ENGINE_B)) {
@@ -58,7 +81,12 @@ public final class PaymentSeeds {
     cluster.mend();
     stopped = true;
     await("the clients", () -> working.stream().allMatch(Threads.Group::isDead));
-    cluster.visit("auditor", client -> { ledger.audit(client); audited = true; });
+    cluster.visit(
+        "auditor",
+        client -> {
+          ledger.audit(client);
+          audited = true;
+        });
     await("the audit", () -> audited);
     cluster.proxies.forEach(Proxy::disconnect);
     return new Run.Report(ledger.complaints(), journal.counts, world.eventCount());

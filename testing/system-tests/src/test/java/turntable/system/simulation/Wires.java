@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import turntable.catalog.simulation.World;
 import turntable.net.Address;
@@ -36,6 +37,9 @@ final class Wires {
   private final Weather weather;
   private final Map<Link, Wire> wires = new LinkedHashMap<>();
   private final Map<Address, Endpoint> endpoints = new LinkedHashMap<>();
+
+  /** Sees each request that expects a reply. */
+  Consumer<Object> listener = _ -> {};
 
   Wires(World world, Weather weather) {
     this.world = world;
@@ -220,6 +224,7 @@ final class Wires {
     public <Q, R> CompletableFuture<R> call(
         Address to, Method<Q, R> method, Q request, Deadline deadline) {
       CompletableFuture<R> reply = new CompletableFuture<>();
+      listener.accept(request);
       to(to).send(method, request, reply, deadline);
       return reply;
     }

@@ -91,20 +91,16 @@ class PieceAnswersTest {
         EmbeddedCluster cluster =
             new EmbeddedCluster(
                 root, (name, network) -> taps.compute(name, (_, _) -> new Tap(network)))) {
-      // With one node each, all tables have one writer from the start.
+      // With one node each, no piece has more than two writers.
       List.of("engine-a-2", "engine-b-2").forEach(cluster::stop);
-      List<AtomicInteger> sent =
+      List<AtomicInteger> ran =
           taps.values().stream()
               .map(tap ->
-                  tap.count(message ->
+                  tap.countServed((message, reply) ->
                       message instanceof Request request
-                          && request.work() instanceof Request.RunPiece))
+                          && request.work() instanceof Request.RunPiece
+                          && !(reply instanceof Reply.Again)))
               .toList();
-      AtomicInteger returned = new AtomicInteger();
-      for (String engine : List.of("engine-a-1", "engine-b-1")) {
-        taps.get(engine)
-            .holdReply(reply -> reply instanceof Reply.Again && returned.incrementAndGet() < 0);
-      }
       for (String mode : List.of("simple", "extended")) {
         Map<String, String> options = Map.of("preferQueryMode", mode);
         try (Connection oracle = postgres.endpoint().connect(options);
@@ -113,7 +109,7 @@ class PieceAnswersTest {
           compare(mode, oracle, whole, stepwise);
         }
       }
-      assertThat(sent.stream().mapToInt(AtomicInteger::get).sum() - returned.get())
+      assertThat(ran.stream().mapToInt(AtomicInteger::get).sum())
           .as("transactions that ran as pieces")
           .isGreaterThan(TRANSACTIONS);
     }
@@ -130,13 +126,17 @@ class PieceAnswersTest {
     Random random = new Random(mode.length());
     for (int round = 0; round < TRANSACTIONS; round++) {
       if (round % 20 == 19) {
-boolean together = random.nextBoolean();
-for (String table : TABLES) {
-boolean toB = together ? round % 40 == 19 : random.nextBoolean();
-// The lock tells the old writer of the flip, which would otherwise draw in vain.
-clients.get(1).must("ALTER TABLE " + table + " SET ENGINE " + (toB ? "b" : "a"), "BEGIN; LOCK " + table + " IN ROW EXCLUSIVE MODE; COMMIT");
-}
-}
+        boolean together = random.nextBoolean();
+        for (String table : TABLES) {
+          boolean toB = together ? round % 40 == 19 : random.nextBoolean();
+          // The lock tells the old writer of the flip, which would otherwise draw in vain.
+          clients
+              .get(1)
+              .must(
+                  "ALTER TABLE " + table + " SET ENGINE " + (toB ? "b" : "a"),
+                  "BEGIN; LOCK " + table + " IN ROW EXCLUSIVE MODE; COMMIT");
+        }
+      }
       List<String> statements = transaction(random, round);
       String body = String.join("; ", statements);
       String sql = random.nextBoolean() ? body : "BEGIN; " + body + "; COMMIT";

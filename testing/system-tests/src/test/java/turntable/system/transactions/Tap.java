@@ -6,6 +6,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import turntable.engineapi.Reply;
@@ -38,6 +40,7 @@ final class Tap implements Transport {
   private final List<Trap> requestTraps = new CopyOnWriteArrayList<>();
   private final List<Trap> replyTraps = new CopyOnWriteArrayList<>();
 
+  private final List<BiConsumer<Object, Object>> listeners = new CopyOnWriteArrayList<>();
   private volatile CompletableFuture<Void> thawed = CompletableFuture.completedFuture(null);
 
   Tap(Transport network) {
@@ -57,6 +60,13 @@ final class Tap implements Transport {
       }
       return false;
     });
+    return count;
+  }
+
+  /** Counts the requests that this node serves from now on, if they and their replies match. */
+  AtomicInteger countServed(BiPredicate<Object, Object> matches) {
+    AtomicInteger count = new AtomicInteger();
+    listeners.add((request, reply) -> count.addAndGet(matches.test(request, reply) ? 1 : 0));
     return count;
   }
 
@@ -97,15 +107,15 @@ final class Tap implements Transport {
   public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
     Function<Q, CompletableFuture<R>> answer =
         request ->
-            replyTraps.isEmpty()
+            replyTraps.isEmpty() && listeners.isEmpty()
                 ? handler.apply(request)
                 : handler
                     .apply(request)
-                    .thenCompose(reply ->
-                        pass(
-                                replyTraps,
-                                reply instanceof Reply timed ? timed.withoutTimes() : reply)
-                            .thenApply(_ -> reply));
+                    .thenCompose(reply -> {
+                      Object plain = reply instanceof Reply timed ? timed.withoutTimes() : reply;
+                      listeners.forEach(listener -> listener.accept(request, plain));
+                      return pass(replyTraps, plain).thenApply(_ -> reply);
+                    });
     network.serve(method, request -> thawed.thenCompose(_ -> answer.apply(request)));
   }
 

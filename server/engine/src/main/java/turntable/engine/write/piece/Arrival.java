@@ -1,21 +1,23 @@
 package turntable.engine.write.piece;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import turntable.engineapi.Piece;
+import java.util.HashMap;
 import java.util.List;
-import turntable.engine.run.PlannedQuery;
-import turntable.sql.plan.Program;
-import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
-import java.util.concurrent.CompletableFuture;
-import turntable.engine.run.Job;
-import turntable.engine.write.table.TableWriter;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
-import java.util.HashMap;
-import static java.util.Objects.requireNonNull;
 import turntable.engine.run.Execution;
+import turntable.engine.run.Job;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.write.table.TableWriter;
+import turntable.engineapi.Piece;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.sql.plan.Program;
+
 /** A piece, from its arrival to its reply. One thread has it at a time. */
 final class Arrival {
   /** Each wait is for a lock further on, so only a piece that keeps losing its turn gets here. */
@@ -76,15 +78,17 @@ final class Arrival {
   }
 
   /** The lowest id among the tables that its steps here write or lock. */
-long lowestTarget() {
-long lowest = Long.MAX_VALUE;
-for (Execution step : steps) {
-if (step != null && step.statement().program() instanceof Program.Write<PlannedQuery> write) { lowest = Math.min(lowest, step.relation(write.target()).id()); }
-}
-return lowest;
-}
+  long lowestTarget() {
+    long lowest = Long.MAX_VALUE;
+    for (Execution step : steps) {
+      if (step != null && step.statement().program() instanceof Program.Write<PlannedQuery> write) {
+        lowest = Math.min(lowest, step.relation(write.target()).id());
+      }
+    }
+    return lowest;
+  }
 
-Execution step(int index) {
+  Execution step(int index) {
     return requireNonNull(steps.get(index));
   }
 

@@ -1,24 +1,26 @@
 package turntable.engine.write.piece;
 
-import java.util.Map;
-import java.util.SequencedMap;
-import turntable.engineapi.Request;
-import turntable.engineapi.Partnership;
-import turntable.engineapi.Piece;
-import turntable.engine.write.table.TableWriter;
-import java.util.Objects;
-import turntable.engineapi.Terms;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import turntable.engine.run.Job;
-import turntable.engineapi.EngineProtocol;
-import turntable.engine.run.AgainException;
 import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import turntable.catalog.api.Part;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.Job;
 import turntable.engine.write.rows.Version;
+import turntable.engine.write.table.TableWriter;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Account;
+import turntable.engineapi.Piece;
+import turntable.engineapi.Request;
+import turntable.engineapi.Terms;
+
 /**
  * This node's part in a batch that another leads. The leader sends the commits, so they cannot be
  * links of this node's chains. They have a chain of their own in each table, and their locks stay
@@ -49,7 +51,12 @@ final class Assistance {
   void await(Partnership.Await wish) {
     Piece piece = ((Request.RunPiece) wish.waiter().work()).piece();
     TableWriter writer = shop.writerOf(piece.table(wish.lock().tableId()));
-    Job job = batch.loan().standIn(wish.waiter(), Terms.NONE.withLockTimeoutAtMost((int) Partnership.LONGEST_WAIT.toMillis()));
+    Job job =
+        batch
+            .loan()
+            .standIn(
+                wish.waiter(),
+                Terms.NONE.withLockTimeoutAtMost((int) Partnership.LONGEST_WAIT.toMillis()));
     batch.loan().await(Need.Here.of(wish.lock(), writer), shop.waits().unlisted(job));
   }
 
@@ -70,7 +77,10 @@ final class Assistance {
       prepareToSeal();
     }
     return new Partnership.Accounts(
-        runs.values().stream().map(run -> run.account(seals && run.hasAnswers() ? seal(run) : null)).toList(), runsAgain);
+        runs.values().stream()
+            .map(run -> run.account(seals && run.hasAnswers() ? seal(run) : null))
+            .toList(),
+        runsAgain);
   }
 
   private Arrival arrivalOf(Partnership.Entry entry) {
@@ -89,8 +99,8 @@ final class Assistance {
     sealed.clear();
     chains.clear();
     List<PieceRun> answered = runs.values().stream().filter(PieceRun::hasAnswers).toList();
-answered.forEach(run -> run.tables().forEach(PieceTable::keepAllLocks));
-batch.prepareToCommit(answered);
+    answered.forEach(run -> run.tables().forEach(PieceTable::keepAllLocks));
+    batch.prepareToCommit(answered);
     batch.loan().tables().forEach(BorrowedTable::awaitCommitted);
   }
 
@@ -98,26 +108,39 @@ batch.prepareToCommit(answered);
     List<PieceTable> tables = run.tables().stream().filter(PieceTable::isWritten).toList();
     List<Part> parts = new ArrayList<>(tables.size());
     for (PieceTable table : tables) {
-      GuestChain chain = chains.computeIfAbsent(table.writer(), writer -> chainsAtStart.computeIfAbsent(writer, shop::takeGuestChain));
+      GuestChain chain =
+          chains.computeIfAbsent(
+              table.writer(),
+              writer -> chainsAtStart.computeIfAbsent(writer, shop::takeGuestChain));
       chains.put(table.writer(), new GuestChain(chain.id(), chain.nextLink() + 1));
       parts.add(table.guestPart(chain.id(), chain.nextLink()));
     }
     if (!tables.isEmpty()) {
       sealed.put(run.arrival().request().id(), tables);
     }
-    return new Partnership.Seal(parts, run.tables().stream().map(PieceTable::trace).toList(), run.requirements(), run.tables().stream().anyMatch(table -> !table.isWritten() && table.restsOnBatch()));
+    return new Partnership.Seal(
+        parts,
+        run.tables().stream().map(PieceTable::trace).toList(),
+        run.requirements(),
+        run.tables().stream().anyMatch(table -> !table.isWritten() && table.restsOnBatch()));
   }
 
-  /** Frees the locks, once the tables show what they guarded. Returns how many steps were committed. */
+  /**
+   * Frees the locks, once the tables show what they guarded. Returns how many steps were committed.
+   */
   synchronized long end(Partnership.End end) {
     over = true;
     long position = runs.isEmpty() ? 0 : EngineProtocol.Finish.IN_DOUBT;
-Map<Long, EngineProtocol.Made> newest = new HashMap<>();
-try {
-takeIn(end.commits()).forEach((writer, version) -> newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
-if (!end.inDoubt()) { position = end.commits().isEmpty() ? 0 : end.commits().getLast().position(); }
-} finally {
-batch.loan().finish(position, newest);
+    Map<Long, EngineProtocol.Made> newest = new HashMap<>();
+    try {
+      takeIn(end.commits())
+          .forEach((writer, version) ->
+              newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
+      if (!end.inDoubt()) {
+        position = end.commits().isEmpty() ? 0 : end.commits().getLast().position();
+      }
+    } finally {
+      batch.loan().finish(position, newest);
       pieces.values().forEach(piece -> piece.job().finish());
     }
     return end.commits().stream()
@@ -127,7 +150,7 @@ batch.loan().finish(position, newest);
   }
 
   /** Returns the last version that the commits gave each table. */
-private Map<TableWriter, Version> takeIn(List<Partnership.Made> commits) {
+  private Map<TableWriter, Version> takeIn(List<Partnership.Made> commits) {
     Map<TableWriter, Version> newest = new HashMap<>();
     chains.keySet().forEach(writer -> writer.head().settle());
     for (Partnership.Made made : commits) {
@@ -135,13 +158,14 @@ private Map<TableWriter, Version> takeIn(List<Partnership.Made> commits) {
       for (int i = 0; i < tables.size(); i++) {
         TableWriter writer = tables.get(i).writer();
         Version version = new Version(made.versions()[i], made.position());
-writer.changes().committed(version, tables.get(i).change());
-newest.put(writer, version);
+        writer.changes().committed(version, tables.get(i).change());
+        newest.put(writer, version);
       }
     }
     newest.forEach((writer, version) -> writer.head().catchUp(version));
     if (sealed.isEmpty()) {
       shop.guestChains().putAll(chains);
-    } return newest;
+    }
+    return newest;
   }
 }

@@ -1,14 +1,15 @@
 package turntable.engine.write.piece;
 
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import turntable.engine.run.AgainException;
 import turntable.engineapi.Partnership;
 import turntable.engineapi.Reply;
-import java.util.List;
-import turntable.net.TimeLimits;
-import turntable.engine.run.AgainException;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
+
 /** Serves the leaders of batches that have some of their tables on this node. Its calls block. */
 public final class Assistant {
   /** A batch, how many messages about it are being served, and when the last one was. */
@@ -61,7 +62,14 @@ public final class Assistant {
   }
 
   private Assistance open(long id) {
-    return batches.compute(id, (_, open) -> open == null ? heard(new Assistance(shop, id), 1) : heard(open.work(), open.busy() + 1)).work();
+    return batches
+        .compute(
+            id,
+            (_, open) ->
+                open == null
+                    ? heard(new Assistance(shop, id), 1)
+                    : heard(open.work(), open.busy() + 1))
+        .work();
   }
 
   private void rest(long id) {

@@ -1,10 +1,11 @@
 package turntable.engine.write.piece;
 
-import turntable.engineapi.Partnership;
+import java.util.List;
 import turntable.engine.run.Services;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Reply;
 import turntable.net.EagerThreads;
-import java.util.List;
+
 /** Runs the pieces of one batch on this node, each on the rows that the one before left. */
 record BatchRuns(Services services, Loan loan, Serials serials) {
   BatchRuns(Workshop shop, Loan loan) {
@@ -41,7 +42,10 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
 
   private PieceRun runOnce(Arrival piece, Partnership.Account theirs) {
     piece.job().startSlice();
-    return piece.job().memory().computing(() -> new PieceRun(services, piece, loan, serials, theirs));
+    return piece
+        .job()
+        .memory()
+        .computing(() -> new PieceRun(services, piece, loan, serials, theirs));
   }
 
   /** Call it before the commits of these runs are sent. */

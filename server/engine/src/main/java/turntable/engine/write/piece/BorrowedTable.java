@@ -1,6 +1,5 @@
 package turntable.engine.write.piece;
 
-import turntable.table.Snapshot;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -15,6 +14,7 @@ import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
 import turntable.table.Row;
+import turntable.table.Snapshot;
 
 /** One table as a batch has it: its locks there, and the rows that its pieces have left so far. */
 final class BorrowedTable {
@@ -25,8 +25,9 @@ final class BorrowedTable {
 
     boolean looked;
 
-/** Whether a lock keeps what was found as it is. */
-boolean read;
+    /** Whether a lock keeps what was found as it is. */
+    boolean read;
+
     @Nullable Row found;
     boolean written;
     @Nullable Row left;
@@ -41,7 +42,7 @@ boolean read;
 
   private long base;
 
-BorrowedTable(Locking locking) {
+  BorrowedTable(Locking locking) {
     this.locking = locking;
     this.since = writer().head().version().position();
     this.sight = writer().head().new Sight();
@@ -82,7 +83,8 @@ BorrowedTable(Locking locking) {
       return slot.left;
     }
     if (!slot.read) {
-      slot.found = writer().head().newest(key); slot.looked = true;
+      slot.found = writer().head().newest(key);
+      slot.looked = true;
       slot.read = (slot.blocked & LockMode.CHANGE.bit()) != 0;
     }
     return slot.found;
@@ -134,34 +136,52 @@ BorrowedTable(Locking locking) {
     }
   }
 
-  /** For commits that will not be on the chain: waits until all that the batch has found is committed. */
-void awaitCommitted() {
-Head head = writer().head();
-if (slots.keySet().stream().anyMatch(head::isPending)) { head.drain(); }
-Version version = head.version();
-base = version.number();
-if (isDisturbed()) {
-Snapshot table = writer().changes().at(version);
-slots.forEach((key, slot) -> {
-if (slot.looked && !isAsFound(key, slot, key.findIn(table))) { throw AgainException.overtaken(); }
-});
-}
-}
+  /**
+   * For commits that will not be on the chain: waits until all that the batch has found is
+   * committed.
+   */
+  void awaitCommitted() {
+    Head head = writer().head();
+    if (slots.keySet().stream().anyMatch(head::isPending)) {
+      head.drain();
+    }
+    Version version = head.version();
+    base = version.number();
+    if (isDisturbed()) {
+      Snapshot table = writer().changes().at(version);
+      slots.forEach((key, slot) -> {
+        if (slot.looked && !isAsFound(key, slot, key.findIn(table))) {
+          throw AgainException.overtaken();
+        }
+      });
+    }
+  }
 
-private static boolean isAsFound(RowKey key, Slot slot, @Nullable Row row) {
-return (slot.read && key.primary()) || row == null || slot.found == null ? RowKey.stampOf(row) == RowKey.stampOf(slot.found) : row.id() == slot.found.id();
-}
+  private static boolean isAsFound(RowKey key, Slot slot, @Nullable Row row) {
+    return (slot.read && key.primary()) || row == null || slot.found == null
+        ? RowKey.stampOf(row) == RowKey.stampOf(slot.found)
+        : row.id() == slot.found.id();
+  }
 
-/** The version that {@link #awaitCommitted} last found it all in. */
-long base() { return base; }
+  /** The version that {@link #awaitCommitted} last found it all in. */
+  long base() {
+    return base;
+  }
 
-/** Whether a piece of the batch has changed what is at a key, or with {@code onlyId} put another row there. */
-boolean hasChanged(RowKey key, boolean onlyId) {
-Slot slot = slotOf(key);
-return slot.written && !(onlyId && slot.found != null && slot.left != null && slot.found.id() == slot.left.id());
-}
+  /**
+   * Whether a piece of the batch has changed what is at a key, or with {@code onlyId} put another
+   * row there.
+   */
+  boolean hasChanged(RowKey key, boolean onlyId) {
+    Slot slot = slotOf(key);
+    return slot.written
+        && !(onlyId
+            && slot.found != null
+            && slot.left != null
+            && slot.found.id() == slot.left.id());
+  }
 
-boolean keepsLocks() {
+  boolean keepsLocks() {
     return !kept.isEmpty();
   }
 

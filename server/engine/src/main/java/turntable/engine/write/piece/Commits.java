@@ -1,22 +1,23 @@
 package turntable.engine.write.piece;
 
-import java.util.SequencedMap;
-import turntable.engineapi.Partnership;
-import turntable.catalog.api.LockTrace;
-import turntable.engine.run.Services;
-import turntable.engine.write.chain.Head;
-import turntable.engineapi.Reply;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.EntryChange;
-import java.util.function.Function;
-import turntable.engine.run.AgainException;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.Services;
+import turntable.engine.write.chain.Head;
+import turntable.engineapi.Partnership;
+import turntable.engineapi.Reply;
+
 /** Sends the commits of one batch, replies to its pieces, and gives its locks back. */
 final class Commits {
   private final Services services;
@@ -33,7 +34,10 @@ final class Commits {
     this.loan = loan;
   }
 
-  /** It never throws, as a piece whose commit is on its way must get no other reply than its outcome. */
+  /**
+   * It never throws, as a piece whose commit is on its way must get no other reply than its
+   * outcome.
+   */
   void send(List<PieceRun> runs) {
     for (int i = 0; i < runs.size(); i++) {
       try {
@@ -45,7 +49,8 @@ final class Commits {
           outcomes.add(CompletableFuture.completedFuture(new Outcome.Unknown()));
         }
         // The later ones ran on this one's rows.
-        runs.subList(i, runs.size()).forEach(run -> run.arrival().reply().completeExceptionally(failure));
+        runs.subList(i, runs.size())
+            .forEach(run -> run.arrival().reply().completeExceptionally(failure));
         return;
       }
     }
@@ -53,8 +58,11 @@ final class Commits {
 
   private CompletableFuture<Outcome> commit(PieceRun run) {
     Arrival arrival = run.arrival();
-if (loan.partner().sealOf(arrival).restsOnBatch() && !writes.values().stream().allMatch(each -> each.join() instanceof Outcome.Committed)) { throw AgainException.overtaken(); }
-CommitId id = arrival.job().startCommit(arrival.id());
+    if (loan.partner().sealOf(arrival).restsOnBatch()
+        && !writes.values().stream().allMatch(each -> each.join() instanceof Outcome.Committed)) {
+      throw AgainException.overtaken();
+    }
+    CommitId id = arrival.job().startCommit(arrival.id());
     if (id == null) {
       throw AgainException.overtaken();
     }
@@ -73,7 +81,8 @@ CommitId id = arrival.job().startCommit(arrival.id());
     return outcome;
   }
 
-  private Function<List<Part>, CompletableFuture<Outcome>> sender(PieceRun run, CommitId id, boolean withParts) {
+  private Function<List<Part>, CompletableFuture<Outcome>> sender(
+      PieceRun run, CommitId id, boolean withParts) {
     Partnership.Seal theirs = loan.partner().sealOf(run.arrival());
     List<LockTrace> traces = new ArrayList<>(theirs.traces());
     run.tables().forEach(table -> traces.add(table.trace()));
@@ -83,7 +92,9 @@ CommitId id = arrival.job().startCommit(arrival.id());
     return own -> {
       List<Part> parts = new ArrayList<>(own);
       parts.addAll(withParts ? theirs.parts() : List.of());
-      return services.catalog().commit(new Commit(id, parts, conditions), traces, Services.catalogDeadline());
+      return services
+          .catalog()
+          .commit(new Commit(id, parts, conditions), traces, Services.catalogDeadline());
     };
   }
 
@@ -93,13 +104,14 @@ CommitId id = arrival.job().startCommit(arrival.id());
       case Outcome.Committed _ -> done;
       case Outcome.Unknown _ -> new Reply.InDoubt(done);
       case Outcome.Rejected(var reason, var _) ->
-          new Reply.Again(reason == Outcome.Reason.NO_ROOM ? Reply.Why.STEP_BY_STEP : Reply.Why.OVERTAKEN);
+          new Reply.Again(
+              reason == Outcome.Reason.NO_ROOM ? Reply.Why.STEP_BY_STEP : Reply.Why.OVERTAKEN);
     };
   }
 
   /**
-   * For a piece that failed or changed nothing. Its answers are true once the commits before it have
-   * applied, and an empty one has shown that its tables had no other writer.
+   * For a piece that failed or changed nothing. Its answers are true once the commits before it
+   * have applied, and an empty one has shown that its tables had no other writer.
    */
   private CompletableFuture<Outcome> confirm(PieceRun run) {
     List<CompletableFuture<Boolean>> before = new ArrayList<>();
@@ -108,23 +120,30 @@ CommitId id = arrival.job().startCommit(arrival.id());
       table.requireCurrent();
     }
     if (loan.partner().exists()) {
-      writes.values().forEach(each -> before.add(each.thenApply(Outcome.Committed.class::isInstance)));
+      writes
+          .values()
+          .forEach(each -> before.add(each.thenApply(Outcome.Committed.class::isInstance)));
     }
     Arrival arrival = run.arrival();
     // Under the piece's own id, its proxy could take this for the piece's commit.
     CommitId id = new CommitId(arrival.id().position(), services.ids().next());
     CompletableFuture<Outcome> outcome = sender(run, id, false).apply(List.of());
     Reply.Ran answers = run.answers();
-    var _ = before.stream()
-        .reduce(outcome.thenApply(Outcome.Committed.class::isInstance), (one, other) -> one.thenCombine(other, Boolean::logicalAnd))
-        .thenAccept(stands -> arrival.reply().complete(stands ? answers : new Reply.Again(Reply.Why.OVERTAKEN)));
+    var _ =
+        before.stream()
+            .reduce(
+                outcome.thenApply(Outcome.Committed.class::isInstance),
+                (one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+            .thenAccept(stands ->
+                arrival.reply().complete(stands ? answers : new Reply.Again(Reply.Why.OVERTAKEN)));
     return outcome;
   }
 
   /** A partner has no chain to rest on, so the next batch waits until it has heard the outcomes. */
   void giveBack() {
     loan.tables().forEach(BorrowedTable::giveBack);
-    CompletableFuture<Void> ended = CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
+    CompletableFuture<Void> ended =
+        CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
     if (loan.partner().exists()) {
       ended.join();
       loan.partner().end(writes, isInDoubt());

@@ -1,19 +1,23 @@
 package turntable.engine.write.piece;
 
-import turntable.table.Row;
-import turntable.engine.write.rows.RowKey;
-import turntable.engineapi.Values;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.Partnership.Account;
 import turntable.engineapi.Partnership.Influence;
 import turntable.engineapi.Partnership.Key;
 import turntable.engineapi.Partnership.Passed;
 import turntable.engineapi.Partnership.Stop;
 import turntable.engineapi.Partnership.Told;
-/** What one run of a piece knows of the other writer's last run, and what it has to tell that writer. */
+import turntable.engineapi.Values;
+import turntable.table.Row;
+
+/**
+ * What one run of a piece knows of the other writer's last run, and what it has to tell that
+ * writer.
+ */
 final class Counterpart {
   static final Account UNHEARD = Account.of(Influence.NONE);
 
@@ -50,7 +54,10 @@ final class Counterpart {
     return asked.getLast();
   }
 
-  /** A row of the other's table. It seems absent until the other has told it, and the run is repeated. */
+  /**
+   * A row of the other's table. It seems absent until the other has told it, and the run is
+   * repeated.
+   */
   @Nullable Row find(int position, long tableId, RowKey key) {
     Key wanted = ask(position, tableId, key.constraint(), key.values());
     for (Told each : theirs.influence().told()) {

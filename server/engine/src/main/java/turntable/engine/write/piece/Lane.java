@@ -1,15 +1,15 @@
 package turntable.engine.write.piece;
 
-import java.util.Objects;
-import turntable.net.Address;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import turntable.engineapi.Reply;
+import turntable.net.Address;
 import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 
@@ -62,7 +62,8 @@ final class Lane {
   private void drain() {
     while (true) {
       List<Arrival> batch = new ArrayList<>();
-      List<Loan> loans; Address partner;
+      List<Loan> loans;
+      Address partner;
       synchronized (this) {
         loans = List.copyOf(granted);
         granted.clear();
@@ -74,8 +75,14 @@ final class Lane {
           }
           return;
         }
-partner = loans.isEmpty() ? queue.getFirst().piece().partner() : loans.getFirst().partner().address();
-queue.removeIf(piece -> batch.size() < MAX_BATCH && Objects.equals(piece.piece().partner(), partner) && batch.add(piece));
+        partner =
+            loans.isEmpty()
+                ? queue.getFirst().piece().partner()
+                : loans.getFirst().partner().address();
+        queue.removeIf(piece ->
+            batch.size() < MAX_BATCH
+                && Objects.equals(piece.piece().partner(), partner)
+                && batch.add(piece));
       }
       try {
         // A batch has one owner, and would have to wait for the locks of any other.
@@ -89,7 +96,8 @@ queue.removeIf(piece -> batch.size() < MAX_BATCH && Objects.equals(piece.piece()
     }
   }
 
-  private synchronized void setAside(PieceRun blocked) { Arrival piece = blocked.arrival();
+  private synchronized void setAside(PieceRun blocked) {
+    Arrival piece = blocked.arrival();
     List<Need> path = piece.pathPast(blocked.needs());
     if (path.isEmpty()) {
       piece.sendBack(Reply.Why.WOULD_WAIT);

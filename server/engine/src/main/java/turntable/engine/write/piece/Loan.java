@@ -1,13 +1,10 @@
 package turntable.engine.write.piece;
 
-import turntable.engine.run.Job;
-import turntable.engineapi.Request;
-import turntable.engineapi.Terms;
-import turntable.net.Address;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Job;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Waiting;
 import turntable.engine.write.table.Locking;
@@ -15,6 +12,9 @@ import turntable.engine.write.table.OpenTransaction;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.Request;
+import turntable.engineapi.Terms;
+import turntable.net.Address;
 
 /** Locks that are held for pieces, under an owner of this node's own. */
 final class Loan {
@@ -22,15 +22,17 @@ final class Loan {
 
   private final Workshop shop;
   private final OpenTransaction owner;
-private final Partner partner;
+  private final Partner partner;
   private final Map<TableWriter, BorrowedTable> tables = new HashMap<>(4);
 
-  Loan(Workshop shop, @Nullable Address partner) { this(shop, shop.services().ids().next(), partner); }
+  Loan(Workshop shop, @Nullable Address partner) {
+    this(shop, shop.services().ids().next(), partner);
+  }
 
-/** A batch has the same id on both its writers, so that a deadlock through it can be found. */
-Loan(Workshop shop, long id, @Nullable Address partner) {
-this.shop = shop;
-this.partner = new Partner(shop.services().transport(), partner, id);
+  /** A batch has the same id on both its writers, so that a deadlock through it can be found. */
+  Loan(Workshop shop, long id, @Nullable Address partner) {
+    this.shop = shop;
+    this.partner = new Partner(shop.services().transport(), partner, id);
     shop.borrowers().add(id);
     this.owner = shop.transactions().of(id, shop.self());
   }
@@ -39,12 +41,19 @@ this.partner = new Partner(shop.services().transport(), partner, id);
     return owner.id();
   }
 
-  Partner partner() { return partner; }
+  Partner partner() {
+    return partner;
+  }
 
-/** The job that waits for it. Each piece has its own patience, so this one needs no end to its own. */
-Job standIn(Request piece, Terms terms) { return new Job(new Request(id(), id(), shop.self(), piece.work(), terms, Long.MAX_VALUE)); }
+  /**
+   * The job that waits for it. Each piece has its own patience, so this one needs no end to its
+   * own.
+   */
+  Job standIn(Request piece, Terms terms) {
+    return new Job(new Request(id(), id(), shop.self(), piece.work(), terms, Long.MAX_VALUE));
+  }
 
-/** Stands in the lock's queue, as a client's transaction would. */
+  /** Stands in the lock's queue, as a client's transaction would. */
   void await(Need.Here need, Waiting waiting) {
     TableWriter writer = need.writer();
     writer.locks().acquire(owner.holderIn(writer), need.key(), need.mode(), STEP, true, waiting);
@@ -74,11 +83,12 @@ Job standIn(Request piece, Terms terms) { return new Job(new Request(id(), id(),
 
   /** For when a commit that relied on the locks may yet apply. It does not block either. */
   void endInDoubt() {
-    Thread.startVirtualThread(() -> finish(EngineProtocol.Finish.IN_DOUBT, Map.of())); }
+    Thread.startVirtualThread(() -> finish(EngineProtocol.Finish.IN_DOUBT, Map.of()));
+  }
 
-/** Ends it as a proxy ends a transaction. */
-void finish(long position, Map<Long, EngineProtocol.Made> made) {
-shop.transactions().finish(new EngineProtocol.Finish(id(), position, made));
-shop.borrowers().remove(id());
-}
+  /** Ends it as a proxy ends a transaction. */
+  void finish(long position, Map<Long, EngineProtocol.Made> made) {
+    shop.transactions().finish(new EngineProtocol.Finish(id(), position, made));
+    shop.borrowers().remove(id());
+  }
 }

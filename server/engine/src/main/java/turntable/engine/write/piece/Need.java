@@ -1,13 +1,14 @@
 package turntable.engine.write.piece;
 
+import java.nio.ByteBuffer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import turntable.engineapi.LockMode;
+import turntable.engine.write.lock.LockedKeys;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.table.TableWriter;
-import java.util.Map;
-import turntable.engine.write.lock.LockedKeys;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Partnership;
-import java.nio.ByteBuffer;
+
 /** A lock that a piece needs. */
 sealed interface Need {
   long tableId();
@@ -15,8 +16,12 @@ sealed interface Need {
   /** A null key stands for the table. */
   record Here(TableWriter writer, @Nullable RowKey key, LockMode mode) implements Need {
     static Here of(Partnership.Lock lock, TableWriter writer) {
-      return new Here(writer,
-          lock.key().length == 0 ? null : LockedKeys.decode(lock.key(), writer.layout()).keySet().iterator().next(), lock.mode());
+      return new Here(
+          writer,
+          lock.key().length == 0
+              ? null
+              : LockedKeys.decode(lock.key(), writer.layout()).keySet().iterator().next(),
+          lock.mode());
     }
 
     @Override
@@ -25,7 +30,8 @@ sealed interface Need {
     }
 
     Partnership.Lock at(int position) {
-      return new Partnership.Lock(position, tableId(), LockedKeys.encode(key == null ? Map.of() : Map.of(key, mode)), mode);
+      return new Partnership.Lock(
+          position, tableId(), LockedKeys.encode(key == null ? Map.of() : Map.of(key, mode)), mode);
     }
   }
 

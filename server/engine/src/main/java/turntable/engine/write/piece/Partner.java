@@ -1,30 +1,35 @@
 package turntable.engine.write.piece;
 
-import turntable.net.Transport;
-import java.util.Map;
-import turntable.net.RpcException;
-import turntable.engineapi.Request;
-import turntable.engineapi.Partnership;
-import java.util.concurrent.atomic.AtomicBoolean;
-import turntable.engineapi.Reply;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import turntable.net.TimeLimits;
-import turntable.sql.memory.Futures;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import turntable.net.Address;
-import turntable.net.Method;
-import turntable.engine.run.AgainException;
-import turntable.net.Deadline;
 import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Outcome;
+import turntable.engine.run.AgainException;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Account;
 import turntable.engineapi.Partnership.Influence;
-/** The other writer of a batch, as its leader sees it. Most batches have none, and this does nothing. */
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.RpcException;
+import turntable.net.TimeLimits;
+import turntable.net.Transport;
+import turntable.sql.memory.Futures;
+
+/**
+ * The other writer of a batch, as its leader sees it. Most batches have none, and this does
+ * nothing.
+ */
 final class Partner {
   private final Transport transport;
   private final @Nullable Address address;
@@ -73,9 +78,12 @@ final class Partner {
     List<Partnership.Entry> entries = new ArrayList<>(runs.size());
     for (PieceRun run : runs) {
       Request request = run.arrival().request();
-      entries.add(new Partnership.Entry(request.id(), told.containsKey(run.arrival()) ? null : request, run.influence()));
+      entries.add(
+          new Partnership.Entry(
+              request.id(), told.containsKey(run.arrival()) ? null : request, run.influence()));
     }
-    Partnership.Accounts answer = call(Partnership.RUN, new Partnership.Turn(batch, entries, draws), TimeLimits.SILENCE);
+    Partnership.Accounts answer =
+        call(Partnership.RUN, new Partnership.Turn(batch, entries, draws), TimeLimits.SILENCE);
     if (answer.list().isEmpty()) {
       throw AgainException.overtaken();
     }
@@ -90,13 +98,20 @@ final class Partner {
   /** Has it draw any values that it has guessed. Returns whether its runs still stand. */
   boolean draw(List<PieceRun> runs) {
     return !exists()
-        || runs.stream().noneMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null)
+        || runs.stream()
+            .noneMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null)
         || !takeTurn(runs, true);
   }
 
   void await(Need.AtPartner need, Request waiter) {
-    Partnership.Lock lock = new Partnership.Lock(0, need.tableId(), need.key().array(), need.mode());
-    Reply.Why why = call(Partnership.AWAIT, new Partnership.Await(batch, waiter, lock), Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE)).refusal();
+    Partnership.Lock lock =
+        new Partnership.Lock(0, need.tableId(), need.key().array(), need.mode());
+    Reply.Why why =
+        call(
+                Partnership.AWAIT,
+                new Partnership.Await(batch, waiter, lock),
+                Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE))
+            .refusal();
     if (why != null) {
       throw new AgainException(why);
     }
@@ -106,7 +121,8 @@ final class Partner {
   private <Q, R> R call(Method<Q, R> method, Q message, Duration patience) {
     open.set(true);
     try {
-      return Transport.await(transport.call(requireNonNull(address), method, message, Deadline.after(patience)));
+      return Transport.await(
+          transport.call(requireNonNull(address), method, message, Deadline.after(patience)));
     } catch (RpcException _) {
       dismiss();
       throw new AgainException(Reply.Why.WOULD_WAIT);
@@ -119,7 +135,11 @@ final class Partner {
     outcomes.forEach((piece, outcome) -> {
       if (outcome.join() instanceof Outcome.Committed(long position, long[] versions)) {
         int first = versions.length - sealOf(piece).parts().size();
-        made.add(new Partnership.Made(piece.request().id(), position, Arrays.copyOfRange(versions, first, versions.length)));
+        made.add(
+            new Partnership.Made(
+                piece.request().id(),
+                position,
+                Arrays.copyOfRange(versions, first, versions.length)));
       }
     });
     Futures.awaitFor(tellEnd(made, inDoubt), TimeLimits.RELEASE.toNanos());
@@ -133,7 +153,11 @@ final class Partner {
   /** If the message is lost, the partner soon frees its locks as after a failure. */
   private CompletableFuture<?> tellEnd(List<Partnership.Made> made, boolean inDoubt) {
     return open.getAndSet(false)
-        ? transport.call(requireNonNull(address), Partnership.END, new Partnership.End(batch, made, inDoubt), Deadline.after(TimeLimits.SILENCE))
+        ? transport.call(
+            requireNonNull(address),
+            Partnership.END,
+            new Partnership.End(batch, made, inDoubt),
+            Deadline.after(TimeLimits.SILENCE))
         : CompletableFuture.completedFuture(null);
   }
 }

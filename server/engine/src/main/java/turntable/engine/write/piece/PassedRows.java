@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Piece;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.Batches;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.type.RowValue;
 

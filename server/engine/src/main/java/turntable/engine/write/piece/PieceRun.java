@@ -1,49 +1,53 @@
 package turntable.engine.write.piece;
 
-import turntable.engineapi.Piece;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Program;
-import turntable.sql.type.SequenceRef;
-import turntable.engine.write.rows.Changes;
-import turntable.engine.run.Services;
-import java.util.ArrayList;
-import turntable.engine.write.rows.Layout;
-import turntable.sql.SqlState;
-import java.util.SortedMap;
-import java.util.function.LongPredicate;
-import turntable.engineapi.Values;
-import turntable.kernel.DataSource;
-import java.util.Arrays;
-import turntable.kernel.vector.BatchStream;
-import turntable.sql.type.SqlType;
-import turntable.sql.schema.Relation;
-import turntable.engineapi.LockMode;
-import turntable.engineapi.Reply;
-import java.util.TreeMap;
-import java.util.Iterator;
-import turntable.sql.SqlException;
-import java.util.Collection;
-import turntable.engineapi.KeyReport;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.Batches;
-import turntable.table.Row;
-import java.util.List;
-import turntable.engine.run.Speculation;
-import turntable.engine.run.PlannedQuery;
-import turntable.engine.run.AgainException;
-import turntable.sql.memory.Effort;
-import turntable.engineapi.Partnership;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import turntable.sql.schema.Definition;
-import turntable.catalog.api.EntryChange;
-import turntable.kernel.IndexOffer;
 import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.Services;
+import turntable.engine.run.Speculation;
+import turntable.engine.write.rows.Changes;
+import turntable.engine.write.rows.Layout;
+import turntable.engineapi.KeyReport;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Account;
 import turntable.engineapi.Partnership.Output;
 import turntable.engineapi.Partnership.Stop;
-/** One run of a piece's statements, in the client's order, on the rows that its batch has so far. */
+import turntable.engineapi.Piece;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Values;
+import turntable.kernel.DataSource;
+import turntable.kernel.IndexOffer;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.SequenceRef;
+import turntable.sql.type.SqlType;
+import turntable.table.Row;
+
+/**
+ * One run of a piece's statements, in the client's order, on the rows that its batch has so far.
+ */
 final class PieceRun implements Speculation {
   /** A statement by key takes a handful of steps. Longer work would hold up the whole lane. */
   private static final int MAX_WORK_PER_STEP = 256;
@@ -132,13 +136,16 @@ final class PieceRun implements Speculation {
   /** Unless null, the request is to end with this, and to have no effect. */
   @Nullable Throwable refused() {
     Stop stop = stop();
-    return refusal != null || stop == null || stop.refusal() == null ? refusal : new AgainException(stop.refusal());
+    return refusal != null || stop == null || stop.refusal() == null
+        ? refusal
+        : new AgainException(stop.refusal());
   }
 
   /** Whether it ended here, at a key that it wanted to add. */
   boolean metTakenKey() {
     Stop stop = ownStop;
-    return stop != null && stop.refusal() == null
+    return stop != null
+        && stop.refusal() == null
         && (stop.failure() != null
             ? stop.failure().state() == SqlState.UNIQUE_VIOLATION
             : tables.wanted().getLast().need().mode() == LockMode.CHANGE_KEY);
@@ -151,7 +158,9 @@ final class PieceRun implements Speculation {
   /** For the leader. */
   Account account(Partnership.@Nullable Seal seal) {
     List<Partnership.Lock> locks =
-        hasAnswers() ? List.of() : tables.wanted().stream().map(each -> each.need().at(each.position())).toList();
+        hasAnswers()
+            ? List.of()
+            : tables.wanted().stream().map(each -> each.need().at(each.position())).toList();
     return new Account(influence(), outputs, isInDoubt(), writes(), locks, seal);
   }
 
@@ -159,9 +168,15 @@ final class PieceRun implements Speculation {
   List<Need> needs() {
     SortedMap<Integer, List<Need>> byTime = new TreeMap<>();
     int ownLater = ownStop != null ? 1 : 0;
-    tables.wanted().forEach(each -> byTime.computeIfAbsent(2 * each.position() + ownLater, _ -> new ArrayList<>()).add(each.need()));
+    tables
+        .wanted()
+        .forEach(each ->
+            byTime
+                .computeIfAbsent(2 * each.position() + ownLater, _ -> new ArrayList<>())
+                .add(each.need()));
     for (Partnership.Lock lock : theirs().locks()) {
-      byTime.computeIfAbsent(2 * lock.position() + 1 - ownLater, _ -> new ArrayList<>())
+      byTime
+          .computeIfAbsent(2 * lock.position() + 1 - ownLater, _ -> new ArrayList<>())
           .add(new Need.AtPartner(lock.tableId(), ByteBuffer.wrap(lock.key()), lock.mode()));
     }
     return byTime.values().stream().flatMap(List::stream).toList();
@@ -170,7 +185,8 @@ final class PieceRun implements Speculation {
   /** What the commit requires of the sequences that were drawn from here. */
   List<EntryChange> requirements() {
     List<EntryChange> all = new ArrayList<>(1);
-    outputs.forEach(output -> output.drawn().forEach(last -> all.add(serials.requirementOf(last.sequenceId()))));
+    outputs.forEach(output ->
+        output.drawn().forEach(last -> all.add(serials.requirementOf(last.sequenceId()))));
     return all;
   }
 
@@ -222,7 +238,11 @@ final class PieceRun implements Speculation {
 
   private void refuse(Throwable reason) {
     refusal = reason;
-    ownStop = new Stop(position, null, reason instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT);
+    ownStop =
+        new Stop(
+            position,
+            null,
+            reason instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT);
   }
 
   /** Does this writer's part of the present position. */
@@ -281,7 +301,8 @@ final class PieceRun implements Speculation {
   }
 
   /** Null if the rows are only for later steps. */
-  private Piece.@Nullable Answer answer(Execution execution, long count, List<Batch> rows, @Nullable PlannedQuery query) {
+  private Piece.@Nullable Answer answer(
+      Execution execution, long count, List<Batch> rows, @Nullable PlannedQuery query) {
     List<SqlType> types = query == null ? List.of() : query.types();
     Piece.Passing passing = steps.get(position / 2).passing();
     boolean shown = !rows.isEmpty();
@@ -299,12 +320,18 @@ final class PieceRun implements Speculation {
         types = types.subList(0, passing.width());
       }
     }
-    return new Piece.Answer(count, shown ? execution.answer(Batches.stream(rows), types) : Reply.Rows.NONE);
+    return new Piece.Answer(
+        count, shown ? execution.answer(Batches.stream(rows), types) : Reply.Rows.NONE);
   }
 
-  private StepWrite write(Piece.Step step, Execution execution, Program.Write<PlannedQuery> program, long stamp) {
+  private StepWrite write(
+      Piece.Step step, Execution execution, Program.Write<PlannedQuery> program, long stamp) {
     PieceTable table = tables.get(execution.relation(program.target()).id());
-    tables.lock(position, table, null, program.command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE);
+    tables.lock(
+        position,
+        table,
+        null,
+        program.command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE);
     StepWrite write = StepWrite.of(services, arrival.job(), step, execution, table, stamp);
     written.addAll(write.effect().rows());
     if (!Changes.isSmall(written)) {
@@ -343,7 +370,10 @@ final class PieceRun implements Speculation {
         }
       }
     }
-    other.askedAt(position).forEach(key -> tables.lockParent(position, key.tableId(), key.constraint(), valuesOf(key)));
+    other
+        .askedAt(position)
+        .forEach(
+            key -> tables.lockParent(position, key.tableId(), key.constraint(), valuesOf(key)));
   }
 
   private PieceTable toRead(long tableId) {
@@ -355,10 +385,14 @@ final class PieceRun implements Speculation {
   @Override
   public DataSource rowsOf(Relation relation) {
     if (!arrival.has(relation.id())) {
-      return new RowsByKey(new Layout((Definition.Table) relation.definition()), IndexOffer.NONE, key -> other.find(position, relation.id(), key));
+      return new RowsByKey(
+          new Layout((Definition.Table) relation.definition()),
+          IndexOffer.NONE,
+          key -> other.find(position, relation.id(), key));
     }
     PieceTable table = toRead(relation.id());
-    return new RowsByKey(table.writer().layout(), table.writer().head().snapshot().indexes(), table::find);
+    return new RowsByKey(
+        table.writer().layout(), table.writer().head().snapshot().indexes(), table::find);
   }
 
   @Override

@@ -85,9 +85,11 @@ final class PieceTable {
     return inDoubt;
   }
 
-  void doubt() { inDoubt = true; }
+  void doubt() {
+    inDoubt = true;
+  }
 
-boolean tryLock(@Nullable RowKey key, LockMode mode) {
+  boolean tryLock(@Nullable RowKey key, LockMode mode) {
     if (key != null) {
       locks.merge(key, mode, LockMode::and);
     }
@@ -120,13 +122,16 @@ boolean tryLock(@Nullable RowKey key, LockMode mode) {
     written.forEach(table::put);
   }
 
-  void keepAllLocks() { locks.forEach(table::keepUntilOutcome); }
+  void keepAllLocks() {
+    locks.forEach(table::keepUntilOutcome);
+  }
 
-boolean restsOnBatch() {
-return seen.keys().stream().anyMatch(key -> table.hasChanged(key, false)) || parents.keySet().stream().anyMatch(key -> table.hasChanged(key, true));
-}
+  boolean restsOnBatch() {
+    return seen.keys().stream().anyMatch(key -> table.hasChanged(key, false))
+        || parents.keySet().stream().anyMatch(key -> table.hasChanged(key, true));
+  }
 
-void keepUnwrittenLocks() {
+  void keepUnwrittenLocks() {
     locks.forEach((key, mode) -> {
       if (!written.containsKey(key)) {
         table.keepUntilOutcome(key, mode);
@@ -174,23 +179,56 @@ void keepUnwrittenLocks() {
   }
 
   Change change() {
-return changes.isEmpty() ? Changes.NONE : changes.size() == 1 ? changes.getFirst() : writer().changes().combine(changes, target.position());
-}
+    return changes.isEmpty()
+        ? Changes.NONE
+        : changes.size() == 1
+            ? changes.getFirst()
+            : writer().changes().combine(changes, target.position());
+  }
 
-/** Its link of the chain, whose rows have these stamps. */
-Head.Share share(LongPredicate stamps) {
-Change change = change();
-Head.Sealer sealer = sealerOf(change);
-return new Head.Share(writer().head(), stamps, change, written, (base, chain, link) -> { requireCurrent(); return sealer.seal(base, chain, link); });
-}
+  /** Its link of the chain, whose rows have these stamps. */
+  Head.Share share(LongPredicate stamps) {
+    Change change = change();
+    Head.Sealer sealer = sealerOf(change);
+    return new Head.Share(
+        writer().head(),
+        stamps,
+        change,
+        written,
+        (base, chain, link) -> {
+          requireCurrent();
+          return sealer.seal(base, chain, link);
+        });
+  }
 
-/** Its part of a commit that another writer sends. */
-Part guestPart(long chain, long link) { return sealerOf(change()).seal(table.base(), chain, link); }
+  /** Its part of a commit that another writer sends. */
+  Part guestPart(long chain, long link) {
+    return sealerOf(change()).seal(table.base(), chain, link);
+  }
 
-private Head.Sealer sealerOf(Change change) {
-TableWriter writer = writer();
-byte[] encoded = writer.changes().encode(change);
-long[] keys = written.keySet().stream().filter(key -> !key.primary() || writer.layout().hasPrimaryKey()).mapToLong(RowKey::hash).toArray();
-return (base, chain, link) -> new Part(writer.tableId(), target.head().route().engine(), writer.epoch(), writer.epoch(), writer.definedAt(), base, chain, link, keys, Long.MAX_VALUE, rowDelta, operation, shape, encoded);
-}
+  private Head.Sealer sealerOf(Change change) {
+    TableWriter writer = writer();
+    byte[] encoded = writer.changes().encode(change);
+    long[] keys =
+        written.keySet().stream()
+            .filter(key -> !key.primary() || writer.layout().hasPrimaryKey())
+            .mapToLong(RowKey::hash)
+            .toArray();
+    return (base, chain, link) ->
+        new Part(
+            writer.tableId(),
+            target.head().route().engine(),
+            writer.epoch(),
+            writer.epoch(),
+            writer.definedAt(),
+            base,
+            chain,
+            link,
+            keys,
+            Long.MAX_VALUE,
+            rowDelta,
+            operation,
+            shape,
+            encoded);
+  }
 }

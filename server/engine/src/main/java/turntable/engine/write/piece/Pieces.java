@@ -17,17 +17,22 @@ import turntable.net.Address;
 /** Takes in the pieces that are sent to this node. */
 public final class Pieces {
   private final Workshop shop;
-private final Assistant assistant;
+  private final Assistant assistant;
 
   /**
-   * By the lowest id among the tables that a piece writes here. A lane is here only while it has work.
+   * By the lowest id among the tables that a piece writes here. A lane is here only while it has
+   * work.
    */
   private final Map<Long, Lane> lanes = new ConcurrentHashMap<>();
 
   public Pieces(Services services, Transactions transactions, Waits waits, Address self) {
-    this.shop = new Workshop(services, transactions, waits, self); this.assistant = new Assistant(shop); }
+    this.shop = new Workshop(services, transactions, waits, self);
+    this.assistant = new Assistant(shop);
+  }
 
-public Assistant assistant() { return assistant; }
+  public Assistant assistant() {
+    return assistant;
+  }
 
   /** It blocks until the tables' writers are open. */
   public CompletableFuture<Reply> run(Job job, Request request) {

@@ -1,21 +1,22 @@
 package turntable.engine.write.piece;
 
-import turntable.engineapi.Piece;
-import turntable.engineapi.Reply;
-import turntable.net.TimeLimits;
-import java.util.concurrent.CompletableFuture;
-import turntable.engine.run.Services;
 import java.util.ArrayList;
-import turntable.net.Address;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import turntable.net.Deadline;
-import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import turntable.engine.run.Job;
 import turntable.engine.run.AgainException;
-import java.util.LinkedHashMap;
-import java.util.Iterator;
+import turntable.engine.run.Job;
+import turntable.engine.run.Services;
+import turntable.engineapi.Piece;
+import turntable.engineapi.Reply;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.TimeLimits;
+
 /** Takes one batch of pieces from its first run until its commits are on their way. */
 final class Round {
   /**
@@ -70,12 +71,16 @@ final class Round {
     }
   }
 
-  /** Goes on until both writers' runs agree, and each piece that is left has answers or must wait. */
+  /**
+   * Goes on until both writers' runs agree, and each piece that is left has answers or must wait.
+   */
   private void settle() {
     for (int turns = 0; ; runAll()) {
       PieceRun changed = runs.stream().filter(partner::hasNewsFrom).findFirst().orElse(null);
       if (changed != null && turns >= MAX_TURNS) {
-        runs.stream().filter(partner::hasNewsFrom).forEach(run -> run.arrival().sendBack(Reply.Why.STEP_BY_STEP));
+        runs.stream()
+            .filter(partner::hasNewsFrom)
+            .forEach(run -> run.arrival().sendBack(Reply.Why.STEP_BY_STEP));
         turns = 0;
       } else if (changed != null || partner.hasOthersThan(runs)) {
         partner.takeTurn(runs, false);
@@ -130,12 +135,21 @@ final class Round {
     }
     Map<Address, CompletableFuture<Boolean>> heard = new HashMap<>(0);
     byProxy.forEach((proxy, answers) ->
-        heard.put(proxy, services.transport()
-            .call(proxy, Piece.FORETELL, new Piece.Foretold(answers), Deadline.after(TimeLimits.SILENCE))
-            .handle((_, failure) -> failure == null)));
+        heard.put(
+            proxy,
+            services
+                .transport()
+                .call(
+                    proxy,
+                    Piece.FORETELL,
+                    new Piece.Foretold(answers),
+                    Deadline.after(TimeLimits.SILENCE))
+                .handle((_, failure) -> failure == null)));
     return () -> {
       heard.values().removeIf(CompletableFuture::join);
-      pieces.stream().filter(piece -> heard.containsKey(piece.job().caller())).forEach(piece -> piece.sendBack(Reply.Why.WOULD_WAIT));
+      pieces.stream()
+          .filter(piece -> heard.containsKey(piece.job().caller()))
+          .forEach(piece -> piece.sendBack(Reply.Why.WOULD_WAIT));
       return heard.isEmpty();
     };
   }

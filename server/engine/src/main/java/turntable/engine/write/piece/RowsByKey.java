@@ -1,9 +1,9 @@
 package turntable.engine.write.piece;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.rows.Layout;
@@ -19,7 +19,8 @@ import turntable.table.Row;
 /**
  * A table as a piece's queries read it. It refuses any scan that does not name its rows by a key.
  */
-record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable Row> finder) implements DataSource {
+record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable Row> finder)
+    implements DataSource {
   /** So many that a join always looks its rows up. */
   private static final long CLAIMED_ROWS = 1L << 30;
 
@@ -29,7 +30,6 @@ record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable R
   public long estimatedRows() {
     return CLAIMED_ROWS;
   }
-
 
   @Override
   public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {

@@ -1,17 +1,18 @@
 package turntable.engine.write.piece;
 
-import turntable.engineapi.LockMode;
-import turntable.engine.write.rows.RowKey;
-import turntable.engineapi.Reply;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import turntable.table.Row;
-import java.util.Collection;
-import turntable.engine.write.rows.Layout;
-import java.util.SortedMap;
 import turntable.engine.run.AgainException;
+import turntable.engine.write.rows.Layout;
+import turntable.engine.write.rows.RowKey;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.Reply;
+import turntable.table.Row;
+
 /** The tables that one run of a piece has used on this node, and the locks that it has wanted. */
 final class RunTables {
   /** The last lock that was wanted is another's. */
@@ -43,7 +44,9 @@ final class RunTables {
   }
 
   PieceTable get(long id) {
-    return byId.computeIfAbsent(id, _ -> new PieceTable(loan.table(arrival.writer(id)), arrival.piece().table(id).target()));
+    return byId.computeIfAbsent(
+        id,
+        _ -> new PieceTable(loan.table(arrival.writer(id)), arrival.piece().table(id).target()));
   }
 
   void lock(int position, PieceTable table, @Nullable RowKey key, LockMode mode) {

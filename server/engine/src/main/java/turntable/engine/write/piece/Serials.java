@@ -114,9 +114,11 @@ final class Serials {
     supplies.values().forEach(supply -> supply.usedAtMark = supply.used);
   }
 
-  boolean hasGuessed() { return supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount); }
+  boolean hasGuessed() {
+    return supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount);
+  }
 
-boolean hasGuessedSinceMark() {
+  boolean hasGuessedSinceMark() {
     return supplies.values().stream()
         .anyMatch(supply -> supply.used > Math.max(supply.usedAtMark, supply.drawnCount));
   }

@@ -1,41 +1,65 @@
 package turntable.engine.write.piece;
 
-import turntable.engineapi.Ending;
-import turntable.engineapi.Request;
-import turntable.engine.write.rows.Changes;
-import turntable.kernel.vector.Batch;
-import turntable.engine.run.Services;
-import turntable.engineapi.Piece;
-import turntable.engine.write.table.TableWriter;
-import turntable.engine.write.apply.RowWrite;
-import turntable.sql.plan.Program;
-import turntable.table.Snapshot;
 import java.util.List;
-import turntable.engine.run.PlannedQuery;
-import turntable.sql.schema.PartitionBounds;
-import turntable.engineapi.KeyReport;
-import turntable.engine.run.Job;
-import turntable.engine.write.apply.WriteRun;
-import turntable.engine.write.rows.Proposal;
-import turntable.engineapi.KeyedWrite;
-import turntable.engine.write.apply.KeyLog;
 import turntable.engine.run.AgainException;
-import turntable.sql.SqlException;
 import turntable.engine.run.Execution;
+import turntable.engine.run.Job;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.Services;
+import turntable.engine.write.apply.KeyLog;
 import turntable.engine.write.apply.LockedRows;
+import turntable.engine.write.apply.RowWrite;
+import turntable.engine.write.apply.WriteRun;
+import turntable.engine.write.rows.Changes;
+import turntable.engine.write.rows.Proposal;
+import turntable.engine.write.table.TableWriter;
+import turntable.engineapi.Ending;
+import turntable.engineapi.KeyReport;
+import turntable.engineapi.KeyedWrite;
+import turntable.engineapi.Piece;
+import turntable.engineapi.Request;
+import turntable.kernel.vector.Batch;
+import turntable.sql.SqlException;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.PartitionBounds;
+import turntable.table.Snapshot;
+
 /** What a step that writes or locks would do. Its locks are yet to be taken. */
-record StepWrite(long count, List<Batch> returned, LockedRows.Effect effect, String operation, List<KeyReport> keys) {
-  static StepWrite of(Services services, Job job, Piece.Step step, Execution execution, PieceTable table, long stamp) {
-    Program.Write<PlannedQuery> program = (Program.Write<PlannedQuery>) execution.statement().program();
+record StepWrite(
+    long count,
+    List<Batch> returned,
+    LockedRows.Effect effect,
+    String operation,
+    List<KeyReport> keys) {
+  static StepWrite of(
+      Services services,
+      Job job,
+      Piece.Step step,
+      Execution execution,
+      PieceTable table,
+      long stamp) {
+    Program.Write<PlannedQuery> program =
+        (Program.Write<PlannedQuery>) execution.statement().program();
     if (program.changes().isReadSingly() || program.lateTies() != null) {
       throw AgainException.stepByStep();
     }
     TableWriter writer = table.writer();
     Snapshot committed = writer.head().snapshot();
-    Request.Attempt attempt = new Request.Attempt(step.call(), table.target(), 0, 0, List.of(), PartitionBounds.NONE);
+    Request.Attempt attempt =
+        new Request.Attempt(step.call(), table.target(), 0, 0, List.of(), PartitionBounds.NONE);
     try (KeyLog log = new KeyLog(step.checks().stream().map(Piece.KeyCheck::watch).toList())) {
-      WriteRun run = new WriteRun(services, job, new KeyedWrite(attempt, List.of(), Ending.STAGE), execution, program,
-          writer.layout(), writer.changes(), new Execution.View(committed, committed, false), stamp, log);
+      WriteRun run =
+          new WriteRun(
+              services,
+              job,
+              new KeyedWrite(attempt, List.of(), Ending.STAGE),
+              execution,
+              program,
+              writer.layout(),
+              writer.changes(),
+              new Execution.View(committed, committed, false),
+              stamp,
+              log);
       LockedRows rows = LockedRows.over(run, table::find);
       RowWrite write = new RowWrite(run, rows);
       try {
@@ -44,10 +68,12 @@ record StepWrite(long count, List<Batch> returned, LockedRows.Effect effect, Str
           throw AgainException.stepByStep();
         }
         List<Batch> returned = run.returned(write.apply(proposals));
-        return new StepWrite(write.count(), returned, rows.effect(), run.operation(), log.reports());
+        return new StepWrite(
+            write.count(), returned, rows.effect(), run.operation(), log.reports());
       } catch (SqlException error) {
         // PostgreSQL might have waited for one of these rows, and then found no error.
-        if (!rows.taken().entrySet().stream().allMatch(key -> table.tryLock(key.getKey(), key.getValue()))) {
+        if (!rows.taken().entrySet().stream()
+            .allMatch(key -> table.tryLock(key.getKey(), key.getValue()))) {
           table.doubt();
         }
         throw error;

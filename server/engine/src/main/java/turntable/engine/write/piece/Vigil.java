@@ -10,7 +10,6 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engine.write.lock.Waiting;
 import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
 import turntable.sql.memory.Futures;
 
@@ -72,10 +71,16 @@ final class Vigil {
       for (Need need : path) {
         awaited = need;
         Waiting waiting = shop.waits().unlisted(job);
-switch (need) {
-case Need.AtPartner there -> loan.partner().await(there, first.request());
-case Need.Here here -> loan.await(here, (event, inTheWay) -> { cause = inTheWay; waiting.until(event, inTheWay); });
-}
+        switch (need) {
+          case Need.AtPartner there -> loan.partner().await(there, first.request());
+          case Need.Here here ->
+              loan.await(
+                  here,
+                  (event, inTheWay) -> {
+                    cause = inTheWay;
+                    waiting.until(event, inTheWay);
+                  });
+        }
       }
       return loan;
     } catch (RuntimeException failure) {
@@ -83,16 +88,23 @@ case Need.Here here -> loan.await(here, (event, inTheWay) -> { cause = inTheWay;
       Reply.Why why = failure instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT;
       dismiss().forEach(piece -> piece.sendBack(why));
       if (loan != null) {
-        loan.partner().dismiss(); loan.end();
+        loan.partner().dismiss();
+        loan.end();
       }
       return null;
     }
   }
 
   private synchronized Job standInFor(Loan loan) {
-if (over) { throw AgainException.overtaken(); }
-Job job = loan.standIn(first.request(), Terms.NONE);
-giveUp = () -> { job.cancel(); loan.partner().dismiss(); };
+    if (over) {
+      throw AgainException.overtaken();
+    }
+    Job job = loan.standIn(first.request(), Terms.NONE);
+    giveUp =
+        () -> {
+          job.cancel();
+          loan.partner().dismiss();
+        };
     return job;
   }
 
@@ -113,12 +125,12 @@ giveUp = () -> { job.cancel(); loan.partner().dismiss(); };
     }
     try {
       if (!isCrowded() || piece.job().terms().lockTimeoutMillis() != 0) {
-        if (awaited instanceof Need.Here need) { need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), since); }
+        if (awaited instanceof Need.Here need) {
+          need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), since);
+        }
         throw new AgainException(Reply.Why.WOULD_WAIT);
       }
-      shop.waits()
-          .of(piece.job(), awaited.tableId())
-          .until(dismissed, () -> cause.blockers());
+      shop.waits().of(piece.job(), awaited.tableId()).until(dismissed, () -> cause.blockers());
     } catch (RuntimeException reason) {
       if (leave(piece)) {
         piece.reply().completeExceptionally(reason);
@@ -127,7 +139,8 @@ giveUp = () -> { job.cancel(); loan.partner().dismiss(); };
   }
 
   private boolean isCrowded() {
-    int others = awaited instanceof Need.Here need ? need.writer().locks().queueLength(need.key()) - 1 : 0;
+    int others =
+        awaited instanceof Need.Here need ? need.writer().locks().queueLength(need.key()) - 1 : 0;
     synchronized (this) {
       return members.size() + others > FEW;
     }
@@ -139,7 +152,9 @@ giveUp = () -> { job.cancel(); loan.partner().dismiss(); };
       return false;
     }
     over = members.isEmpty();
-    if (over) { giveUp.run(); }
+    if (over) {
+      giveUp.run();
+    }
     return true;
   }
 }

@@ -1,16 +1,16 @@
 package turntable.engine.write.piece;
 
-import java.util.Objects;
-import turntable.engineapi.Piece;
-import turntable.engine.write.table.TableWriter;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import turntable.catalog.api.SequenceState;
 import turntable.engine.run.Services;
 import turntable.engine.write.lock.Waits;
+import turntable.engine.write.table.TableWriter;
 import turntable.engine.write.table.Transactions;
+import turntable.engineapi.Piece;
 import turntable.net.Address;
 
 /**
@@ -25,7 +25,8 @@ record Workshop(
     Waits waits,
     Address self,
     Set<Long> borrowers,
-    Cache<Long, SequenceState> sequences, Cache<TableWriter, Assistance.GuestChain> guestChains) {
+    Cache<Long, SequenceState> sequences,
+    Cache<TableWriter, Assistance.GuestChain> guestChains) {
   /** Forgetting one costs a question to the catalog. */
   private static final int KNOWN_SEQUENCES = 10_000;
 
@@ -36,15 +37,20 @@ record Workshop(
         waits,
         self,
         ConcurrentHashMap.newKeySet(),
-        Caffeine.newBuilder().maximumSize(KNOWN_SEQUENCES).executor(Runnable::run).build(), Caffeine.newBuilder().weakKeys().executor(Runnable::run).build());
+        Caffeine.newBuilder().maximumSize(KNOWN_SEQUENCES).executor(Runnable::run).build(),
+        Caffeine.newBuilder().weakKeys().executor(Runnable::run).build());
   }
 
-/** It blocks until the writer is open. */
-TableWriter writerOf(Piece.Table table) {
-return table.definition() == null ? transactions.writers().ifOpen(table.target()) : transactions.writers().of(table.target(), table.definition());
-}
+  /** It blocks until the writer is open. */
+  TableWriter writerOf(Piece.Table table) {
+    return table.definition() == null
+        ? transactions.writers().ifOpen(table.target())
+        : transactions.writers().of(table.target(), table.definition());
+  }
 
-Assistance.GuestChain takeGuestChain(TableWriter writer) {
-return Objects.requireNonNullElseGet(guestChains.asMap().remove(writer), () -> new Assistance.GuestChain(services.ids().next(), 0));
-}
+  Assistance.GuestChain takeGuestChain(TableWriter writer) {
+    return Objects.requireNonNullElseGet(
+        guestChains.asMap().remove(writer),
+        () -> new Assistance.GuestChain(services.ids().next(), 0));
+  }
 }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** Notices tables that keep being written together though they have different writers. */
+/** Notices tables that keep being written together though they are not in one group. */
 final class Companions {
   /** A move costs the tables' caches, which a script that runs once should not. */
   private static final int OFTEN = 8;
@@ -29,10 +29,10 @@ final class Companions {
   }
 
   void noteApart(long[] tableIds) {
-    if ( counts
-                .get(Arrays.stream(tableIds).boxed().toList(), _ -> new AtomicInteger())
-                .incrementAndGet()
-            == OFTEN) {
+    if (counts
+            .get(Arrays.stream(tableIds).boxed().toList(), _ -> new AtomicInteger())
+            .incrementAndGet()
+        == OFTEN) {
       askForOneWriter.accept(tableIds);
     }
   }

@@ -1,17 +1,18 @@
 package turntable.proxy.dispatch.piece;
 
-import java.util.HashMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Engine;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -57,7 +58,8 @@ public final class Courier {
   }
 
   /**
-   * Null unless the tables, which are in rising order, have one writer or two. That of the table {@code lead} commits.
+   * Null unless the tables, which are in rising order, have one writer or two. That of the table
+   * {@code lead} commits.
    *
    * @param confirm whether to ask for a read point even if their routes are known
    */
@@ -79,15 +81,21 @@ public final class Courier {
       }
     }
     Map<Long, Member> writers = new HashMap<>(8);
-for (Request.Target target : targets) {
-Member writer = links.nodes().writer(target.head().route().engine(), target.head().id());
-if (writer == null) { return null; }
-writers.put(target.head().id(), writer);
-}
-long distinct = writers.values().stream().distinct().count();
-if (distinct > 1) { companions.noteApart(tableIds); }
-return distinct > 2 ? null : new Delivery(links, foretold, writers, lead, targets, point);
-}
+    for (Request.Target target : targets) {
+      Member writer = links.nodes().writer(target.head().route().engine(), target.head().id());
+      if (writer == null) {
+        return null;
+      }
+      writers.put(target.head().id(), writer);
+    }
+    Fleet fleet = links.catalog().fleet();
+    if (Arrays.stream(tableIds).anyMatch(id -> fleet.homeOf(id) != fleet.homeOf(lead))) {
+      companions.noteApart(tableIds);
+    }
+    return new HashSet<>(writers.values()).size() > 2
+        ? null
+        : new Delivery(links, foretold, writers, lead, targets, point);
+  }
 
   public boolean isWorthTrying(long shape) {
     EarlyOdds odds = unsuited.getIfPresent(shape);
@@ -114,5 +122,4 @@ return distinct > 2 ? null : new Delivery(links, foretold, writers, lead, target
     }
     return links.positions().keepFresh() == 0 ? null : targets;
   }
-
 }

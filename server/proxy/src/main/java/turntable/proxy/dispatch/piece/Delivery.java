@@ -50,7 +50,7 @@ public final class Delivery {
   private final Links links;
   private final Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold;
   private final Map<Long, Member> writers;
-private final Member leader;
+  private final Member leader;
   private final List<Request.Target> targets;
   private final @Nullable ReadPoint confirmed;
   private final List<Runnable> notesOfTexts = new ArrayList<>();
@@ -58,25 +58,34 @@ private final Member leader;
   Delivery(
       Links links,
       Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold,
-      Map<Long, Member> writers, long lead, List<Request.Target> targets,
+      Map<Long, Member> writers,
+      long lead,
+      List<Request.Target> targets,
       @Nullable ReadPoint confirmed) {
     this.links = links;
     this.foretold = foretold;
-    this.writers = writers; this.leader = requireNonNull(writers.get(lead));
+    this.writers = writers;
+    this.leader = requireNonNull(writers.get(lead));
     this.targets = targets;
     this.confirmed = confirmed;
   }
 
   /** The writer of its target, or of a table that it reads. */
-private Member nodeFor(Statement statement) {
-Relation target = statement.target();
-long[] tables = statement.tableIds();
-return tables.length == 0 ? leader : requireNonNull(writers.get(target != null ? target.id() : tables[0]));
-}
+  private Member nodeFor(Statement statement) {
+    Relation target = statement.target();
+    long[] tables = statement.tableIds();
+    return tables.length == 0
+        ? leader
+        : requireNonNull(writers.get(target != null ? target.id() : tables[0]));
+  }
 
-public Engine engineFor(Statement statement) { return nodeFor(statement).role() == Member.Role.ENGINE_A ? Engine.A : Engine.B; }
+  public Engine engineFor(Statement statement) {
+    return nodeFor(statement).role() == Member.Role.ENGINE_A ? Engine.A : Engine.B;
+  }
 
-public boolean isAtPartner(Statement statement) { return !nodeFor(statement).equals(leader); }
+  public boolean isAtPartner(Statement statement) {
+    return !nodeFor(statement).equals(leader);
+  }
 
   /** Null if the tables' routes are only remembered. */
   public @Nullable ReadPoint confirmed() {
@@ -115,7 +124,7 @@ public boolean isAtPartner(Statement statement) { return !nodeFor(statement).equ
       return null;
     }
     Member writer = nodeFor(statement);
-notesOfTexts.add(() -> shipment.noteCachedOn(writer));
+    notesOfTexts.add(() -> shipment.noteCachedOn(writer));
     // The writer has the tables' newest rows, so the call names no versions.
     ReadPoint none = new ReadPoint(targets.getFirst().position(), 0, Map.of());
     return Scope.of(none).callWithoutTables(statement, shipment, invocation, writer, resend);
@@ -126,12 +135,16 @@ notesOfTexts.add(() -> shipment.noteCachedOn(writer));
       List<Piece.Step> steps, Premises premises, Entries entries, Cancellation cancellation) {
     List<Piece.Table> tables = new ArrayList<>(targets.size());
     Address partner = null;
-for (Request.Target target : targets) {
-Member writer = requireNonNull(writers.get(target.head().id()));
-partner = writer.equals(leader) ? partner : writer.address();
-Definition.Table definition = confirmed == null ? null : StagedTable.definitionOf(entries.asRelation(requireNonNull(entries.byId(target.head().id()))));
-tables.add(new Piece.Table(target, definition, !writer.equals(leader)));
-}
+    for (Request.Target target : targets) {
+      Member writer = requireNonNull(writers.get(target.head().id()));
+      partner = writer.equals(leader) ? partner : writer.address();
+      Definition.Table definition =
+          confirmed == null
+              ? null
+              : StagedTable.definitionOf(
+                  entries.asRelation(requireNonNull(entries.byId(target.head().id()))));
+      tables.add(new Piece.Table(target, definition, !writer.equals(leader)));
+    }
     long id = links.newId();
     AtomicReference<Reply.@Nullable Ran> answers = new AtomicReference<>();
     try (RetryBudget budget = RetryBudget.resume()) {
@@ -170,7 +183,8 @@ tables.add(new Piece.Table(target, definition, !writer.equals(leader)));
     long id = work.id().unique();
     Exchange exchange =
         Exchange.start(
-            links, leader,
+            links,
+            leader,
             new Request(
                 id,
                 id,
