@@ -84,7 +84,7 @@ final class Attempt implements Runner {
               step.plan().statement(),
               step.invocation())
           .close();
-    } catch (SqlException | RerunException _) {
+    } catch (SqlException | RerunException.NeedsReadPoint _) {
       // The receipt says what became of it.
     }
   }

@@ -109,11 +109,13 @@ public record Fleet(
 
   /** The writers between which a table has moved, or will move, to be with other tables. */
   public List<Member> writersOfBothHomes(Engine engine, long tableId) {
-    return Stream.ofNullable(homes.get(tableId))
-        .flatMap(home -> Stream.of(home.key(), home.other()))
-        .flatMap(key -> Stream.ofNullable(byKey(engine, key, _ -> true)))
-        .distinct()
-        .toList();
+    Home home = homes.get(tableId);
+    return home == null
+        ? List.of()
+        : Stream.of(home.key(), home.other())
+            .flatMap(key -> Stream.ofNullable(byKey(engine, key, _ -> true)))
+            .distinct()
+            .toList();
   }
 
   private @Nullable Member byKey(Engine engine, long tableId, Predicate<Member> usable) {
