@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -94,9 +95,9 @@ public final class Seating {
       loads.measureIfDue();
       int gathered = width;
       if (patient && gathered > 0) {
-        moveAmong(0, gathered);
+        moveTo(amongFirst(gathered));
       } else {
-        moveAmong(gathered, loops.size());
+        moveTo(amongRest(gathered));
       }
     }
 
@@ -104,16 +105,30 @@ public final class Seating {
     public void hurry() {
       int gathered = width;
       if (gathered > 0 && Thread.currentThread().equals(server)) {
-        moveAmong(gathered, loops.size());
+        moveTo(amongRest(gathered));
       }
     }
 
-    private void moveAmong(int first, int end) {
+    /** When a loop is added, only the clients that it takes change places. */
+    private int amongFirst(int count) {
+      int chosen = 0;
+      SplittableRandom draws = new SplittableRandom(number);
+      for (int last = 1; last < count; last++) {
+        chosen = draws.nextInt(last + 1) == 0 ? last : chosen;
+      }
+      return chosen;
+    }
+
+    private int amongRest(int first) {
+      return first + number % Math.max(1, loops.size() - first);
+    }
+
+    private void moveTo(int index) {
       Loop from = EagerThreads.home();
-      if (from == null || first == end) {
+      if (from == null || loops.isEmpty()) {
         return;
       }
-      Loop to = loops.get(first + number % (end - first));
+      Loop to = loops.get(index);
       if (to.equals(from)) {
         return;
       }

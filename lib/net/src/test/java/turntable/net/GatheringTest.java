@@ -34,25 +34,31 @@ class GatheringTest {
   }
 
   @Test
-  void loopsAreAddedAtOnceAndGivenUpSlowly() {
+  void loopsAreAddedSoonAndGivenUpSlowly() {
     assertThat(offer(8_000, 200)).isEqualTo(1);
-    assertThat(offer(60_000, 3)).isGreaterThanOrEqualTo(4);
-    assertThat(offer(8_000, 3)).isGreaterThanOrEqualTo(4);
+    assertThat(offer(60_000, 6)).isGreaterThanOrEqualTo(4);
+    assertThat(offer(8_000, 40)).isGreaterThanOrEqualTo(4);
     assertThat(offer(8_000, 200)).isEqualTo(1);
   }
 
   @Test
   void aNodeThatNeedsEveryLoopGathersNoOne() {
     assertThat(offer(8_000, 200)).isEqualTo(1);
-    assertThat(offer(150_000, 4)).isZero();
+    assertThat(offer(150_000, 60)).isZero();
     assertThat(offer(150_000, 200)).isZero();
   }
 
   @Test
+  void oneFullMomentMovesNoOne() {
+    assertThat(offer(8_000, 200)).isEqualTo(1);
+    assertThat(offer(20_000, 2)).isEqualTo(1);
+  }
+
+  @Test
   void aRateThatWaversMovesNoOne() {
-    int settled = offer(19_000, 200);
+    int settled = offer(22_000, 200);
     for (int i = 0; i < 20; i++) {
-      assertThat(offer(i % 2 == 0 ? 24_000 : 16_000, 40)).isEqualTo(settled);
+      assertThat(offer(i % 2 == 0 ? 27_000 : 17_000, 40)).isEqualTo(settled);
     }
   }
 }
