@@ -117,15 +117,19 @@ final class LiteralLifter {
   }
 
   private void advance() {
-    // After a dot or AS, a keyword is only a name.
-    previous = token.kind() == Kind.WORD && isLabelPlace() ? "" : token.symbol();
+    // OPERATOR(pg_catalog.~~) stands for its operator.
+    if (!previous.equals("~~") || !token.is(")")) {
+      // After a dot or AS, a keyword is only a name.
+      previous = token.kind() == Kind.WORD && isLabelPlace() ? "" : token.symbol();
+    }
     token = next;
     next = afterNext;
     afterNext = lexer.next();
   }
 
   private boolean followsOperator() {
-    return BEFORE_OPERAND.contains(previous) || (readsCatalog && previous.equals("like"));
+    return BEFORE_OPERAND.contains(previous)
+        || (readsCatalog && (previous.equals("like") || previous.equals("~~")));
   }
 
   private boolean isLabelPlace() {

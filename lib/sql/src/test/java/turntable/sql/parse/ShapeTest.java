@@ -26,6 +26,7 @@ class ShapeTest {
           SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = 2 GROUP BY 1, 1) @ SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = $1 GROUP BY 1, 1) @ [2]
           SELECT 1 FROM t WHERE a LIKE 'x%'                               @ SELECT 1 FROM t WHERE a LIKE 'x%'                               @ []
           SELECT 1 FROM pg_catalog.pg_class WHERE relname LIKE ('x%')     @ SELECT 1 FROM pg_catalog.pg_class WHERE relname LIKE ( $1)      @ [x%]
+          SELECT FROM pg_catalog.t WHERE a OPERATOR(pg_catalog.~~) ('x%') @ SELECT FROM pg_catalog.t WHERE a OPERATOR(pg_catalog.~~) ( $1)  @ [x%]
           SELECT 1 WHERE a='x'and b BETWEEN.5 AND 2                       @ SELECT 1 WHERE a= $1 and b BETWEEN $2 AND $3                    @ [x, .5, 2]
           """)
   void liftsOnlyWhereAParameterMeansTheSame(String statement, String lifted, String literals) {
