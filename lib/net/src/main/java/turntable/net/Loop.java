@@ -8,6 +8,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +35,8 @@ public final class Loop implements Executor {
   private static final Duration LENT = Duration.ofMillis(20);
 
   private static final long TICK_MILLIS = 10;
+
+  private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
   private static final FastThreadLocal<Loop> OF_THREAD = new FastThreadLocal<>();
 
   /** A stretch of an eager thread's work, up to its next wait. */
@@ -83,7 +86,7 @@ public final class Loop implements Executor {
   }
 
   long cpuNanos() {
-    return threadId == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
+    return threadId == 0 ? 0 : CLOCKS.getThreadCpuTime(threadId);
   }
 
   void noteRound(long workedNanos) {

@@ -83,7 +83,7 @@ public final class ZoneChanges {
 
   public Chunk applyTo(Chunk chunk) {
     noteZone();
-    if (!changed && !hasValues && shownFields().equals(fields)) {
+    if (!changed && !hasValues && (!mayShowLabels() || shownFields().equals(fields))) {
       return chunk;
     }
     List<@Nullable Object[]> rows = format(fields, false).decode(chunk);
@@ -95,7 +95,12 @@ public final class ZoneChanges {
   }
 
   public boolean mayShowLabels() {
-    return hasValues || fields.stream().anyMatch(field -> field.type().kind() == TypeKind.ENUM);
+    for (Field field : fields) {
+      if (field.type().kind() == TypeKind.ENUM) {
+        return true;
+      }
+    }
+    return hasValues;
   }
 
   /** The types of the rows that it gives. */

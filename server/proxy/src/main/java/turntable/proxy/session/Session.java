@@ -194,11 +194,7 @@ public final class Session implements AdvisoryLocks.Holder {
 
   /** Without those that the current role may not use. */
   public List<String> namedSchemas(Entries entries) {
-    return UsableSchemas.among(
-        settings.values().searchPath().stream()
-            .map(name -> name.equals("$user") ? roles.currentUser().name() : name)
-            .toList(),
-        roles.rights(entries));
+    return UsableSchemas.among(settings.values().searchPath(), roles.currentUser(), entries);
   }
 
   public Names names(Entries entries, List<Relation> aliases) {

@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import turntable.metadata.Entries;
@@ -17,13 +18,16 @@ public final class UsableSchemas {
   private UsableSchemas() {}
 
   /** A search path passes over those that the role may not use. */
-  static List<String> among(List<String> path, Rights rights) {
-    return path.stream()
-        .filter(name -> {
-          Item schema = rights.entries().schema(name);
-          return schema == null || rights.allows(schema, Access.Privilege.USAGE);
-        })
-        .toList();
+  static List<String> among(List<String> path, Item role, Entries entries) {
+    List<String> usable = new ArrayList<>(path.size());
+    for (String written : path) {
+      String name = written.equals("$user") ? role.name() : written;
+      Item schema = entries.schema(name);
+      if (schema == null || new Rights(entries, role.id()).allows(schema, Access.Privilege.USAGE)) {
+        usable.add(name);
+      }
+    }
+    return usable;
   }
 
   /** Checks the types and queried relations of a statement that has no plan to list them. */

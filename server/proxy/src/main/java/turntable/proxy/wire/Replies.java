@@ -35,7 +35,7 @@ public final class Replies {
   }
 
   private static final int FLUSH_BYTES = 1 << 16;
-  private static final int FIRST_BUFFER_BYTES = 256;
+  private static final int FIRST_BUFFER_BYTES = 512;
 
   private final Consumer<ByteBuf> socket;
 
@@ -134,6 +134,12 @@ public final class Replies {
       flush();
       socket.accept(Unpooled.wrappedBuffer(messages));
     } else {
+      if (out().writableBytes() < messages.length) {
+        // Room for the messages that end an answer, and not twice the whole.
+        out()
+            .capacity(
+                Math.max(out().writerIndex() + messages.length + 64, 2 * out().writerIndex()));
+      }
       out().writeBytes(messages);
       flushIfFull();
     }
