@@ -3,6 +3,7 @@ package turntable.control;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
@@ -32,8 +33,10 @@ import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.RecordWriter;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
+import turntable.sql.memory.Futures;
 
 /**
  * The controller. Of several, the first live one by name works, and is the one that proxies report
@@ -175,6 +178,15 @@ public final class ControllerNode implements AutoCloseable {
   /** The objects that the controller keeps in the blob store. */
   public static List<String> savedObjects(BlobStore store) {
     return ShapeArchive.saved(store);
+  }
+
+  /** Saves what only this controller knows, for the next. */
+  public void leave() {
+    if (isActive()) {
+      Futures.awaitFor(
+          CompletableFuture.runAsync(shapes::save, Thread::startVirtualThread),
+          TimeLimits.SILENCE.toNanos());
+    }
   }
 
   @Override

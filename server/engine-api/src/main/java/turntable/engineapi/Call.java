@@ -17,6 +17,7 @@ import turntable.catalog.api.EntryChange;
  * @param alterations by sequence, the transaction's latest alteration of it
  * @param requirements for a write that its node may commit, those of the values drawn before it
  * @param drawn what an earlier run of this statement drew, which this one takes in its place
+ * @param textId tells apart the texts that have one hash at the proxy
  */
 public record Call(
     PlanHash hash,
@@ -33,7 +34,8 @@ public record Call(
     Map<Long, Long> alterations,
     List<EntryChange> requirements,
     List<Call.Table> tables,
-    List<Reply.LastValue> drawn) {
+    List<Reply.LastValue> drawn,
+    long textId) {
 
   public Table table(long id) {
     return tables.stream().filter(table -> table.id() == id).findFirst().orElseThrow();

@@ -14,11 +14,12 @@ public sealed interface StatementText {
       List<String> searchPath,
       List<Relation> names,
       List<SqlType> parameters,
-      @Nullable Piece piece)
+      @Nullable Piece piece,
+      @Nullable PlanOutline outline)
       implements StatementText {
     public Postgres(
         Form form, List<String> searchPath, List<Relation> names, List<SqlType> parameters) {
-      this(form, searchPath, names, parameters, null);
+      this(form, searchPath, names, parameters, null, null);
     }
   }
 

@@ -199,8 +199,8 @@ public final class ProxyNode implements AutoCloseable {
     listener.stopAccepting();
     leave.standAside();
     evacuation.toSuccessor(waitingFor);
-    stopChores();
     leave.go();
+    stopChores();
   }
 
   /**

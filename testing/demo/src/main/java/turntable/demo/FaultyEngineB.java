@@ -72,7 +72,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             call.alterations(),
             call.requirements(),
             call.tables(),
-            call.drawn())
+            call.drawn(),
+            call.textId())
         : call;
   }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
+import turntable.control.ControllerNode;
 import turntable.engine.EngineNode;
 import turntable.engine.Joining;
 import turntable.net.Deadline;
@@ -47,6 +48,13 @@ interface Duties {
     @Override
     public long relayed() {
       return proxy.relayed();
+    }
+  }
+
+  record OfController(ControllerNode controller) implements Duties {
+    @Override
+    public void leave(Consumer<String> waitingFor) {
+      controller.leave();
     }
   }
 

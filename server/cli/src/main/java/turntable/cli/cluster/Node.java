@@ -219,7 +219,9 @@ public final class Node implements AutoCloseable {
       }
       case CONTROLLER -> {
         BlobStore store = own(directory.openStore(transport, catalog));
-        own(new ControllerNode(transport, catalog, store, member, cluster.database()));
+        duties =
+            new Duties.OfController(
+                own(new ControllerNode(transport, catalog, store, member, cluster.database())));
         if (cluster.icebergPort() != null) {
           own(
               new IcebergNode(

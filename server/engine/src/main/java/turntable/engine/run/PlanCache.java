@@ -23,10 +23,15 @@ public final class PlanCache {
   /** Decoded relations take about this many times their bytes. */
   private static final int RELATION_GROWTH = 8;
 
+  private record OneText(PlanHash hash, long textId) {}
+
   private record Cached(Compiled statement, int bytes) {}
 
   private final QueryEngine engine;
-  private final Cache<PlanHash, Cached> plans;
+
+  /** By {@link PlanHash}, or by {@link OneText}. */
+  private final Cache<Record, Cached> plans;
+
   private final Cache<Encoded, Relation> relations;
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -47,7 +52,7 @@ public final class PlanCache {
     this.plans =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
-            .weigher((PlanHash _, Cached cached) -> cached.bytes())
+            .weigher((Record _, Cached cached) -> cached.bytes())
             .executor(Runnable::run)
             .build();
     this.relations =
@@ -66,12 +71,17 @@ public final class PlanCache {
 
   Compiled get(Call call) {
     Cached cached = plans.getIfPresent(call.hash());
+    if (cached != null) {
+      return cached.statement();
+    }
+    OneText own = new OneText(call.hash(), call.textId());
+    cached = plans.getIfPresent(own);
     if (cached == null) {
       if (call.text() == null) {
         throw new AgainException(Reply.Why.NOT_CACHED);
       }
       cached = new Cached(engine.compile(call.hash(), call.text()), weigh(call.text()));
-      plans.put(call.hash(), cached);
+      plans.put(cached.statement().forOneText() ? own : call.hash(), cached);
     }
     return cached.statement();
   }

@@ -6,9 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.QueryEngine;
+import turntable.engineapi.Builds;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
-import turntable.engineapi.witness.Builds;
 import turntable.kernel.Planner;
 import turntable.kernel.Resources;
 import turntable.sql.bind.Binder;
@@ -35,10 +35,13 @@ public record StandInA(Resources resources) implements QueryEngine {
       throw new IllegalStateException("engine A was sent another dialect");
     }
     BoundStatement bound = SavedSources.split(bind(postgres));
-    if (!PlanHash.of(bound).equals(hash)) {
+    boolean differs = !PlanHash.of(bound).equals(hash);
+    if (differs && (postgres.outline() == null || !postgres.outline().excuses(bound))) {
       throw new IllegalStateException("the statement means something else here than at the proxy");
     }
-    return KernelQuery.compile(bound.program(), bound.sources(), resources, (_, offer) -> offer);
+    Compiled compiled =
+        KernelQuery.compile(bound.program(), bound.sources(), resources, (_, offer) -> offer);
+    return new Compiled(compiled.program(), compiled.sources(), differs);
   }
 
   @Override

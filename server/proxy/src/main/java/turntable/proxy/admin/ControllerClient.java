@@ -6,16 +6,35 @@ import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
 import turntable.net.Deadline;
 import turntable.net.Method;
+import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.fleet.Errand;
+import turntable.proxy.dispatch.retry.RetryBudget;
 
 /** Puts questions to the controller. */
 public record ControllerClient(Transport transport, Catalog catalog) {
   /** It may have to check every table first. Only its progress keeps a statement waiting. */
   private static final Duration LONGEST_WORK = Duration.ofHours(1);
 
+  /** Every question can be asked twice, so one that meets a restart goes to the next controller. */
   <Q, R> R ask(Method<Q, R> method, Q request) {
+    while (true) {
+      try {
+        return askOnce(method, request);
+      } catch (RpcException failure) {
+        if (failure.reason() != RpcException.Reason.NOT_SENT
+            && failure.reason() != RpcException.Reason.DISCONNECTED) {
+          throw failure;
+        }
+        try (RetryBudget budget = RetryBudget.resume()) {
+          budget.backOff("no controller is running");
+        }
+      }
+    }
+  }
+
+  private <Q, R> R askOnce(Method<Q, R> method, Q request) {
     Member controller =
         Errand.awaitNode(
             () -> catalog.fleet().withRole(Member.Role.CONTROLLER).stream().findFirst(),

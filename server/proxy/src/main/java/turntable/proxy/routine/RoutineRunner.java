@@ -55,7 +55,6 @@ public final class RoutineRunner implements RoutineCall.Runner {
   final Commands commands;
   final Commits commits;
   private final Deque<Frame> frames = new ArrayDeque<>(0);
-  private long unnamedCursors;
 
   public RoutineRunner(Session session, Planning planning, Executor executor, Commands commands) {
     this.session = session;
@@ -71,7 +70,7 @@ public final class RoutineRunner implements RoutineCall.Runner {
   }
 
   String newCursorName() {
-    return "<unnamed portal " + ++unnamedCursors + ">";
+    return "<unnamed portal " + session.nextCursorNumber() + ">";
   }
 
   @Override

@@ -63,6 +63,7 @@ public final class Session implements AdvisoryLocks.Holder {
 
   private long gaveWayAt;
   private long tracedStatements;
+  private long unnamedCursors;
 
   /** Of the statement that ran last, which an error may follow. */
   private Terms lastTerms = Terms.NONE;
@@ -290,6 +291,11 @@ public final class Session implements AdvisoryLocks.Holder {
     }
   }
 
+  /** For a cursor that a routine opens without a name. */
+  public long nextCursorNumber() {
+    return ++unnamedCursors;
+  }
+
   public Terms terms() {
     return settings.values().terms().forSession(processId);
   }
@@ -399,7 +405,9 @@ public final class Session implements AdvisoryLocks.Holder {
       String query,
       long statementTime,
       long stateTime,
-      long highestEntryId) {}
+      long highestEntryId,
+      long unnamedCursors,
+      long tracedStatements) {}
 
   /** Only between transactions. */
   public Carried carry() {
@@ -417,7 +425,9 @@ public final class Session implements AdvisoryLocks.Holder {
         shown(query),
         statementTime,
         stateTime,
-        services.entryIds().highest());
+        services.entryIds().highest(),
+        unnamedCursors,
+        tracedStatements);
   }
 
   /** Takes up what the constructor was not given. */
@@ -433,6 +443,8 @@ public final class Session implements AdvisoryLocks.Holder {
     services.entryIds().riseAbove(carried.highestEntryId());
     startTime = carried.startTime();
     query = carried.query();
+    unnamedCursors = carried.unnamedCursors();
+    tracedStatements = carried.tracedStatements();
     statementTime = carried.statementTime();
     stateTime = carried.stateTime();
     state = State.IDLE;

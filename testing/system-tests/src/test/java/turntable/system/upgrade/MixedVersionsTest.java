@@ -18,7 +18,9 @@ import turntable.net.Versions;
 import turntable.system.Shell;
 import turntable.system.TextRows;
 
-/** Nodes are processes of this build and of a later one, whose messages have more fields. */
+/**
+ * Nodes are processes of this build and of a later one, whose messages and plans have more fields.
+ */
 class MixedVersionsTest {
   private static final int NOW = Versions.THIS_BUILD.newest();
   private static final String TOO_OLD =
@@ -41,7 +43,8 @@ class MixedVersionsTest {
                 "turntable.catalog.raft.Message$Append",
                 "turntable.engineapi.Call",
                 "turntable.engineapi.Reply$Rows",
-                "turntable.engineapi.Slots"));
+                "turntable.engineapi.Slots",
+                "turntable.sql.plan.Plan$Project"));
     Release afterNext =
         old.patchedWith(LaterBuild.compile(root.resolve("after"), new Versions(NOW + 1, NOW + 2)));
     try {

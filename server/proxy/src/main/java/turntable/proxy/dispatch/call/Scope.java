@@ -154,7 +154,8 @@ public record Scope(
         work == null ? Map.of() : work.alterations(),
         work == null && statement.target() != null ? invocation.draws().requirements() : List.of(),
         tables,
-        work == null ? List.of() : work.drawnFor(statement));
+        work == null ? List.of() : work.drawnFor(statement),
+        statement.textId());
   }
 
   /**

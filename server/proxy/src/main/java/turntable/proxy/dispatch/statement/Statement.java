@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.PlanHash;
+import turntable.engineapi.PlanOutline;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
 import turntable.sql.function.ScalarFunction;
@@ -32,6 +34,7 @@ public final class Statement {
   private final List<String> searchPath;
   private final BoundStatement bound;
   private final BoundStatement shipped;
+  private final long textId = ThreadLocalRandom.current().nextLong();
   private final long[] tableIds;
   private final boolean namesSequence;
   private final Map<ZoneId, Object> notes;
@@ -252,6 +255,10 @@ public final class Statement {
 
   StatementText postgresText() {
     return new StatementText.Postgres(
-        form, searchPath, bound.dependencies(), bound.parameters(), piece);
+        form, searchPath, bound.dependencies(), bound.parameters(), piece, PlanOutline.of(shipped));
+  }
+
+  public long textId() {
+    return textId;
   }
 }

@@ -1,4 +1,4 @@
-package turntable.engineapi.witness;
+package turntable.engineapi;
 
 import java.io.IOException;
 import java.net.URISyntaxException;
