@@ -194,7 +194,7 @@ public final class NodeProcess {
     LongSupplier relayed = node.duties()::relayed;
     if (relayed.getAsLong() > 0) {
       node.keepOnlyRelays();
-      for (long clients; (clients = relayed.getAsLong()) > 0; ) {
+      for (long clients = relayed.getAsLong(); clients > 0; clients = relayed.getAsLong()) {
         note.say(
             Stage.RELAYING,
             clients + (clients == 1 ? " client" : " clients") + " with TLS to disconnect");

@@ -49,7 +49,7 @@ final class SparePorts {
             Math.max(
                 ports.getMin() + LAST_AFTER_FIRST, ports.getMax() + GAP + EACH * sharers.size()));
     Set<@Nullable Integer> taken =
-        new HashSet<>(
+        new HashSet<@Nullable Integer>(
             Arrays.asList(cluster.endpointPort(), cluster.consolePort(), cluster.icebergPort()));
     here.forEach(each -> taken.addAll(Arrays.asList(each.port(), each.sqlPort(), each.httpPort())));
     int first = last + 1 - EACH * (sharers.indexOf(node) + 1);

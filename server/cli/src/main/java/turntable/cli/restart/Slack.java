@@ -42,7 +42,7 @@ record Slack(ClusterDescription cluster, CatalogClient catalog, Consumer<String>
   void awaitFor(NodeDescription node) {
     Deadline patience = Deadline.after(MAX_WAIT);
     Deadline tell = Deadline.after(WORTH_TELLING);
-    for (List<String> missed; !(missed = missedPeers(node)).isEmpty(); ) {
+    for (List<String> missed = missedPeers(node); !missed.isEmpty(); missed = missedPeers(node)) {
       String why =
           node.name()
               + " cannot stop until "

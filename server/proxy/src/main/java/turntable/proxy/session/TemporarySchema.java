@@ -57,9 +57,8 @@ public final class TemporarySchema {
   public static void discardOrphans(Services services, List<Item> schemas) {
     Set<String> inUse = services.sessions().temporarySchemas();
     for (Item old : schemas) {
-      if (!inUse.contains(old.name())
-          && RetryBudget.waitFor(services.mirror()::confirmed).byId(old.id()) instanceof Item schema
-          && isClaimedBy(services, schema)) {
+      Item schema = RetryBudget.waitFor(services.mirror()::confirmed).byId(old.id());
+      if (schema != null && !inUse.contains(schema.name()) && isClaimedBy(services, schema)) {
         abandon(services.in(schema.parent()), schema.name());
       }
     }

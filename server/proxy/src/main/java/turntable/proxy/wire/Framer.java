@@ -81,7 +81,7 @@ final class Framer {
     } else if (headerBytes > 0) {
       out.writeByte(type);
       for (int rest = headerBytes - 2; rest >= 0; rest--) {
-        out.writeByte(length >> rest * Byte.SIZE);
+        out.writeByte(length >> (rest * Byte.SIZE));
       }
     }
     return skipping == 0;

@@ -39,7 +39,7 @@ class CasesTest {
   private static EmbeddedCluster onA;
   private static EmbeddedCluster onB;
   @AutoClose private static ReferenceAnswers reference;
-  @AutoClose private static RestlessSessions restless;
+  private static RestlessSessions restless;
   private static int databases;
 
   @BeforeAll
@@ -60,6 +60,7 @@ class CasesTest {
 
   @AfterAll
   static void stop() {
+    restless.close();
     Stream.of(postgres, onA, onB).forEach(Server::close);
   }
 
