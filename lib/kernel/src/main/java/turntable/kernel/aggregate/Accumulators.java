@@ -15,7 +15,7 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /** The function's own accumulator for each group, given every row in order. */
-final class Accumulators implements States {
+sealed class Accumulators implements States permits Summaries {
   static final int BYTES_PER_GROUP = 128;
 
   /** An exact variance keeps a sum as long as its values, and a sum of squares twice as long. */
@@ -48,13 +48,12 @@ final class Accumulators implements States {
 
   @Override
   public void add(int[] groups, int groupCount, Vector[] arguments, int size) {
-    accumulators = States.sized(accumulators, groupCount);
+    makeRoom(groupCount);
     if (!collects
         && arguments.length > 0
         && arguments[0] instanceof Vector.Boxed boxed
         && size > 0) {
-      long added = VALUES_PER_GROUP * Vectors.bytes(boxed);
-      valueBytes = Math.clamp(added / size * groupCount, valueBytes, valueBytes + added);
+      countValues(VALUES_PER_GROUP * Vectors.bytes(boxed), size, groupCount);
     }
     @Nullable Object[] values = new Object[arguments.length];
     for (int row = 0; row < size; row++) {
@@ -65,7 +64,16 @@ final class Accumulators implements States {
     }
   }
 
-  private Accumulator of(int group) {
+  final void makeRoom(int groupCount) {
+    accumulators = States.sized(accumulators, groupCount);
+  }
+
+  /** Notes that so many rows have brought values of {@code added} bytes in all. */
+  final void countValues(long added, int rows, int groupCount) {
+    valueBytes = Math.clamp(added / rows * groupCount, valueBytes, valueBytes + added);
+  }
+
+  final Accumulator of(int group) {
     if (accumulators[group] instanceof Accumulator accumulator) {
       return accumulator;
     }
@@ -85,7 +93,7 @@ final class Accumulators implements States {
 
   /** Finishes some groups and forgets their values. */
   Vector take(int start, int end) {
-    accumulators = States.sized(accumulators, end);
+    makeRoom(end);
     VectorBuilder results = new VectorBuilder(function.result(), end - start);
     ValueMeter meter = new ValueMeter(function);
     for (int group = start; group < end; group++) {

@@ -58,7 +58,7 @@ final class Groups {
     this.level = level;
     this.memory = new Reservation(run);
     keyColumns = Rows.sequence(0, spec.keyTypes().size());
-    table = new KeyTable(spec.keyTypes(), true);
+    table = KeyTable.ofGroups(spec.keyTypes());
     states = new States[spec.calls().size()];
     startStates();
   }
@@ -237,7 +237,7 @@ final class Groups {
   }
 
   private void clear() {
-    table = new KeyTable(spec.keyTypes(), true);
+    table = KeyTable.ofGroups(spec.keyTypes());
     keys.clear();
     startStates();
     keyBytes = 0;

@@ -1,5 +1,7 @@
 package turntable.kernel.hash;
 
+import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.ArrayList;
@@ -16,42 +18,23 @@ import turntable.sql.type.Types;
 
 /** A dictionary of values of any type, equal as the type says. */
 final class BoxedDictionary extends Dictionary {
-  private static final int ENTRY_BYTES = 24;
+  private static final int ENTRY_BYTES = 8;
   private static final int UNASKED = ABSENT - 1;
   private static final int RECENT_BITS = 8;
   private static final int RECENT_VALUES = 1 << RECENT_BITS;
   private static final int SPREAD = 0x9E3779B9;
 
-  private final TypeCodec codec;
-  private final boolean plain;
-  private final Object2IntOpenCustomHashMap<Object> table;
+  private final Equality equality;
+  private final HashedIds table = new HashedIds();
+
+  /** By id. */
+  private final List<@Nullable Object> known = new ArrayList<>();
+
   private long bytes;
 
   BoxedDictionary(SqlType type, boolean nullIsValue) {
     super(nullIsValue);
-    codec = Types.codec(type);
-    plain = RowOrder.hasPlainEquality(type);
-    table = new Object2IntOpenCustomHashMap<>(new Equality(codec, plain));
-    table.defaultReturnValue(ABSENT);
-  }
-
-  /**
-   * Where Java's equality is SQL's it is faster, as a string remembers its hash. The map asks about
-   * null keys too.
-   */
-  private record Equality(TypeCodec codec, boolean plain)
-      implements Hash.Strategy<@Nullable Object> {
-    @Override
-    public int hashCode(@Nullable Object value) {
-      return (value == null || plain) ? Objects.hashCode(value) : Long.hashCode(codec.hash(value));
-    }
-
-    @Override
-    public boolean equals(@Nullable Object left, @Nullable Object right) {
-      return (plain || left == null || right == null)
-          ? Objects.equals(left, right)
-          : codec.compare(left, right) == 0;
-    }
+    equality = Equality.of(type);
   }
 
   @Override
@@ -74,7 +57,7 @@ final class BoxedDictionary extends Dictionary {
     int[] ids = new int[vector.size()];
     if (vector instanceof Vector.Boxed boxed && boxed.codes() != null) {
       byDictionary(boxed.codes(), boxed.dictionary(), ids, add);
-    } else if (plain && ids.length >= RECENT_VALUES && vector instanceof Vector.Boxed boxed) {
+    } else if (equality.plain() && ids.length >= RECENT_VALUES && vector instanceof Vector.Boxed boxed) {
       byInstance(boxed.values(), ids, add);
     } else {
       Arrays.setAll(ids, row -> idOf(vector.get(row), add));
@@ -82,14 +65,19 @@ final class BoxedDictionary extends Dictionary {
     return ids;
   }
 
+  @Override
+  int @Nullable [] tryAdd(Vector vector, LongPredicate room) {
+    return allows(room, table.bytesToGrow(vector.size())) ? ids(vector, true) : null;
+  }
+
   /** Boxes each distinct value once, given a long that stands for each. */
   private int[] byCode(Vector vector, Vector.Longs codes, boolean add) {
     LongDictionary distinct = new LongDictionary(true);
     int[] ids = distinct.ids(codes, true);
     int[] translated = new int[distinct.size()];
-    for (int row = 0, known = 0; row < ids.length; row++) {
-      if (ids[row] == known) {
-        translated[known++] = idOf(vector.get(row), add);
+    for (int row = 0, met = 0; row < ids.length; row++) {
+      if (ids[row] == met) {
+        translated[met++] = idOf(vector.get(row), add);
       }
       ids[row] = translated[ids[row]];
     }
@@ -130,10 +118,23 @@ final class BoxedDictionary extends Dictionary {
   }
 
   private int idOf(@Nullable Object value, boolean add) {
-    int id = value == null ? idOfNull(add) : table.getInt(value);
-    if (id == ABSENT && add && value != null) {
+    if (value == null) {
+      return idOfNull(add);
+    }
+    int hash = equality.hash(value);
+    int cell = table.first(hash);
+    int id = table.idAt(cell);
+    while (id != ABSENT && !equality.holds(known.get(id), value)) {
+      cell = table.next(hash, cell);
+      id = table.idAt(cell);
+    }
+    if (id == ABSENT && add) {
       id = seen(size());
-      table.put(value, id);
+      if (known.size() < id) {
+        known.add(null);
+      }
+      known.add(value);
+      table.put(cell, hash, id);
       bytes += ENTRY_BYTES + ValueSizes.of(value);
     }
     return id;
@@ -141,13 +142,11 @@ final class BoxedDictionary extends Dictionary {
 
   @Override
   public List<Object> sortedValues() {
-    List<Object> values = new ArrayList<>(table.keySet());
-    values.sort(codec::compare);
-    return values;
+    return known.stream().<Object>flatMap(Stream::ofNullable).sorted(equality.codec()::compare).toList();
   }
 
   @Override
   public long bytes() {
-    return bytes;
+    return bytes + table.bytes();
   }
 }

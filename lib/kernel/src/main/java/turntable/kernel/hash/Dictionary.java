@@ -11,6 +11,9 @@ import turntable.sql.type.SqlType;
 public abstract sealed class Dictionary permits LongDictionary, BoxedDictionary {
   public static final int ABSENT = LongIds.ABSENT;
 
+  /** Less than this is taken without asking, and counted afterwards. */
+  private static final long UNASKED_BYTES = 512 << 10;
+
   private final boolean nullIsValue;
   private int nullId = ABSENT;
   private int size;
@@ -37,6 +40,10 @@ public abstract sealed class Dictionary permits LongDictionary, BoxedDictionary 
    */
   int @Nullable [] tryAdd(Vector vector, LongPredicate room) {
     return ids(vector, true);
+  }
+
+  static boolean allows(LongPredicate room, long bytes) {
+    return bytes < UNASKED_BYTES || room.test(bytes);
   }
 
   /** For each row, false only if its value is absent. No value may be added afterwards. */

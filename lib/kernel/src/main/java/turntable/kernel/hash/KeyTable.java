@@ -2,6 +2,7 @@ package turntable.kernel.hash;
 
 import static java.util.Objects.requireNonNull;
 
+import turntable.kernel.vector.Form;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -13,14 +14,36 @@ import turntable.sql.type.SqlType;
 /**
  * The distinct keys of any number of columns. Each column has a dictionary, and the ids of the
  * columns so far are paired with those of the next, so every step is a tight loop over one array.
+ * That is slow for groups of several texts, which are kept as {@link WideKeys}.
  */
 public final class KeyTable {
   private static final int NEAR_BITS = 4;
+  private static final int LEAST_WIDE_COLUMNS = 3;
+
+  /** If the first keys repeat this often, dictionaries are faster: they work on codes. */
+  private static final int ROWS_PER_REPEATED_KEY = 8;
 
   private final Dictionary[] columns;
   private final LongDictionary[] pairs;
 
+  /** Unless it is null, it has the keys and the dictionaries are empty. */
+ private @Nullable WideKeys wide;
+
   public KeyTable(List<SqlType> types, boolean nullIsValue) {
+    this(types, nullIsValue, null);
+  }
+
+  /** For keys in which NULL is a value, and whose columns are never asked for. */
+  public static KeyTable ofGroups(List<SqlType> types) {
+    return types.size() >= LEAST_WIDE_COLUMNS
+            && types.size() <= WideKeys.MAX_COLUMNS
+            && types.stream().anyMatch(type -> Form.of(type) == Form.BOXED)
+        ? new KeyTable(types, true, new WideKeys(types))
+        : new KeyTable(types, true);
+  }
+
+  private KeyTable(List<SqlType> types, boolean nullIsValue, @Nullable WideKeys wide) {
+    this.wide = wide;
     columns = new Dictionary[types.size()];
     Arrays.setAll(columns, i -> Dictionary.of(types.get(i), nullIsValue));
     pairs = new LongDictionary[Math.max(0, columns.length - 1)];
@@ -32,7 +55,10 @@ public final class KeyTable {
    * none, every row has id 0.
    */
   public int[] ids(Rows rows, boolean add) {
-    return requireNonNull(ids(rows, (dictionary, values) -> dictionary.ids(values, add)));
+    if (add && wide != null) {
+ return requireNonNull(tryAdd(rows, _ -> true));
+}
+ return wide != null ? wide.ids(rows, false) : requireNonNull(ids(rows, (dictionary, values) -> dictionary.ids(values, add)));
   }
 
   private int @Nullable [] ids(Rows rows, Lookup lookup) {
@@ -57,6 +83,14 @@ public final class KeyTable {
    * no key and returns null.
    */
   public int @Nullable [] tryAdd(Rows rows, LongPredicate room) {
+    if (wide != null) {
+      boolean first = wide.size() == 0;
+      int[] ids = wide.tryAdd(rows, room);
+      if (ids == null || !first || wide.size() >= rows.size() / ROWS_PER_REPEATED_KEY) {
+        return ids;
+      }
+      wide = null;
+    }
     return ids(rows, (dictionary, values) -> dictionary.tryAdd(values, room));
   }
 
@@ -80,6 +114,9 @@ public final class KeyTable {
   }
 
   public int size() {
+if (wide != null) {
+ return wide.size();
+}
     return switch (columns.length) {
       case 0 -> 1;
       case 1 -> columns[0].size();
@@ -124,7 +161,7 @@ public final class KeyTable {
   }
 
   public long bytes() {
-    long bytes = 0;
+    long bytes = wide != null ? wide.bytes() : 0;
     for (Dictionary column : columns) {
       bytes += column.bytes();
     }

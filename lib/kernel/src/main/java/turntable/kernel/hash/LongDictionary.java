@@ -26,9 +26,6 @@ public final class LongDictionary extends Dictionary {
   /** A bitmap is worth clearing if it has at most this many bits for each value. */
   private static final int BITS_PER_VALUE = 4096;
 
-  /** Less than this is taken without asking, and counted afterwards. */
-  private static final long UNASKED_BYTES = 512 << 10;
-
   private @Nullable LongIds hashed;
 
   /** While nothing is hashed: for each value from {@code base}, its id plus one. */
@@ -151,10 +148,6 @@ public final class LongDictionary extends Dictionary {
     long bytes = usesBitmap() ? (long) span() / Byte.SIZE : 0;
     bitmapRefused = !allows(room, bytes);
     bitmapBytes = bitmapRefused ? 0 : bytes;
-  }
-
-  private static boolean allows(LongPredicate room, long bytes) {
-    return bytes < UNASKED_BYTES || room.test(bytes);
   }
 
   private BitSet bitmap() {

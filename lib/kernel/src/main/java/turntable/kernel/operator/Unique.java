@@ -19,7 +19,7 @@ public final class Unique implements UnaryOperator<Rows> {
   private int passed;
 
   public Unique(Run run, List<SqlType> keyTypes) {
-    this.seen = new KeyTable(keyTypes, true);
+    this.seen = KeyTable.ofGroups(keyTypes);
     this.memory = new Reservation(run);
   }
 

@@ -1,0 +1,50 @@
+package turntable.kernel.aggregate;
+
+import turntable.sql.function.AggregateFunction.Summary;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.type.Environment;
+import turntable.sql.plan.Ties;
+import turntable.kernel.vector.Vectors;
+import java.util.List;
+import turntable.sql.type.TypeKind;
+import turntable.sql.function.AggregateFunction;
+import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+import turntable.kernel.vector.Vector;
+
+/** Accumulators that keep a few exact totals, as that of a numeric variance does. They can be merged. */
+final class Summaries extends Accumulators implements States.Mergeable {
+  Summaries(AggregateFunction function, Environment environment) {
+    super(function, environment);
+  }
+
+  /** Totals of floats depend on the order of the rows. */
+  static boolean suit(AggregateFunction function) {
+    return function.result().kind() == TypeKind.NUMERIC
+        && !function.result().array()
+        && !Ties.dependsOnOrder(function)
+        && function.accumulator().get() instanceof Summary;
+  }
+
+  @Override
+  public void merge(Mergeable other, int start, int[] groups, int groupCount) {
+    mergeSaved(other.save(start, start + groups.length), groups, groupCount);
+  }
+
+  @Override
+  public Vector save(int start, int end) {
+    makeRoom(end);
+    @Nullable Object[] saved = new Object[end - start];
+    Arrays.setAll(saved, i -> ((Summary) of(start + i)).save());
+    return new Vector.Boxed(saved, saved.length);
+  }
+
+  @Override
+  public void mergeSaved(Vector saved, int[] groups, int groupCount) {
+    makeRoom(groupCount);
+    countValues(Vectors.bytes(saved), saved.size(), groupCount);
+    for (int row = 0; row < saved.size(); row++) {
+      ((Summary) of(groups[row])).merge((List<?>) requireNonNull(saved.get(row)));
+    }
+  }
+}

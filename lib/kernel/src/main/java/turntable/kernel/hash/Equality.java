@@ -1,0 +1,34 @@
+package turntable.kernel.hash;
+
+import turntable.sql.type.TypeCodec;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.type.SqlType;
+import turntable.kernel.vector.RowOrder;
+import java.util.Objects;
+import turntable.sql.type.Types;
+
+/**
+ * A type's equality of boxed values, under which NULL equals NULL. Where Java's is the same it is
+ * used, as a string remembers its hash.
+ */
+record Equality(TypeCodec codec, boolean plain) {
+  static Equality of(SqlType type) {
+    return new Equality(Types.codec(type), RowOrder.hasPlainEquality(type));
+  }
+
+  int hash(@Nullable Object value) {
+    if (plain && value instanceof String text) {
+      return text.hashCode();
+    }
+    return (value == null || plain) ? Objects.hashCode(value) : Long.hashCode(codec.hash(value));
+  }
+
+  boolean holds(@Nullable Object left, @Nullable Object right) {
+    if (left instanceof String text && text.equals(right)) {
+      return true;
+    }
+    return (plain || left == null || right == null)
+        ? Objects.equals(left, right)
+        : codec.compare(left, right) == 0;
+  }
+}
