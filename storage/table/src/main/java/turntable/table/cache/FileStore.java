@@ -1,5 +1,8 @@
 package turntable.table.cache;
 
+import turntable.sql.memory.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,9 +51,13 @@ public final class FileStore {
 
   private static final int MANIFESTS_AT_ONCE = 16;
 
+  /** Each holds up to two megabytes outside the cache. */
+  private static final int BACKGROUND_LOADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 4, 64);
+
   private final BlobStore blobs;
   private final SharedCache cache;
   private final Decompressors decompressors = new Decompressors();
+  private final Semaphore backgroundLoads = new Semaphore(BACKGROUND_LOADS);
   private final SecureRandom random = new SecureRandom();
 
   /**
@@ -111,6 +118,7 @@ public final class FileStore {
     long start = System.nanoTime();
     lastRequestAt = start;
     byte[] bytes = blobs.get(file.toString(), offsets, lengths);
+    lastRequestAt = System.nanoTime();
     countAsWork(start);
     requestNanos.accumulateAndGet(
         System.nanoTime() - start,
@@ -143,6 +151,29 @@ public final class FileStore {
   /** The size up to which a file is now worth fetching whole. */
   int wholeFileBytes() {
     return Math.clamp(requestNanos.get() / NANOS_PER_BYTE, SMALL_FILE_BYTES, MAX_WHOLE_FILE_BYTES);
+  }
+
+  /** For a reader that can wait for a second request, and wants only some columns. */
+  public DataFile openForColumns(Segment data) {
+    return open(data, SMALL_FILE_BYTES);
+  }
+
+  /** Starts a load that only saves time. It is skipped if many are under way, and may fail unseen. */
+  public CompletableFuture<?> inBackground(Runnable load) {
+    return backgroundLoads.tryAcquire()
+        ? CompletableFuture.runAsync(load, Thread::startVirtualThread)
+            .handle((_, _) -> {
+              backgroundLoads.release();
+              return true;
+            })
+        : CompletableFuture.completedFuture(false);
+  }
+
+  /** Waits for such a load for as long as a sound store would take. */
+  public void await(CompletableFuture<?> load) {
+    long start = System.nanoTime();
+    Futures.awaitFor(load, TimeLimits.SOUND_STORAGE.toNanos());
+    countAsWork(start);
   }
 
   /** For a reader that will want every page. */

@@ -20,6 +20,7 @@ final class RunCursor implements Cursor {
   private static final int FIRST_READ_AHEAD_PAGES = 2;
 
   private static final long READ_AHEAD_GROWTH = 16;
+  private static final int PAGES_OF_LONG_SCAN = 16;
 
   private final FileStore store;
   private final Run run;
@@ -31,6 +32,7 @@ final class RunCursor implements Cursor {
   private @Nullable KeyRanges ranges;
 
   private @Nullable OpenFile file;
+  private @Nullable ReadAhead ahead;
   private int pagesInARow;
 
   RunCursor(
@@ -56,6 +58,7 @@ final class RunCursor implements Cursor {
         ranges =
             segment == null ? null : ranges.from(projection.order().key(segment.firstKey()), true);
         if (segment != null && ranges != null && ranges.first().overlaps(segment)) {
+          readAhead(segment, ranges);
           file = new OpenFile(segment, ranges);
         }
       } else {
@@ -66,6 +69,15 @@ final class RunCursor implements Cursor {
       }
     }
     return null;
+  }
+
+  private void readAhead(Segment next, KeyRanges left) {
+    if (ahead == null && pagesInARow >= PAGES_OF_LONG_SCAN && keep && left.isOneRange() && store.isSlow() && store.isMissing()) {
+      ahead = new ReadAhead(store, run, projection, left.hull(), pruner);
+    }
+    if (ahead != null) {
+      ahead.reach(next);
+    }
   }
 
   private final class OpenFile {
