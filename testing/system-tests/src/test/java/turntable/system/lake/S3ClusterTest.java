@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import java.sql.SQLException;
+import turntable.system.transactions.Client;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +58,19 @@ final class S3ClusterTest {
   static void stop() {
     if (s3 != null) {
       s3.close();
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "turntable.engines", matches = ".+")
+  void sparksExecutorsReadAndWriteWithNoKey() throws SQLException {
+    try (ProcessCluster cluster = new ProcessCluster(root.resolve("spark"), KEY, "--catalogs=1", "--proxies=1", "--engines-a=1", "--engines-b=1", "--spark-workers=1",
+        "--s3=s3://tests/spark", "--s3-endpoint=" + s3.bucket().endpoint());
+        Client client = new Client(cluster.connect())) {
+      client.must("CREATE TABLE t (v bigint PRIMARY KEY, note text)", "ALTER TABLE t SET ENGINE b", "SET turntable.batch = on",
+          "INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 100000) i");
+      assertThat(client.must(TOTALS)).isEqualTo(EXPECTED);
+      assertThat(client.must("SET turntable.engine = a", TOTALS)).isEqualTo(EXPECTED);
     }
   }
 
