@@ -48,7 +48,9 @@ final class NumberQueries {
         new Namespace() {
           @Override
           public Relation find(String schema, String name) {
-            return new Relation(name.hashCode(), schema, name, TABLE);
+            return tables.containsKey(name)
+                ? new Relation(name.hashCode(), schema, name, TABLE)
+                : null;
           }
 
           @Override

@@ -1,18 +1,18 @@
 package turntable.table;
 
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
-import turntable.kernel.vector.Batches;
-import turntable.sql.type.SqlType;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import turntable.blob.MemoryStore;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import turntable.kernel.vector.Batches;
+import turntable.sql.type.SqlType;
 
 final class SlowStoreTest {
   private static final int ROWS = 800_000;
@@ -26,7 +26,8 @@ final class SlowStoreTest {
           writer,
           fixture.write(
               writer,
-              LongStream.range(0, ROWS).mapToObj(key -> new Object[] {key, random.nextLong(), key, 1L})));
+              LongStream.range(0, ROWS)
+                  .mapToObj(key -> new Object[] {key, random.nextLong(), key, 1L})));
       AtomicLong fetched = new AtomicLong();
       MemoryStore slow =
           new MemoryStore() {

@@ -70,7 +70,10 @@ interface States {
           form == Form.LONGS || form == Form.DECIMALS
               ? new ExactSums(function, environment)
               : new Accumulators(function, environment);
-      case NONE -> Summaries.suit(function) ? new Summaries(function, environment) : new Accumulators(function, environment);
+      case NONE ->
+          Summaries.suit(function)
+              ? new Summaries(function, environment)
+              : new Accumulators(function, environment);
     };
   }
 

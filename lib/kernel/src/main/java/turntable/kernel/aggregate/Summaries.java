@@ -1,18 +1,22 @@
 package turntable.kernel.aggregate;
 
-import turntable.sql.function.AggregateFunction.Summary;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.type.Environment;
-import turntable.sql.plan.Ties;
-import turntable.kernel.vector.Vectors;
-import java.util.List;
-import turntable.sql.type.TypeKind;
-import turntable.sql.function.AggregateFunction;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
-import turntable.kernel.vector.Vector;
 
-/** Accumulators that keep a few exact totals, as that of a numeric variance does. They can be merged. */
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
+import turntable.sql.function.AggregateFunction;
+import turntable.sql.function.AggregateFunction.Summary;
+import turntable.sql.plan.Ties;
+import turntable.sql.type.Environment;
+import turntable.sql.type.TypeKind;
+
+/**
+ * Accumulators that keep a few exact totals, as that of a numeric variance does. They can be
+ * merged.
+ */
 final class Summaries extends Accumulators implements States.Mergeable {
   Summaries(AggregateFunction function, Environment environment) {
     super(function, environment);

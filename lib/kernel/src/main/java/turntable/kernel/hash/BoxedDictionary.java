@@ -1,20 +1,14 @@
 package turntable.kernel.hash;
 
-import java.util.stream.Stream;
-import java.util.function.LongPredicate;
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.vector.RowOrder;
 import turntable.kernel.vector.Vector;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeCodec;
-import turntable.sql.type.Types;
 
 /** A dictionary of values of any type, equal as the type says. */
 final class BoxedDictionary extends Dictionary {
@@ -57,7 +51,9 @@ final class BoxedDictionary extends Dictionary {
     int[] ids = new int[vector.size()];
     if (vector instanceof Vector.Boxed boxed && boxed.codes() != null) {
       byDictionary(boxed.codes(), boxed.dictionary(), ids, add);
-    } else if (equality.plain() && ids.length >= RECENT_VALUES && vector instanceof Vector.Boxed boxed) {
+    } else if (equality.plain()
+        && ids.length >= RECENT_VALUES
+        && vector instanceof Vector.Boxed boxed) {
       byInstance(boxed.values(), ids, add);
     } else {
       Arrays.setAll(ids, row -> idOf(vector.get(row), add));
@@ -142,7 +138,10 @@ final class BoxedDictionary extends Dictionary {
 
   @Override
   public List<Object> sortedValues() {
-    return known.stream().<Object>flatMap(Stream::ofNullable).sorted(equality.codec()::compare).toList();
+    return known.stream()
+        .<Object>flatMap(Stream::ofNullable)
+        .sorted(equality.codec()::compare)
+        .toList();
   }
 
   @Override

@@ -1,10 +1,10 @@
 package turntable.kernel.hash;
 
-import turntable.sql.type.TypeCodec;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.type.SqlType;
-import turntable.kernel.vector.RowOrder;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.RowOrder;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
 
 /**

@@ -2,12 +2,12 @@ package turntable.kernel.hash;
 
 import static java.util.Objects.requireNonNull;
 
-import turntable.kernel.vector.Form;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.Rows;
+import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
 import turntable.sql.type.SqlType;
 
@@ -27,7 +27,7 @@ public final class KeyTable {
   private final LongDictionary[] pairs;
 
   /** Unless it is null, it has the keys and the dictionaries are empty. */
- private @Nullable WideKeys wide;
+  private @Nullable WideKeys wide;
 
   public KeyTable(List<SqlType> types, boolean nullIsValue) {
     this(types, nullIsValue, null);
@@ -56,9 +56,11 @@ public final class KeyTable {
    */
   public int[] ids(Rows rows, boolean add) {
     if (add && wide != null) {
- return requireNonNull(tryAdd(rows, _ -> true));
-}
- return wide != null ? wide.ids(rows, false) : requireNonNull(ids(rows, (dictionary, values) -> dictionary.ids(values, add)));
+      return requireNonNull(tryAdd(rows, _ -> true));
+    }
+    return wide != null
+        ? wide.ids(rows, false)
+        : requireNonNull(ids(rows, (dictionary, values) -> dictionary.ids(values, add)));
   }
 
   private int @Nullable [] ids(Rows rows, Lookup lookup) {
@@ -114,9 +116,9 @@ public final class KeyTable {
   }
 
   public int size() {
-if (wide != null) {
- return wide.size();
-}
+    if (wide != null) {
+      return wide.size();
+    }
     return switch (columns.length) {
       case 0 -> 1;
       case 1 -> columns[0].size();

@@ -1,17 +1,17 @@
 package turntable.kernel.hash;
 
-import org.jspecify.annotations.Nullable;
-import turntable.sql.type.SqlType;
-import java.util.function.LongPredicate;
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
 import java.util.Arrays;
-import turntable.sql.memory.ValueSizes;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.type.SqlType;
 
 /**
  * The distinct keys of several columns, each kept whole. A row costs one probe, where a dictionary
@@ -40,7 +40,9 @@ final class WideKeys {
     longColumns = IntStream.range(0, types.size()).filter(isLong).toArray();
     boxedColumns = IntStream.range(0, types.size()).filter(isLong.negate()).toArray();
     equalities =
-        Arrays.stream(boxedColumns).mapToObj(i -> Equality.of(types.get(i))).toArray(Equality[]::new);
+        Arrays.stream(boxedColumns)
+            .mapToObj(i -> Equality.of(types.get(i)))
+            .toArray(Equality[]::new);
     longsPerKey = longColumns.length == 0 ? 0 : longColumns.length + 1;
   }
 
@@ -129,7 +131,8 @@ final class WideKeys {
       longPages.add(new long[PAGE_KEYS * longsPerKey]);
       boxedPages.add(new Object[PAGE_KEYS * width]);
     }
-    System.arraycopy(longs, row * longsPerKey, longPages.getLast(), place * longsPerKey, longsPerKey);
+    System.arraycopy(
+        longs, row * longsPerKey, longPages.getLast(), place * longsPerKey, longsPerKey);
     System.arraycopy(boxed, row * width, boxedPages.getLast(), place * width, width);
     for (int i = 0; i < width; i++) {
       valueBytes += ValueSizes.of(boxed[row * width + i]);
@@ -142,7 +145,8 @@ final class WideKeys {
   }
 
   long bytes() {
-    long perKey = (long) Long.BYTES * longsPerKey + (long) ValueSizes.REFERENCE_BYTES * boxedColumns.length;
+    long perKey =
+        (long) Long.BYTES * longsPerKey + (long) ValueSizes.REFERENCE_BYTES * boxedColumns.length;
     return table.bytes() + valueBytes + perKey * size;
   }
 }

@@ -77,7 +77,11 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     if (cluster.s3() != null
         && nodes.stream()
             .anyMatch(node ->
-                Set.of(Member.Role.ENGINE_A, Member.Role.ENGINE_B, Member.Role.CONTROLLER)
+                Set.of(
+                        Member.Role.ENGINE_A,
+                        Member.Role.ENGINE_B,
+                        Member.Role.CONTROLLER,
+                        Member.Role.BATCH)
                     .contains(node.memberRole()))) {
       new S3Access(out, cluster.s3()).copyTo(directory);
     }

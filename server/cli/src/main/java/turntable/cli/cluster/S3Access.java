@@ -94,7 +94,7 @@ public record S3Access(ClusterDirectory directory, Bucket bucket) {
       throw new IllegalArgumentException(
           "the cluster's files are in S3, but "
               + directory.root().resolve(name)
-              + " is missing; only machines with an engine or the controller get it");
+              + " is missing; only machines with an engine, the controller or the batch node get it");
     }
     return directory.read(name);
   }

@@ -1,12 +1,11 @@
 package turntable.table.cache;
 
-import turntable.sql.memory.Futures;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.net.EagerThreads;
 import turntable.net.TimeLimits;
+import turntable.sql.memory.Futures;
 import turntable.table.format.Decompressors;
 import turntable.table.format.FileIndex;
 import turntable.table.format.FileName;
@@ -52,7 +52,8 @@ public final class FileStore {
   private static final int MANIFESTS_AT_ONCE = 16;
 
   /** Each holds up to two megabytes outside the cache. */
-  private static final int BACKGROUND_LOADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 4, 64);
+  private static final int BACKGROUND_LOADS =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 4, 64);
 
   private final BlobStore blobs;
   private final SharedCache cache;
@@ -158,7 +159,9 @@ public final class FileStore {
     return open(data, SMALL_FILE_BYTES);
   }
 
-  /** Starts a load that only saves time. It is skipped if many are under way, and may fail unseen. */
+  /**
+   * Starts a load that only saves time. It is skipped if many are under way, and may fail unseen.
+   */
   public CompletableFuture<?> inBackground(Runnable load) {
     return backgroundLoads.tryAcquire()
         ? CompletableFuture.runAsync(load, Thread::startVirtualThread)

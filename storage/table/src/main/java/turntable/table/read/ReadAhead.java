@@ -1,19 +1,19 @@
 package turntable.table.read;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.concurrent.CompletableFuture;
-import turntable.table.cache.DataFile;
 import java.util.ArrayDeque;
-import java.util.function.Supplier;
-import turntable.table.format.Segment;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
+import turntable.table.format.Segment;
 import turntable.table.layer.Run;
 
 /**
- * Brings the next files of a long scan into the cache while the scan reads this one. It fetches only
- * the scan's columns. That takes two requests for each file, which nobody waits for.
+ * Brings the next files of a long scan into the cache while the scan reads this one. It fetches
+ * only the scan's columns. That takes two requests for each file, which nobody waits for.
  */
 final class ReadAhead {
   private static final int MAX_FILES = 8;

@@ -72,7 +72,12 @@ final class RunCursor implements Cursor {
   }
 
   private void readAhead(Segment next, KeyRanges left) {
-    if (ahead == null && pagesInARow >= PAGES_OF_LONG_SCAN && keep && left.isOneRange() && store.isSlow() && store.isMissing()) {
+    if (ahead == null
+        && pagesInARow >= PAGES_OF_LONG_SCAN
+        && keep
+        && left.isOneRange()
+        && store.isSlow()
+        && store.isMissing()) {
       ahead = new ReadAhead(store, run, projection, left.hull(), pruner);
     }
     if (ahead != null) {

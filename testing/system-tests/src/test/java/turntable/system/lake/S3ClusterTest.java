@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import java.sql.SQLException;
-import turntable.system.transactions.Client;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import turntable.blob.BlobException;
@@ -35,6 +34,7 @@ import turntable.system.EmbeddedCluster;
 import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 import turntable.system.protocol.Psql;
+import turntable.system.transactions.Client;
 
 /** A cluster whose files are in SeaweedFS. */
 final class S3ClusterTest {
@@ -64,10 +64,22 @@ final class S3ClusterTest {
   @Test
   @EnabledIfSystemProperty(named = "turntable.engines", matches = ".+")
   void sparksExecutorsReadAndWriteWithNoKey() throws SQLException {
-    try (ProcessCluster cluster = new ProcessCluster(root.resolve("spark"), KEY, "--catalogs=1", "--proxies=1", "--engines-a=1", "--engines-b=1", "--spark-workers=1",
-        "--s3=s3://tests/spark", "--s3-endpoint=" + s3.bucket().endpoint());
+    try (ProcessCluster cluster =
+            new ProcessCluster(
+                root.resolve("spark"),
+                KEY,
+                "--catalogs=1",
+                "--proxies=1",
+                "--engines-a=1",
+                "--engines-b=1",
+                "--spark-workers=1",
+                "--s3=s3://tests/spark",
+                "--s3-endpoint=" + s3.bucket().endpoint());
         Client client = new Client(cluster.connect())) {
-      client.must("CREATE TABLE t (v bigint PRIMARY KEY, note text)", "ALTER TABLE t SET ENGINE b", "SET turntable.batch = on",
+      client.must(
+          "CREATE TABLE t (v bigint PRIMARY KEY, note text)",
+          "ALTER TABLE t SET ENGINE b",
+          "SET turntable.batch = on",
           "INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 100000) i");
       assertThat(client.must(TOTALS)).isEqualTo(EXPECTED);
       assertThat(client.must("SET turntable.engine = a", TOTALS)).isEqualTo(EXPECTED);
