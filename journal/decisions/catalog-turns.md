@@ -41,3 +41,14 @@ A C program, 1,000 syncs each, two runs. Cells are µs of processor time.
 
 Direct writes gain too little for their rules of alignment. But only appends of up to 8 kB had zeros written ahead, and a busy log's are larger. The limit is now 32 kB.
 Members also start their files at different sizes, since starting one takes four more syncs.
+
+## The roofline
+
+An entry cannot cost less than its three syncs and four packets, about 400 µs here, and a commit adds about 10. That is 35 µs for each of 16 commits. Two hundred clients in a closed loop reach 35 to 50.
+Random arrivals stay at two or three times that, because most commits still travel to the leader in a packet of their own.
+
+| To spend less | Why not |
+| --- | --- |
+| Feed one follower at once and the other in batches | By the profile it would save a quarter of an entry's cost. A turn that is a third longer saves as much, and does not make every commit wait for one follower's pauses. |
+| Have clients hold commits back for half a turn | Each would wait twice, and the proxies' rounds already make bursts. A loop now sends a burst's commits together. |
+| Sync on the network thread | It saves two wake-ups a member, but read points would wait for the disk. |
