@@ -29,7 +29,7 @@ final class RowTotals {
   /** The version and the transaction are those of the last addition. */
   record Row(RowId id, long version, long transaction, List<Total> totals) {}
 
-  /** A row, its place in {@code places}, and how many additions came before its last. */
+  /** A row, its index in the list below, and how many additions came before its last. */
   private record Kept(Row row, int place, long age) {}
 
   /** The last one added to comes last. */

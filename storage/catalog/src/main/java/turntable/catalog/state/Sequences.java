@@ -233,9 +233,11 @@ final class Sequences {
    */
   Outcome.@Nullable Rejected check(List<EntryChange> changes) {
     for (EntryChange change : changes) {
-      if (change instanceof EntryChange.KeepSequence(long id, long alteration)
-          && !(byId.get(id) instanceof Stored sequence && sequence.indexOf(alteration) >= 0)) {
-        return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
+      if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
+        Stored sequence = byId.get(id);
+        if (sequence == null || sequence.indexOf(alteration) < 0) {
+          return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
+        }
       }
       if (change instanceof EntryChange.RequireUnaltered(long id, long seen)
           && alterations(id) != seen) {
@@ -254,9 +256,11 @@ final class Sequences {
           put(new Origin(id, origin(old, alteration)));
           put(new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt(), old.claim()));
         }
-      } else if (change instanceof EntryChange.Drop drop
-          && byId.get(drop.id()) instanceof Stored old) {
-        put(new Stored(old.id(), old.committed(), old.altered(), position, null));
+      } else if (change instanceof EntryChange.Drop drop) {
+        Stored old = byId.get(drop.id());
+        if (old != null) {
+          put(new Stored(old.id(), old.committed(), old.altered(), position, null));
+        }
       }
     }
   }
