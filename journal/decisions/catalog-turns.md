@@ -16,11 +16,16 @@ The leader leaves a *turn* between entries (`Turns`). Each simpler rule had a vi
 | One that grows with the machine's load | A script of single inserts beside a heavy query, which would get one row a turn. And 200 clients in a closed loop, whose entries are large anyway. |
 
 We reasoned these out and did not build them. The turn now grows from nothing at 15% load to 2.5 ms at 65%. It is at most 0.5 ms for each other command that
-an arriving one usually finds, and it ends once 16 are waiting. A proxy's commit ends it after a quarter, since a queue for a busy row may be behind that. A member with a machine of its own is seldom that busy, and so adds no wait.
+an arriving one usually finds, and it ends once 16 are waiting. A member with a machine of its own is seldom that busy, and so adds no wait.
+
+Some batches are *hurried*. They wait only above 65% load, and for at most 1 ms. A proxy's are, since the queue for a busy row may be behind them.
+
+So is the batch that takes the last of a client's four places. The first version missed that: four small batches could sit out a turn, while the 180 commits that would have ended it waited in the engine.
+On 32 cores, 200 inserting clients fell from 37,600 to 23,600 a second. That was one run each, of builds that differed in much else, so this is a likely cause and not a proven one.
 
 ## Measured
 
-Three members and the load on four cores of a crowded machine, with G1 and 40,000 tables. Commits arrive at random from two clients. We told the leader what load to assume,
+Before any batch was hurried, we ran three members and the load on four cores of a crowded machine, with G1 and 40,000 tables. Commits arrive at random from two clients. We told the leader what load to assume,
 and changed that every two seconds in the same processes. Cells are the members' µs for each commit in three windows, idling and compilers included, and then the median wait.
 
 | Commits/s | No turns | Turns of up to 0.9 ms | Up to 2.5 ms |

@@ -30,8 +30,11 @@ final class Batcher<I, O> {
   private static final long MAX_BATCH_WEIGHT = 256 << 10;
 
   interface Exchange<I, O> {
-    /** Gives Unavailable if the batch should be sent again. */
-    CompletableFuture<Reply> send(List<I> batch);
+    /**
+     * Gives Unavailable if the batch should be sent again. After the {@code last}, no other can
+     * leave until one is answered.
+     */
+    CompletableFuture<Reply> send(List<I> batch, boolean last);
 
     O result(Reply reply, int index);
 
@@ -53,6 +56,8 @@ final class Batcher<I, O> {
 
   private static final class Batch<I, O> {
     final List<Waiter<I, O>> waiters = new ArrayList<>();
+
+    boolean last;
 
     /** Null unless one of its requests is traced. */
     @Nullable Trace trace;
@@ -137,6 +142,7 @@ final class Batcher<I, O> {
     lastSent = link.scheduler().nanoTime();
     Batch<I, O> batch = new Batch<>();
     inFlight.add(batch);
+    batch.last = inFlight.size() == maxInFlight;
     for (long weight = 0; weight < MAX_BATCH_WEIGHT && !waiting.isEmpty(); ) {
       Waiter<I, O> waiter = waiting.remove();
       batch.waiters.add(waiter);
@@ -181,8 +187,8 @@ final class Batcher<I, O> {
       List<I> requests = new ArrayList<>(batch.waiters.size());
       batch.waiters.forEach(waiter -> requests.add(waiter.request()));
       return batch.trace == null
-          ? exchange.send(requests)
-          : batch.trace.during(() -> exchange.send(requests));
+          ? exchange.send(requests, batch.last)
+          : batch.trace.during(() -> exchange.send(requests, batch.last));
     } catch (RuntimeException | Error unencodable) {
       return CompletableFuture.failedFuture(unencodable);
     }

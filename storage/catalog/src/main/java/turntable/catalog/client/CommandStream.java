@@ -31,12 +31,12 @@ public final class CommandStream {
             MAX_IN_FLIGHT,
             new Batcher.Exchange<>() {
               @Override
-              public CompletableFuture<Reply> send(List<Command> batch) {
+              public CompletableFuture<Reply> send(List<Command> batch, boolean last) {
                 LeaderLink.View view = link.view();
                 return link.attempt(
                     view,
                     new Request.Submit(
-                        view.term(), new Request.Commands(batch), link.servesSessions()),
+                        view.term(), new Request.Commands(batch), last || link.servesSessions()),
                     link.scheduler().after(MAX_WAIT));
               }
 

@@ -51,7 +51,7 @@ public final class LogPulls {
             MAX_IN_FLIGHT,
             new Batcher.Exchange<>() {
               @Override
-              public CompletableFuture<Reply> send(List<Request.ReadLog> batch) {
+              public CompletableFuture<Reply> send(List<Request.ReadLog> batch, boolean last) {
                 return fetch(batch);
               }
 

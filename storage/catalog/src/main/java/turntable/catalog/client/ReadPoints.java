@@ -57,7 +57,7 @@ public final class ReadPoints {
         maxInFlight,
         new Batcher.Exchange<>() {
           @Override
-          public CompletableFuture<Reply> send(List<long[]> batch) {
+          public CompletableFuture<Reply> send(List<long[]> batch, boolean last) {
             LongArrayList ids = new LongArrayList();
             batch.forEach(each -> ids.addElements(ids.size(), each));
             return confirm(

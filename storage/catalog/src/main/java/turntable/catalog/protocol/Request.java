@@ -48,7 +48,8 @@ public sealed interface Request {
 
   /**
    * Only the leader of {@code term} takes it, so a later batch cannot pass one that was turned
-   * away. It is {@code hurried} if others may be queueing for locks that its sender holds.
+   * away. It is {@code hurried} if others may be queueing behind it: for its locks, or because its
+   * sender can send no more.
    */
   record Submit(int term, Commands commands, boolean hurried) implements Request {}
 

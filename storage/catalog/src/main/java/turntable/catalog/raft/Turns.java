@@ -22,8 +22,8 @@ final class Turns {
   /** A few clients that each wait for their answer must not be slowed to one command a turn. */
   private static final long NANOS_PER_COMPANION = 500_000;
 
-  /** A hurried command ends a turn after this part of it. */
-  private static final int HURRIED_FRACTION = 4;
+  /** Hurried commands wait only past that load, and at most this long. */
+  private static final long LONGEST_HURRIED_NANOS = 1_000_000;
 
   /** A timer would cost more than it saves. */
   private static final long SHORTEST_NANOS = 200_000;
@@ -35,13 +35,18 @@ final class Turns {
   private double company;
 
   private long allowedNanos;
+  private long allowedHurriedNanos;
   private long beganAt;
   private long lengthNanos;
 
   /** {@code load} is the share of the machine's processors that is busy. */
   void machineIs(double load) {
-    allowedNanos =
-        (long) (LONGEST_NANOS * Math.clamp((load - SPARE_LOAD) / (FULL_LOAD - SPARE_LOAD), 0, 1));
+    allowedNanos = (long) (LONGEST_NANOS * progress(load, SPARE_LOAD, FULL_LOAD));
+    allowedHurriedNanos = (long) (LONGEST_HURRIED_NANOS * progress(load, FULL_LOAD, 1));
+  }
+
+  private static double progress(double load, double from, double to) {
+    return Math.clamp((load - from) / (to - from), 0, 1);
   }
 
   void arrived(int others) {
@@ -62,7 +67,7 @@ final class Turns {
 
   /** Zero if these commands should become an entry now. */
   long nanosLeft(long now, int waiting, boolean hurried) {
-    long length = hurried ? lengthNanos / HURRIED_FRACTION : lengthNanos;
+    long length = hurried ? Math.min(lengthNanos, allowedHurriedNanos) : lengthNanos;
     return waiting >= FULL_COMMANDS ? 0 : Math.clamp(beganAt + length - now, 0, length);
   }
 }

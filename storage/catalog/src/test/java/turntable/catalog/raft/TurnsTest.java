@@ -28,6 +28,6 @@ class TurnsTest {
     assertThat(Math.round(turns.nanosLeft(1000 * microsIntoTurn, waiting, false) / 1e3))
         .as(name)
         .isEqualTo(microsLeft);
-    assertThat(turns.nanosLeft(625_000, waiting, true)).isZero();
+    assertThat(turns.nanosLeft(load < 1 ? 0 : 1_000_000, waiting, true)).isZero();
   }
 }
