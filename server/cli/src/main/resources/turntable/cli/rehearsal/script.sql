@@ -72,6 +72,10 @@ COMMIT
 == 20 a transaction in one piece, on a busy row
 BEGIN; UPDATE $s.entries SET amount = amount - 1 WHERE id = 0 - ?; UPDATE $s.accounts SET balance = balance + 1 WHERE id = 0; COMMIT
 
+== 20 a payment in one piece
+UPDATE $s.accounts SET balance = balance - 1 WHERE id = ? AND balance > -1e9 RETURNING balance;
+  INSERT INTO $s.holds (account) VALUES (?), (?) RETURNING id; INSERT INTO $s.events SELECT id, balance FROM $s.accounts WHERE id = ?
+
 == 5 a snapshot
 BEGIN ISOLATION LEVEL REPEATABLE READ
 SELECT sum(balance) FROM $s.accounts
