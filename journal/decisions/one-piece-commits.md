@@ -1,17 +1,81 @@
-# One-piece commits and readers' locks: the models
+# Committing a transaction in one piece
 
-A fee row that every payment touches is held for four to six round trips by each, and a read in a transaction takes seven where a lone
-one takes two. Two protocols are planned against that. Neither is built yet. Both were modelled first, with flips, hand-overs and crashed writers.
+A ledger has a fee row that every payment touches. Each payment held it for four to six round trips, so at 2 ms between nodes the row took 45 payments a second,
+however many machines there were. On one machine a whole payment ran at 287 a second against PostgreSQL's 2,235. Offered more, the queue gave `40001` and then served almost nothing.
+Yet a lone `UPDATE`, which rides its writer's chain, made over 1,000 a second at 2 ms.
 
-## A transaction in one piece commits at its busiest writer
+The rule that everything below rests on: **a run of which the client has heard nothing may happen at any moment, and be thrown away.**
 
-`testing/model/pieces.pml`. The proxy stages the other tables' statements first, under *borrowed* locks. It sends their sealed parts to the fee row's writer,
-which appends one commit to its chain. With two such clients, one interactive client and any two flips or crashes, all 4.8 million states hold.
+## Where the transaction runs
+
+| Option | Outcome |
+| --- | --- |
+| Turns: an increment passes its lock on once its commit is sent | Built earlier, and removed in 44a1a5c0. A transfer took 6 trips and held its row for 4. A guard, `RETURNING`, a serial or a foreign key lost even that. |
+| The proxy stages the quiet tables' statements, and sends their sealed parts to the busiest writer | Modelled (4933f6a3 has the model), not built. A payment's entry reads the fee row and draws its serial after it, so it cannot be staged first. |
+| One writer runs whole transactions in batches | Chosen. A transfer takes 4 trips, and a queue of them holds the row for none. A lone insert with a serial and a foreign key fell from 10 trips to 6. |
+| An executor beside the writer runs the transaction statement by statement | Not built; see below. |
+
+Trips are from the simulation's count, and include the client's.
+
+A batch has one owner of locks, so its pieces do not queue for each other. It never waits for a lock. It holds even the rows that it only reads,
+in a mode that conflicts with a change and nothing else, so its pieces are serial at one instant and need no read point.
+
+## Serial values
+
+They must follow the fee row's order, rise across proxies, and have no gap that PostgreSQL lacks.
+
+| Option | Outcome |
+| --- | --- |
+| Keep a block of values at the writer | Not built. A later `nextval` elsewhere would come before them. |
+| Draw when the piece arrives | Not built. A declined payment would leave a gap, and an interactive payment could get between the draw and the lock (`NO_LATE_DRAW`). |
+| Make the draw a condition of the commit | Not built. It would save two trips, but needs a new log command, and any other user of the sequence would starve the batch. |
+| Run on guessed values, draw the exact count under the locks, and run again if the guess was wrong | Chosen. It costs one commit of the log for a batch. |
+
+The first version left gaps, which the comparison with PostgreSQL found at its twentieth transaction. A stale guess collided with a stored row, the run ended with a false duplicate,
+and so drew too few values, or drew for a piece that was then sent back. Now a run that meets a taken key is repeated with values far ahead.
+
+## Lost answers
+
+A transaction that its proxy commits keeps its answers when a writer dies. One that the writer commits would lose them, and could only say `08007`.
+Running it again on the old versions fails for random values and serials. So the writer sends the answers ahead and waits until the proxy has them, beside the draw.
+It skips that trip if each statement changed one row and returned none, which the proxy then assumes.
+
+## Waiting for another transaction
+
+Falling back to single statements at the first lock is simple, but feeds itself: each piece that falls back becomes a holder that sends the next ones back.
+So waiting pieces hold nothing and share one place in the queue. Up to four of them fall back after 50 ms, since a test with two sessions expects PostgreSQL's deadlocks and `NOWAIT` failures.
+That first lost them their place to later arrivals, which five scenarios of the simulation caught. The writer now remembers since when they have waited.
+
+## Tables with different writers
+
+Groups of tables that share a writer are soft state of the catalog's leader, since only speed depends on them. Keeping them in the log would have changed stored records.
+Grouping by schema would have put most users' whole database on one node.
+
+That leaves tables on different *engines*, as after `ALTER TABLE ... SET ENGINE` on one of them. Letting one node compute both tables' rows would have been short, but then an engine
+writes a table that it does not own. Instead both writers run the batch, each its own statements, and exchange errors, rows and parents until neither has news.
+The partner has no chain to rest on, so such batches do not overlap.
+
+## The roofline
+
+ROOF
+
+## An executor beside the writer
+
+It would run any transaction, stored functions too, with no trips between statements. But it passes a row on only at the commit, unless it too runs on pending rows and holds back every effect:
+notices, `currval`, advisory locks and exception blocks that have seen a row which is then rejected. Without that, the row is held for a draw and a commit, about four trips,
+or 250 payments a second at 1 ms. With it, the interpreter runs inside the serial section, and must run twice whenever a guess is wrong. It also needs the session, the plan cache
+and the rights on every engine node. The batch's `Speculation` is the place where such an interpreter would get its rows and values. No prototype was built, so these figures are reasoned.
+
+## The model
+
+`testing/model/pieces.pml` has two clients that send pieces and one that goes statement by statement, two writers, and any two flips or crashes. All 3.1 million states hold.
 
 | Rule | Taken out by | What Spin then finds |
 | --- | --- | --- |
-| A borrowed lock is given back when another wants it | `NO_GIVING_BACK` | A deadlock that PostgreSQL lacks |
-| Its attempt is cancelled before it is given back | `NO_CANCEL_FIRST` | The attempt still commits, and the new holder gets `40001` with no fault |
+| A batch gives its locks back instead of waiting | `NO_GIVING_BACK` | A deadlock that PostgreSQL lacks |
+| A partner keeps its locks until the outcome | `NO_PARTNER_KEEPING` | `40001` with no fault |
+| Answers reach the proxy before the commit | `NO_FORETELLING` | A committed payment without an answer |
+| What was read is checked again at the append | `NO_CHECK_AT_APPEND` | A fee that rests on a rejected payment |
 | `NOWAIT` waits for a borrowed lock | `NO_PATIENCE` | A failure that no order in PostgreSQL gives |
 | Answers wait for the outcome | `NO_WAITING` | A client hears of a rejected payment |
 | An interactive holder reads no pending link | `NO_SETTLING` | A dirty read |
@@ -19,19 +83,11 @@ which appends one commit to its chain. With two such clients, one interactive cl
 | A link dies with its predecessor | `NO_ORDER` | A fee is counted whose payment was rejected |
 | The catalog checks rows | `NO_ROWS` | A lost update after a crash |
 | An interactive holder keeps its lock until the outcome | `NO_KEEPING` | The next commits first: `40001` with no fault |
-| Serials are drawn at the append | `NO_LATE_DRAW` | Entries out of the fee row's order |
+| Serials are drawn under the locks | `NO_LATE_DRAW` | Entries out of the fee row's order |
 | A flip hands locks over | `NO_HAND_OVER` | `40001` with no fault |
 | A restarted writer starts a new chain | `NO_NEW_CHAIN` | A lost update |
 
-The first draft was wrong. It let an interactive holder go on once the chain's *last* link was decided, since the log applies links in order. But a cancel is
-an entry of its own, and can decide the last link while an earlier one is still on its way. Today only a failure cancels, so the `40001` is allowed. Once borrowed locks are given back,
-cancels are routine. So the writer must wait for every link that it has sent, those of an ended chain too.
+The first draft let an interactive holder go on once the chain's *last* link was decided, since the log applies links in order. But a cancel is an entry of its own,
+and can decide the last link while an earlier one is still on its way.
 
-The model cancels through the log, which costs a commit. Having the fee row's writer drop an attempt that it has not appended would be cheaper, and is not modelled.
-
-By default a rejected attempt falls back to the client's order. `-DSECOND_TRY` lets it try the fast way twice, with one flip or crash: all 66 million states hold.
-Two tries with two upsets ran out of 12 GB after about 140 million states, with no violation so far.
-
-## Not modelled
-
-Guards that fail, foreign keys, and savepoints.
+Batches of several pieces, failing guards, foreign keys and the exchange between two writers are not modelled. `PaymentSeeds` runs them in the simulation, through faults.

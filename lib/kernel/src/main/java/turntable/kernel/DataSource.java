@@ -16,7 +16,10 @@ public interface DataSource {
    */
   List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams);
 
-  default IndexOffer indexes() {
+  /** Whether it wants keys one by one even if they lie close together. */
+default boolean onlySeeks() { return false; }
+
+default IndexOffer indexes() {
     return IndexOffer.NONE;
   }
 

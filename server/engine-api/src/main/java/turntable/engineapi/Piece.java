@@ -35,13 +35,14 @@ public record Piece(
    * A statement, or one step of a statement with writes in WITH.
    *
    * @param last whether its statement ends with it
+   * @param lastValues by parameter, the sequence whose last value in this piece it stands for, or
+   *     {@link #ANY_SEQUENCE}
    */
   public record Step(
       Call call,
       List<KeyCheck> checks,
       @Nullable Passing passing,
-      boolean last,
-      boolean atPartner) {}
+      boolean last, boolean atPartner, Map<Integer, Long> lastValues) { public static final long ANY_SEQUENCE = 0; }
 
   /**
    * One side of a foreign key that a step may affect.

@@ -155,7 +155,7 @@ public final class EngineCalls {
     return withSessionValues(confirmed.plan(), confirmed.entries(), own);
   }
 
-  List<@Nullable Object> withSessionValues(
+  public List<@Nullable Object> withSessionValues(
       CachedPlan plan, Entries entries, List<@Nullable Object> given) {
     return plan.sessionValues().calls().isEmpty()
         ? given

@@ -1,5 +1,8 @@
 package turntable.proxy.piece;
 
+import turntable.metadata.Premises;
+import java.util.Map;
+import turntable.proxy.planning.EarlyPremises;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -32,8 +35,7 @@ final class Blueprint {
       CachedPlan plan,
       Invocation invocation,
       List<Piece.KeyCheck> checks,
-      Piece.@Nullable Passing passing,
-      boolean last) {}
+      Piece.@Nullable Passing passing, boolean last, Map<Integer, Long> lastValues) {}
 
   private final Session session;
   private final EngineCalls engines;
@@ -42,7 +44,8 @@ final class Blueprint {
   private final List<Step> steps = new ArrayList<>();
   private final SortedSet<Long> tableIds = new TreeSet<>();
 
-  private Blueprint(Session session, EngineCalls engines) {
+
+private Blueprint(Session session, EngineCalls engines) {
     this.session = session;
     this.engines = engines;
     this.entries = session.transaction().entries();
@@ -81,7 +84,13 @@ final class Blueprint {
     return plans;
   }
 
-  List<Step> steps() {
+  /** Null if it may not run. A function such as currval looks up what it names only when it is called. */
+@Nullable Premises premises() {
+Premises noted = EarlyPremises.of(plans, tableIds(), entries, session);
+return noted == null || plans.stream().allMatch(plan -> plan.sessionValues().calls().isEmpty()) ? noted : Premises.allOf(entries);
+}
+
+List<Step> steps() {
     return steps;
   }
 
@@ -143,7 +152,7 @@ final class Blueprint {
       boolean last) {
     List<Piece.KeyCheck> checks =
         suits(plan) ? KeyChecks.of(plan, entries, session.transaction()) : null;
-    if (checks == null) {
+    if (checks == null || (passing != null && !plan.sessionValues().calls().isEmpty())) {
       return false;
     }
     plan.constantErrors().raise(arguments);
@@ -155,14 +164,13 @@ final class Blueprint {
         tableIds.add(check.parentId());
       }
     }
-    steps.add(
-        new Step(
-            plans.size() - 1,
-            plan,
-            engines.invocation(arguments, binary, null),
-            checks,
-            passing,
-            last));
+    boolean plain = plan.sessionValues().calls().isEmpty();
+Map<Long, Long> standIns = plain ? Map.of() : LaterDraws.standIns(steps);
+List<@Nullable Object> all = plain ? arguments
+: session.drawn().asIfDrawn(standIns, () -> engines.withSessionValues(plan, entries, arguments));
+Map<Integer, Long> lastValues = LaterDraws.among(all, plan.sessionValues().calls(), standIns);
+if (lastValues == null) { return false; }
+steps.add(new Step(plans.size() - 1, plan, engines.invocation(all, binary, null), checks, passing, last, lastValues));
     return true;
   }
 
@@ -170,7 +178,6 @@ final class Blueprint {
   private boolean suits(CachedPlan plan) {
     if (plan.needsProxy()
         || plan.callsRoutines()
-        || !plan.sessionValues().calls().isEmpty()
         || session.services().drift().verifies(plan.statement())) {
       return false;
     }

@@ -116,7 +116,7 @@ public final class OnePiece {
         continue;
       }
       Premises premises =
-          EarlyPremises.of(blueprint.plans(), blueprint.tableIds(), blueprint.entries(), session);
+          blueprint.premises();
       if (premises == null) {
         return;
       }

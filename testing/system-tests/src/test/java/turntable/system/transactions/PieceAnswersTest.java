@@ -71,6 +71,8 @@ class PieceAnswersTest {
       INSERT INTO history VALUES (:A, (SELECT cents FROM accounts WHERE id = :A))
       INSERT INTO totals AS t VALUES (1, :A, :N) ON CONFLICT (day, account) DO UPDATE SET cents = t.cents + excluded.cents
       INSERT INTO holds VALUES (:A, 1)
+      INSERT INTO history VALUES (:A, currval('entries_id_seq')) RETURNING cents
+      INSERT INTO history VALUES (lastval(), currval(pg_get_serial_sequence('payments', 'id')))
       DELETE FROM totals WHERE day = 1 AND account = :N RETURNING cents
       DELETE FROM entries WHERE id = :N
       WITH d AS (UPDATE accounts SET cents = cents - :N WHERE id = :A AND cents >= :N RETURNING cents) SELECT count(*) FROM d

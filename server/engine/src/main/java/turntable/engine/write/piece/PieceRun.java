@@ -1,5 +1,7 @@
 package turntable.engine.write.piece;
 
+import java.util.Map;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -278,7 +280,7 @@ final class PieceRun implements Speculation {
 
   private void runStep(int index) {
     Piece.Step step = steps.get(index);
-    Execution execution = arrival.step(index).within(this, passed.parameters());
+    Execution execution = arrival.step(index).within(this, parametersOf(step));
     work = 0;
     drawn = List.of();
     Piece.Answer answer = null;
@@ -300,7 +302,19 @@ final class PieceRun implements Speculation {
     }
   }
 
-  /** Null if the rows are only for later steps. */
+  /** Those that earlier steps give. */
+private Map<Integer, ?> parametersOf(Piece.Step step) {
+if (step.lastValues().isEmpty()) { return passed.parameters(); }
+if (arrival.piece().partner() != null) { throw new AgainException(Reply.Why.WOULD_WAIT); }
+Map<Integer, Object> all = new HashMap<>(passed.parameters());
+step.lastValues().forEach((parameter, sequence) -> all.put(parameter,
+outputs.reversed().stream().flatMap(output -> output.drawn().reversed().stream())
+.filter(last -> sequence == Piece.Step.ANY_SEQUENCE || sequence == last.sequenceId()).findFirst()
+.orElseThrow(() -> new AgainException(Reply.Why.WOULD_WAIT)).value()));
+return all;
+}
+
+/** Null if the rows are only for later steps. */
   private Piece.@Nullable Answer answer(
       Execution execution, long count, List<Batch> rows, @Nullable PlannedQuery query) {
     List<SqlType> types = query == null ? List.of() : query.types();

@@ -39,6 +39,8 @@ final class PieceTable {
   private String operation = StagedPart.LOCK;
   private long shape;
   private boolean inDoubt;
+private @Nullable Change change;
+private Head.@Nullable Sealer sealer;
 
   PieceTable(BorrowedTable table, Request.Target target) {
     this.table = table;
@@ -178,37 +180,38 @@ final class PieceTable {
         !written.keySet().containsAll(locks.keySet()));
   }
 
-  Change change() {
-    return changes.isEmpty()
-        ? Changes.NONE
-        : changes.size() == 1
-            ? changes.getFirst()
-            : writer().changes().combine(changes, target.position());
-  }
+  /** For a run that has ended. */
+Change change() {
+if (change == null) { change = changes.isEmpty() ? Changes.NONE : changes.size() == 1 ? changes.getFirst() : writer().changes().combine(changes, target.position()); }
+return change;
+}
 
   /** Its link of the chain, whose rows have these stamps. */
   Head.Share share(LongPredicate stamps) {
-    Change change = change();
-    Head.Sealer sealer = sealerOf(change);
+    Head.Sealer ready = sealer();
     return new Head.Share(
         writer().head(),
-        stamps,
-        change,
-        written,
+        stamps, change(), written,
         (base, chain, link) -> {
           requireCurrent();
-          return sealer.seal(base, chain, link);
+          return ready.seal(base, chain, link);
         });
   }
 
   /** Its part of a commit that another writer sends. */
   Part guestPart(long chain, long link) {
-    return sealerOf(change()).seal(table.base(), chain, link);
+    return sealer().seal(table.base(), chain, link);
   }
 
-  private Head.Sealer sealerOf(Change change) {
+  /** It encodes the change, which is best done while the batch waits for something else. */
+Head.Sealer sealer() {
+if (sealer == null) { sealer = newSealer(); }
+return sealer;
+}
+
+private Head.Sealer newSealer() {
     TableWriter writer = writer();
-    byte[] encoded = writer.changes().encode(change);
+    byte[] encoded = writer.changes().encode(change());
     long[] keys =
         written.keySet().stream()
             .filter(key -> !key.primary() || writer.layout().hasPrimaryKey())

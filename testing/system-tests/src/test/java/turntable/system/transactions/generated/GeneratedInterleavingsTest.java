@@ -22,15 +22,20 @@ class GeneratedInterleavingsTest {
 
   @Test
   void sessionsSeeWhatTheyWouldInPostgres(@TempDir Path root) throws IOException {
-    play(root, Integer.getInteger("interleavings.count", 300), false);
+    play(root, Integer.getInteger("interleavings.count", 300), scripts((seed, themes, upsets) -> Generator.script(seed, themes, upsets, false)));
   }
 
   @Test
   void soTheyDoWhileAStatementIsStillComputing(@TempDir Path root) throws IOException {
-    play(root, Integer.getInteger("interleavings.count", 72), true);
-  }
+    play(root, Integer.getInteger("interleavings.count", 72), scripts((seed, themes, upsets) -> Generator.script(seed, themes, upsets, true))); }
 
-  private static void play(Path root, int count, boolean computing) throws IOException {
+@Test void soTheyDoBesideTransactionsInOnePiece(@TempDir Path root) throws IOException {
+play(root, Integer.getInteger("interleavings.count", 96), scripts(Generator::withPieces));
+}
+
+private interface Source { Script of(long seed, List<String> themes, List<Generator.Upset> upsets); }
+
+  private static void play(Path root, int count, LongFunction<Script> scripts) throws IOException {
     long first = Long.getLong("interleavings.first", 0);
     String cluster = System.getProperty("interleavings.cluster");
     // The play ends deadlocks itself, and one that it abandons must end with its connections.
@@ -46,7 +51,7 @@ class GeneratedInterleavingsTest {
           new Campaign(subject.endpoint(), oracle.endpoint(), subject.crashEngines(), AT_ONCE);
       Tally tally = new Tally();
       List<Campaign.Failure> failures =
-          campaign.run(LongStream.range(first, first + count), scripts(computing), tally);
+          campaign.run(LongStream.range(first, first + count), scripts, tally);
       System.out.println(tally);
       campaign.shrink(failures.stream().limit(SHRUNK).toList());
 
@@ -55,7 +60,7 @@ class GeneratedInterleavingsTest {
     }
   }
 
-  private static LongFunction<Script> scripts(boolean computing) throws IOException {
+  private static LongFunction<Script> scripts(Source source) throws IOException {
     String file = System.getProperty("interleavings.script");
     if (file != null) {
       List<Script> scripts = new ArrayList<>();
@@ -68,12 +73,12 @@ class GeneratedInterleavingsTest {
     }
     List<String> themes =
         new ArrayList<>(list("themes", String.join(",", Generator.THEMES.keySet())));
-    themes.remove(Generator.COMPUTING);
+    themes.removeAll(List.of(Generator.COMPUTING, Generator.PIECES));
     List<Generator.Upset> upsets =
         list("upsets", "none,flip,flip,flip,flip,force,force,crash").stream()
             .map(name -> Generator.Upset.valueOf(name.toUpperCase(Locale.ROOT)))
             .toList();
-    return seed -> Generator.script(seed, themes, upsets, computing);
+    return seed -> source.of(seed, themes, upsets);
   }
 
   private static List<String> list(String property, String all) {

@@ -22,7 +22,10 @@ final class Generator {
   /** The theme whose statements stop at the {@link Gate}. It joins the others only on request. */
   static final String COMPUTING = "computing";
 
-  /** What comes between the steps of a script. */
+  /** The theme whose lines are whole transactions, each sent in one piece. */
+static final String PIECES = "pieces";
+
+/** What comes between the steps of a script. */
   enum Upset {
     NONE,
     FLIP,
@@ -51,6 +54,7 @@ final class Generator {
   private final int busyKey;
 
   private int lastNumber = 100;
+private List<String> pieces = List.of();
 
   private Generator(long seed, List<String> themes) {
     random = new SplittableRandom(seed);
@@ -75,7 +79,14 @@ final class Generator {
     return generator.upset(generator.interleaved(), generator.any(upsets));
   }
 
-  private static boolean shareTable(String line, String other) {
+  /** Half of the transactions are pieces. */
+static Script withPieces(long seed, List<String> themes, List<Upset> upsets) {
+Generator generator = new Generator(seed, themes);
+generator.pieces = requireNonNull(THEMES.get(PIECES));
+return generator.upset(generator.interleaved(), generator.any(upsets));
+}
+
+private static boolean shareTable(String line, String other) {
     return !Collections.disjoint(new Statement(0, line).tables(), new Statement(0, other).tables());
   }
 
@@ -105,7 +116,7 @@ final class Generator {
     return new Script(steps);
   }
 
-  private List<String> transaction() {
+  private List<String> transaction() { if (!pieces.isEmpty() && random.nextBoolean()) { return expand(any(pieces)); }
     List<String> body = new ArrayList<>(expand(any(lines)));
     if (body.size() == 1 && !body.getFirst().startsWith("LOCK") && random.nextInt(3) == 0) {
       return body;

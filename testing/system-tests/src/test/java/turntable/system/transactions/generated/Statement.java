@@ -37,6 +37,7 @@ record Statement(int session, String sql) implements Step {
 
   /** The tables on which it takes locks. */
   List<String> targets() {
+if (isPiece()) { return Stream.of(sql.split("; ", -1)).flatMap(part -> new Statement(session, part).targets().stream()).distinct().toList(); }
     if (!onlyReads()
         && (startsWith("SET CONSTRAINTS") || tables().stream().anyMatch(FAMILY::contains))) {
       return FAMILY;
@@ -87,12 +88,14 @@ record Statement(int session, String sql) implements Step {
 
   /** The primary key of the one row that it locks, if that is plain to see. */
   private @Nullable String onlyKey() {
-    return dependsOnOtherRows() || targets().equals(FAMILY)
+    return isPiece() || dependsOnOtherRows() || targets().equals(FAMILY)
         ? null
         : KEY.matcher(sql).results().map(match -> match.group(1)).findAny().orElse(null);
   }
 
-  private boolean replacesView() {
+  private boolean isPiece() { return changesRows() && contains("; "); }
+
+private boolean replacesView() {
     return startsWith("CREATE OR REPLACE VIEW");
   }
 

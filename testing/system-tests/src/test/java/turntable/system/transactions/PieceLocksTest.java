@@ -1,0 +1,101 @@
+package turntable.system.transactions;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.IntStream;
+import turntable.engineapi.Piece;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.sql.SQLException;
+import turntable.engineapi.Partnership;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+
+/** How transactions in one piece meet other transactions' locks, and a writer's death. */
+class PieceLocksTest extends TappedCluster {
+  private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
+  private static final String ADD = "UPDATE t SET v = v + 1 WHERE id = 1";
+  private static final String PAY = ADD + " RETURNING v; INSERT INTO log (v) SELECT v FROM t WHERE id = 1";
+
+  @BeforeEach
+  void createLog() {
+    one.must("CREATE TABLE log (id serial PRIMARY KEY, v int, account int REFERENCES t)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aCrowdBehindALongHolderGoesOnTogetherAndInOrder(String engineOfLog) throws SQLException {
+    one.must("ALTER TABLE log SET ENGINE " + engineOfLog, "BEGIN", PAY);
+    AtomicInteger apart = tap("proxy-2").count(message -> message instanceof Request request && request.work() instanceof Request.Write);
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      crowd.add(new Client(cluster.connect("proxy-2"), schema));
+    }
+    List<CompletableFuture<String>> answers = crowd.stream().map(client -> client.start(PAY)).toList();
+    while (!two.must("SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema").equals("40")) {
+      assertThat(answers).noneMatch(CompletableFuture::isDone);
+    }
+    for (String limit : List.of("statement_timeout", "lock_timeout")) {
+      two.must("RESET statement_timeout", "SET " + limit + " = 300");
+      assertThat(two.run(PAY)).isEqualTo(limit.equals("lock_timeout") ? "error 55P03" : "error 57014");
+    }
+    one.must("COMMIT");
+    assertThat(answers.stream().map(answer -> Integer.valueOf(answer.join())).sorted()).isEqualTo(IntStream.rangeClosed(2, 41).boxed().toList());
+    assertThat(one.must("SELECT count(*) FROM (SELECT v, rank() OVER (ORDER BY id) FROM log) l WHERE v = rank")).isEqualTo("41");
+    assertThat(apart.get()).as("statements that were sent by themselves").isLessThan(crowd.size());
+    for (Client client : crowd) {
+      client.close();
+    }
+  }
+
+  @Test
+  void oneThatWaitsAloneHoldsItsEarlierLocks() {
+    one.must("BEGIN", ADD);
+    CompletableFuture<String> piece = two.start("UPDATE t SET v = 5 WHERE id = 2; " + ADD);
+    one.awaitLockWaitOf(piece);
+    assertThat(one.run("SELECT FROM t WHERE id = 2 FOR UPDATE NOWAIT")).isEqualTo("error 55P03");
+    assertThat(piece.join()).isEqualTo("1 rows");
+  }
+
+  @Test
+  void itsReadDoesNotWaitForAnOpenChange() {
+    one.must("BEGIN", ADD);
+    assertThat(two.must("SELECT v FROM t WHERE id = 1; UPDATE t SET v = 5 WHERE id = 2")).isEqualTo("0");
+  }
+
+  @Test
+  void itsParentStaysUntilItsOutcome() {
+    List<Tap.Trap> traps = ENGINE_A.stream().map(node -> tap(node).holdRequest(Piece.Foretold.class::isInstance)).toList();
+    CompletableFuture<String> child = one.start("INSERT INTO log (account) VALUES (2)");
+    CompletableFuture.anyOf(traps.getFirst().sprung(), traps.getLast().sprung(), child).join();
+    CompletableFuture<String> delete = two.start("DELETE FROM t WHERE id = 2");
+    traps.forEach(Tap.Trap::open);
+    assertThat(List.of(child.join(), delete.join())).containsExactly("1 rows", "error 23503");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void itsAnswersOutliveItsWriter(String engineOfLog) {
+    one.must("ALTER TABLE log SET ENGINE " + engineOfLog);
+    List<Tap.Trap> ends = ENGINE_A.stream().map(node -> tap(node).holdRequest(message -> message instanceof Partnership.End end && !end.commits().isEmpty())).toList();
+    List<Tap.Trap> replies = ENGINE_A.stream().map(node -> tap(node).holdReply(Reply.Written.class::isInstance)).toList();
+    CompletableFuture<String> piece = one.start(PAY);
+    CompletableFuture.anyOf(replies.getFirst().sprung(), replies.getLast().sprung(), piece).join();
+    assertThat(piece).isNotDone();
+    int writer = replies.getFirst().sprung().isDone() ? 0 : 1;
+    replies.get(1 - writer).open();
+    ends.get(1 - writer).open();
+    cluster.stop(ENGINE_A.get(writer));
+    try {
+      assertThat(piece.join()).isEqualTo("1");
+      assertThat(two.must("UPDATE log SET v = v + 10 WHERE id = 1 RETURNING v")).isEqualTo("11");
+    } finally {
+      cluster.start(ENGINE_A.get(writer));
+    }
+  }
+}
