@@ -17,9 +17,11 @@ public interface DataSource {
   List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams);
 
   /** Whether it wants keys one by one even if they lie close together. */
-default boolean onlySeeks() { return false; }
+  default boolean onlySeeks() {
+    return false;
+  }
 
-default IndexOffer indexes() {
+  default IndexOffer indexes() {
     return IndexOffer.NONE;
   }
 

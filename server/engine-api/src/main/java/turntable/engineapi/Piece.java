@@ -42,7 +42,11 @@ public record Piece(
       Call call,
       List<KeyCheck> checks,
       @Nullable Passing passing,
-      boolean last, boolean atPartner, Map<Integer, Long> lastValues) { public static final long ANY_SEQUENCE = 0; }
+      boolean last,
+      boolean atPartner,
+      Map<Integer, Long> lastValues) {
+    public static final long ANY_SEQUENCE = 0;
+  }
 
   /**
    * One side of a foreign key that a step may affect.

@@ -172,7 +172,9 @@ public record Scan(
       long allowed =
           seeks == 1 ? Math.clamp(sourceRows / 2, 1, MAX_SEEKS) : MAX_COMBINED_SEEKS / seeks;
       for (KeyHint hint : hints) {
-        if (hint.column() == column && hint.keys().size() <= allowed && (source.onlySeeks() || !isDense(hint.keys()))) {
+        if (hint.column() == column
+            && hint.keys().size() <= allowed
+            && (source.onlySeeks() || !isDense(hint.keys()))) {
           byColumn[column] =
               fields
                   .get(column)

@@ -97,7 +97,12 @@ final class Attempt implements Runner {
         && (delivery.engineFor(statement) == Engine.A || invocation.guard().admitsB(assumed))) {
       admitted.add(
           new Piece.Step(
-              call, step.checks(), step.passing(), step.last(), delivery.isAtPartner(statement), step.lastValues()));
+              call,
+              step.checks(),
+              step.passing(),
+              step.last(),
+              delivery.isAtPartner(statement),
+              step.lastValues()));
       goOn();
     }
     if (receipt instanceof Delivery.Answered(Reply.Ran ran, boolean _)) {

@@ -1,24 +1,24 @@
 package turntable.proxy.piece;
 
-import turntable.metadata.Premises;
-import java.util.Map;
-import turntable.proxy.planning.EarlyPremises;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.Piece;
 import turntable.metadata.Entries;
+import turntable.metadata.Premises;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.EngineCalls;
 import turntable.proxy.execution.StepRunner;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.planning.EarlyPremises;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
 import turntable.sql.SqlException;
@@ -35,7 +35,9 @@ final class Blueprint {
       CachedPlan plan,
       Invocation invocation,
       List<Piece.KeyCheck> checks,
-      Piece.@Nullable Passing passing, boolean last, Map<Integer, Long> lastValues) {}
+      Piece.@Nullable Passing passing,
+      boolean last,
+      Map<Integer, Long> lastValues) {}
 
   private final Session session;
   private final EngineCalls engines;
@@ -44,8 +46,7 @@ final class Blueprint {
   private final List<Step> steps = new ArrayList<>();
   private final SortedSet<Long> tableIds = new TreeSet<>();
 
-
-private Blueprint(Session session, EngineCalls engines) {
+  private Blueprint(Session session, EngineCalls engines) {
     this.session = session;
     this.engines = engines;
     this.entries = session.transaction().entries();
@@ -84,13 +85,18 @@ private Blueprint(Session session, EngineCalls engines) {
     return plans;
   }
 
-  /** Null if it may not run. A function such as currval looks up what it names only when it is called. */
-@Nullable Premises premises() {
-Premises noted = EarlyPremises.of(plans, tableIds(), entries, session);
-return noted == null || plans.stream().allMatch(plan -> plan.sessionValues().calls().isEmpty()) ? noted : Premises.allOf(entries);
-}
+  /**
+   * Null if it may not run. A function such as currval looks up what it names only when it is
+   * called.
+   */
+  @Nullable Premises premises() {
+    Premises noted = EarlyPremises.of(plans, tableIds(), entries, session);
+    return noted == null || plans.stream().allMatch(plan -> plan.sessionValues().calls().isEmpty())
+        ? noted
+        : Premises.allOf(entries);
+  }
 
-List<Step> steps() {
+  List<Step> steps() {
     return steps;
   }
 
@@ -165,12 +171,26 @@ List<Step> steps() {
       }
     }
     boolean plain = plan.sessionValues().calls().isEmpty();
-Map<Long, Long> standIns = plain ? Map.of() : LaterDraws.standIns(steps);
-List<@Nullable Object> all = plain ? arguments
-: session.drawn().asIfDrawn(standIns, () -> engines.withSessionValues(plan, entries, arguments));
-Map<Integer, Long> lastValues = LaterDraws.among(all, plan.sessionValues().calls(), standIns);
-if (lastValues == null) { return false; }
-steps.add(new Step(plans.size() - 1, plan, engines.invocation(all, binary, null), checks, passing, last, lastValues));
+    Map<Long, Long> standIns = plain ? Map.of() : LaterDraws.standIns(steps);
+    List<@Nullable Object> all =
+        plain
+            ? arguments
+            : session
+                .drawn()
+                .asIfDrawn(standIns, () -> engines.withSessionValues(plan, entries, arguments));
+    Map<Integer, Long> lastValues = LaterDraws.among(all, plan.sessionValues().calls(), standIns);
+    if (lastValues == null) {
+      return false;
+    }
+    steps.add(
+        new Step(
+            plans.size() - 1,
+            plan,
+            engines.invocation(all, binary, null),
+            checks,
+            passing,
+            last,
+            lastValues));
     return true;
   }
 

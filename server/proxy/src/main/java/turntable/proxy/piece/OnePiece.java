@@ -19,7 +19,6 @@ import turntable.proxy.execution.Call;
 import turntable.proxy.execution.EngineCalls;
 import turntable.proxy.execution.Outcome;
 import turntable.proxy.plan.CachedPlan;
-import turntable.proxy.planning.EarlyPremises;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
@@ -115,8 +114,7 @@ public final class OnePiece {
       if (!agree(blueprint, delivery)) {
         continue;
       }
-      Premises premises =
-          blueprint.premises();
+      Premises premises = blueprint.premises();
       if (premises == null) {
         return;
       }

@@ -69,13 +69,18 @@ public final class DrawnValues implements Draws {
   }
 
   /** Runs work as if these values had just been drawn, by sequence. */
-public <T> T asIfDrawn(Map<Long, Long> pretended, Supplier<T> work) {
-LinkedHashMap<Long, Long> real = values;
-values = real == null ? null : new LinkedHashMap<>(real);
-try { pretended.forEach(this::drew); return work.get(); } finally { values = real; }
-}
+  public <T> T asIfDrawn(Map<Long, Long> pretended, Supplier<T> work) {
+    LinkedHashMap<Long, Long> real = values;
+    values = real == null ? null : new LinkedHashMap<>(real);
+    try {
+      pretended.forEach(this::drew);
+      return work.get();
+    } finally {
+      values = real;
+    }
+  }
 
-@Nullable Long valueOf(long sequenceId) {
+  @Nullable Long valueOf(long sequenceId) {
     return values == null ? null : values.get(sequenceId);
   }
 

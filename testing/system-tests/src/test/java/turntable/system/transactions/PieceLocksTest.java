@@ -1,18 +1,19 @@
 package turntable.system.transactions;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
 import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import turntable.engineapi.Piece;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.engineapi.Partnership;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 
@@ -20,7 +21,8 @@ import turntable.engineapi.Request;
 class PieceLocksTest extends TappedCluster {
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
   private static final String ADD = "UPDATE t SET v = v + 1 WHERE id = 1";
-  private static final String PAY = ADD + " RETURNING v; INSERT INTO log (v) SELECT v FROM t WHERE id = 1";
+  private static final String PAY =
+      ADD + " RETURNING v; INSERT INTO log (v) SELECT v FROM t WHERE id = 1";
 
   @BeforeEach
   void createLog() {
@@ -31,22 +33,33 @@ class PieceLocksTest extends TappedCluster {
   @ValueSource(strings = {"a", "b"})
   void aCrowdBehindALongHolderGoesOnTogetherAndInOrder(String engineOfLog) throws SQLException {
     one.must("ALTER TABLE log SET ENGINE " + engineOfLog, "BEGIN", PAY);
-    AtomicInteger apart = tap("proxy-2").count(message -> message instanceof Request request && request.work() instanceof Request.Write);
+    AtomicInteger apart =
+        tap("proxy-2")
+            .count(message ->
+                message instanceof Request request && request.work() instanceof Request.Write);
     List<Client> crowd = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       crowd.add(new Client(cluster.connect("proxy-2"), schema));
     }
-    List<CompletableFuture<String>> answers = crowd.stream().map(client -> client.start(PAY)).toList();
-    while (!two.must("SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema").equals("40")) {
+    List<CompletableFuture<String>> answers =
+        crowd.stream().map(client -> client.start(PAY)).toList();
+    while (!two.must(
+            "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema")
+        .equals("40")) {
       assertThat(answers).noneMatch(CompletableFuture::isDone);
     }
     for (String limit : List.of("statement_timeout", "lock_timeout")) {
       two.must("RESET statement_timeout", "SET " + limit + " = 300");
-      assertThat(two.run(PAY)).isEqualTo(limit.equals("lock_timeout") ? "error 55P03" : "error 57014");
+      assertThat(two.run(PAY))
+          .isEqualTo(limit.equals("lock_timeout") ? "error 55P03" : "error 57014");
     }
     one.must("COMMIT");
-    assertThat(answers.stream().map(answer -> Integer.valueOf(answer.join())).sorted()).isEqualTo(IntStream.rangeClosed(2, 41).boxed().toList());
-    assertThat(one.must("SELECT count(*) FROM (SELECT v, rank() OVER (ORDER BY id) FROM log) l WHERE v = rank")).isEqualTo("41");
+    assertThat(answers.stream().map(answer -> Integer.valueOf(answer.join())).sorted())
+        .isEqualTo(IntStream.rangeClosed(2, 41).boxed().toList());
+    assertThat(
+            one.must(
+                "SELECT count(*) FROM (SELECT v, rank() OVER (ORDER BY id) FROM log) l WHERE v = rank"))
+        .isEqualTo("41");
     assertThat(apart.get()).as("statements that were sent by themselves").isLessThan(crowd.size());
     for (Client client : crowd) {
       client.close();
@@ -65,12 +78,16 @@ class PieceLocksTest extends TappedCluster {
   @Test
   void itsReadDoesNotWaitForAnOpenChange() {
     one.must("BEGIN", ADD);
-    assertThat(two.must("SELECT v FROM t WHERE id = 1; UPDATE t SET v = 5 WHERE id = 2")).isEqualTo("0");
+    assertThat(two.must("SELECT v FROM t WHERE id = 1; UPDATE t SET v = 5 WHERE id = 2"))
+        .isEqualTo("0");
   }
 
   @Test
   void itsParentStaysUntilItsOutcome() {
-    List<Tap.Trap> traps = ENGINE_A.stream().map(node -> tap(node).holdRequest(Piece.Foretold.class::isInstance)).toList();
+    List<Tap.Trap> traps =
+        ENGINE_A.stream()
+            .map(node -> tap(node).holdRequest(Piece.Foretold.class::isInstance))
+            .toList();
     CompletableFuture<String> child = one.start("INSERT INTO log (account) VALUES (2)");
     CompletableFuture.anyOf(traps.getFirst().sprung(), traps.getLast().sprung(), child).join();
     CompletableFuture<String> delete = two.start("DELETE FROM t WHERE id = 2");
@@ -82,8 +99,17 @@ class PieceLocksTest extends TappedCluster {
   @ValueSource(strings = {"a", "b"})
   void itsAnswersOutliveItsWriter(String engineOfLog) {
     one.must("ALTER TABLE log SET ENGINE " + engineOfLog);
-    List<Tap.Trap> ends = ENGINE_A.stream().map(node -> tap(node).holdRequest(message -> message instanceof Partnership.End end && !end.commits().isEmpty())).toList();
-    List<Tap.Trap> replies = ENGINE_A.stream().map(node -> tap(node).holdReply(Reply.Written.class::isInstance)).toList();
+    List<Tap.Trap> ends =
+        ENGINE_A.stream()
+            .map(node ->
+                tap(node)
+                    .holdRequest(message ->
+                        message instanceof Partnership.End end && !end.commits().isEmpty()))
+            .toList();
+    List<Tap.Trap> replies =
+        ENGINE_A.stream()
+            .map(node -> tap(node).holdReply(Reply.Written.class::isInstance))
+            .toList();
     CompletableFuture<String> piece = one.start(PAY);
     CompletableFuture.anyOf(replies.getFirst().sprung(), replies.getLast().sprung(), piece).join();
     assertThat(piece).isNotDone();

@@ -1,7 +1,5 @@
 package turntable.engine.write.piece;
 
-import java.util.Map;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -9,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -23,6 +23,7 @@ import turntable.engine.run.Services;
 import turntable.engine.run.Speculation;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Layout;
+import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.KeyReport;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Partnership;
@@ -76,6 +77,10 @@ final class PieceRun implements Speculation {
   private int position;
 
   private int work;
+
+  /** Whether a row had a guessed value in its key, which ON CONFLICT may have passed over. */
+  private boolean metGuess;
+
   private @Nullable Stop ownStop;
   private @Nullable Throwable refusal;
 
@@ -143,8 +148,11 @@ final class PieceRun implements Speculation {
         : new AgainException(stop.refusal());
   }
 
-  /** Whether it ended here, at a key that it wanted to add. */
+  /** Whether a key that it wanted to add here was taken. */
   boolean metTakenKey() {
+    if (metGuess) {
+      return true;
+    }
     Stop stop = ownStop;
     return stop != null
         && stop.refusal() == null
@@ -303,18 +311,29 @@ final class PieceRun implements Speculation {
   }
 
   /** Those that earlier steps give. */
-private Map<Integer, ?> parametersOf(Piece.Step step) {
-if (step.lastValues().isEmpty()) { return passed.parameters(); }
-if (arrival.piece().partner() != null) { throw new AgainException(Reply.Why.WOULD_WAIT); }
-Map<Integer, Object> all = new HashMap<>(passed.parameters());
-step.lastValues().forEach((parameter, sequence) -> all.put(parameter,
-outputs.reversed().stream().flatMap(output -> output.drawn().reversed().stream())
-.filter(last -> sequence == Piece.Step.ANY_SEQUENCE || sequence == last.sequenceId()).findFirst()
-.orElseThrow(() -> new AgainException(Reply.Why.WOULD_WAIT)).value()));
-return all;
-}
+  private Map<Integer, ?> parametersOf(Piece.Step step) {
+    if (step.lastValues().isEmpty()) {
+      return passed.parameters();
+    }
+    if (arrival.piece().partner() != null) {
+      throw new AgainException(Reply.Why.WOULD_WAIT);
+    }
+    Map<Integer, Object> all = new HashMap<>(passed.parameters());
+    step.lastValues()
+        .forEach((parameter, sequence) ->
+            all.put(
+                parameter,
+                outputs.reversed().stream()
+                    .flatMap(output -> output.drawn().reversed().stream())
+                    .filter(last ->
+                        sequence == Piece.Step.ANY_SEQUENCE || sequence == last.sequenceId())
+                    .findFirst()
+                    .orElseThrow(() -> new AgainException(Reply.Why.WOULD_WAIT))
+                    .value()));
+    return all;
+  }
 
-/** Null if the rows are only for later steps. */
+  /** Null if the rows are only for later steps. */
   private Piece.@Nullable Answer answer(
       Execution execution, long count, List<Batch> rows, @Nullable PlannedQuery query) {
     List<SqlType> types = query == null ? List.of() : query.types();
@@ -346,7 +365,15 @@ return all;
         table,
         null,
         program.command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE);
-    StepWrite write = StepWrite.of(services, arrival.job(), step, execution, table, stamp);
+    StepWrite write =
+        StepWrite.of(
+            services,
+            arrival.job(),
+            step,
+            execution,
+            table,
+            key -> findForWrite(table, key),
+            stamp);
     written.addAll(write.effect().rows());
     if (!Changes.isSmall(written)) {
       throw refusal();
@@ -357,6 +384,12 @@ return all;
       noteChildren(step.checks().get(i), write.keys().get(i));
     }
     return write;
+  }
+
+  private @Nullable Row findForWrite(PieceTable table, RowKey key) {
+    Row row = table.find(key);
+    metGuess |= row != null && !drawn.isEmpty() && key.values().stream().anyMatch(serials::isGuess);
+    return row;
   }
 
   private void noteChildren(Piece.KeyCheck check, KeyReport report) {

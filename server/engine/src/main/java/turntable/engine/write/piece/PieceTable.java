@@ -39,8 +39,8 @@ final class PieceTable {
   private String operation = StagedPart.LOCK;
   private long shape;
   private boolean inDoubt;
-private @Nullable Change change;
-private Head.@Nullable Sealer sealer;
+  private @Nullable Change change;
+  private Head.@Nullable Sealer sealer;
 
   PieceTable(BorrowedTable table, Request.Target target) {
     this.table = table;
@@ -181,17 +181,26 @@ private Head.@Nullable Sealer sealer;
   }
 
   /** For a run that has ended. */
-Change change() {
-if (change == null) { change = changes.isEmpty() ? Changes.NONE : changes.size() == 1 ? changes.getFirst() : writer().changes().combine(changes, target.position()); }
-return change;
-}
+  Change change() {
+    if (change == null) {
+      change =
+          changes.isEmpty()
+              ? Changes.NONE
+              : changes.size() == 1
+                  ? changes.getFirst()
+                  : writer().changes().combine(changes, target.position());
+    }
+    return change;
+  }
 
   /** Its link of the chain, whose rows have these stamps. */
   Head.Share share(LongPredicate stamps) {
     Head.Sealer ready = sealer();
     return new Head.Share(
         writer().head(),
-        stamps, change(), written,
+        stamps,
+        change(),
+        written,
         (base, chain, link) -> {
           requireCurrent();
           return ready.seal(base, chain, link);
@@ -204,12 +213,14 @@ return change;
   }
 
   /** It encodes the change, which is best done while the batch waits for something else. */
-Head.Sealer sealer() {
-if (sealer == null) { sealer = newSealer(); }
-return sealer;
-}
+  Head.Sealer sealer() {
+    if (sealer == null) {
+      sealer = newSealer();
+    }
+    return sealer;
+  }
 
-private Head.Sealer newSealer() {
+  private Head.Sealer newSealer() {
     TableWriter writer = writer();
     byte[] encoded = writer.changes().encode(change());
     long[] keys =

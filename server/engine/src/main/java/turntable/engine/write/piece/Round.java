@@ -111,8 +111,9 @@ final class Round {
   private boolean drawAndForetell() {
     BooleanSupplier guessedRight = batch.serials().drawGuessed();
     BooleanSupplier heard = foretell();
-    runs.forEach(run -> run.tables().stream().filter(PieceTable::isWritten).forEach(PieceTable::sealer));
-boolean partnerRight = partner.draw(runs);
+    runs.forEach(
+        run -> run.tables().stream().filter(PieceTable::isWritten).forEach(PieceTable::sealer));
+    boolean partnerRight = partner.draw(runs);
     boolean ownRight = guessedRight.getAsBoolean();
     if (heard.getAsBoolean() && ownRight && partnerRight) {
       return true;

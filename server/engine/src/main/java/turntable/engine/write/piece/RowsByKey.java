@@ -31,9 +31,12 @@ record RowsByKey(Layout layout, IndexOffer indexes, Function<RowKey, @Nullable R
     return CLAIMED_ROWS;
   }
 
-  @Override public boolean onlySeeks() { return true; }
+  @Override
+  public boolean onlySeeks() {
+    return true;
+  }
 
-@Override
+  @Override
   public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
     List<Row> rows = new ArrayList<>(1);
     for (RowKey key : keysNamedBy(restrictions, layout)) {

@@ -114,6 +114,20 @@ final class Serials {
     supplies.values().forEach(supply -> supply.usedAtMark = supply.used);
   }
 
+  boolean isGuess(Object value) {
+    return value instanceof Long number
+        && supplies.values().stream()
+            .anyMatch(supply -> {
+              SequenceState state = supply.state;
+              if (state == null || supply.used <= supply.drawnCount) {
+                return false;
+              }
+              long first = state.after(1).last();
+              long last = state.after(supply.used - supply.drawnCount).last();
+              return number >= Math.min(first, last) && number <= Math.max(first, last);
+            });
+  }
+
   boolean hasGuessed() {
     return supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount);
   }

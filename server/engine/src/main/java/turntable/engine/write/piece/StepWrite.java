@@ -1,6 +1,8 @@
 package turntable.engine.write.piece;
 
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
@@ -12,6 +14,7 @@ import turntable.engine.write.apply.RowWrite;
 import turntable.engine.write.apply.WriteRun;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Proposal;
+import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Ending;
 import turntable.engineapi.KeyReport;
@@ -22,6 +25,7 @@ import turntable.kernel.vector.Batch;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.PartitionBounds;
+import turntable.table.Row;
 import turntable.table.Snapshot;
 
 /** What a step that writes or locks would do. Its locks are yet to be taken. */
@@ -37,6 +41,7 @@ record StepWrite(
       Piece.Step step,
       Execution execution,
       PieceTable table,
+      Function<RowKey, @Nullable Row> finder,
       long stamp) {
     Program.Write<PlannedQuery> program =
         (Program.Write<PlannedQuery>) execution.statement().program();
@@ -60,7 +65,7 @@ record StepWrite(
               new Execution.View(committed, committed, false),
               stamp,
               log);
-      LockedRows rows = LockedRows.over(run, table::find);
+      LockedRows rows = LockedRows.over(run, finder);
       RowWrite write = new RowWrite(run, rows);
       try {
         List<Proposal> proposals = run.proposals(run.open());

@@ -22,18 +22,28 @@ class GeneratedInterleavingsTest {
 
   @Test
   void sessionsSeeWhatTheyWouldInPostgres(@TempDir Path root) throws IOException {
-    play(root, Integer.getInteger("interleavings.count", 300), scripts((seed, themes, upsets) -> Generator.script(seed, themes, upsets, false)));
+    play(
+        root,
+        Integer.getInteger("interleavings.count", 300),
+        scripts((seed, themes, upsets) -> Generator.script(seed, themes, upsets, false)));
   }
 
   @Test
   void soTheyDoWhileAStatementIsStillComputing(@TempDir Path root) throws IOException {
-    play(root, Integer.getInteger("interleavings.count", 72), scripts((seed, themes, upsets) -> Generator.script(seed, themes, upsets, true))); }
+    play(
+        root,
+        Integer.getInteger("interleavings.count", 72),
+        scripts((seed, themes, upsets) -> Generator.script(seed, themes, upsets, true)));
+  }
 
-@Test void soTheyDoBesideTransactionsInOnePiece(@TempDir Path root) throws IOException {
-play(root, Integer.getInteger("interleavings.count", 96), scripts(Generator::withPieces));
-}
+  @Test
+  void soTheyDoBesideTransactionsInOnePiece(@TempDir Path root) throws IOException {
+    play(root, Integer.getInteger("interleavings.count", 96), scripts(Generator::withPieces));
+  }
 
-private interface Source { Script of(long seed, List<String> themes, List<Generator.Upset> upsets); }
+  private interface Source {
+    Script of(long seed, List<String> themes, List<Generator.Upset> upsets);
+  }
 
   private static void play(Path root, int count, LongFunction<Script> scripts) throws IOException {
     long first = Long.getLong("interleavings.first", 0);

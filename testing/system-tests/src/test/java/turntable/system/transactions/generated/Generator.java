@@ -23,9 +23,9 @@ final class Generator {
   static final String COMPUTING = "computing";
 
   /** The theme whose lines are whole transactions, each sent in one piece. */
-static final String PIECES = "pieces";
+  static final String PIECES = "pieces";
 
-/** What comes between the steps of a script. */
+  /** What comes between the steps of a script. */
   enum Upset {
     NONE,
     FLIP,
@@ -54,7 +54,7 @@ static final String PIECES = "pieces";
   private final int busyKey;
 
   private int lastNumber = 100;
-private List<String> pieces = List.of();
+  private List<String> pieces = List.of();
 
   private Generator(long seed, List<String> themes) {
     random = new SplittableRandom(seed);
@@ -80,13 +80,13 @@ private List<String> pieces = List.of();
   }
 
   /** Half of the transactions are pieces. */
-static Script withPieces(long seed, List<String> themes, List<Upset> upsets) {
-Generator generator = new Generator(seed, themes);
-generator.pieces = requireNonNull(THEMES.get(PIECES));
-return generator.upset(generator.interleaved(), generator.any(upsets));
-}
+  static Script withPieces(long seed, List<String> themes, List<Upset> upsets) {
+    Generator generator = new Generator(seed, themes);
+    generator.pieces = requireNonNull(THEMES.get(PIECES));
+    return generator.upset(generator.interleaved(), generator.any(upsets));
+  }
 
-private static boolean shareTable(String line, String other) {
+  private static boolean shareTable(String line, String other) {
     return !Collections.disjoint(new Statement(0, line).tables(), new Statement(0, other).tables());
   }
 
@@ -116,7 +116,10 @@ private static boolean shareTable(String line, String other) {
     return new Script(steps);
   }
 
-  private List<String> transaction() { if (!pieces.isEmpty() && random.nextBoolean()) { return expand(any(pieces)); }
+  private List<String> transaction() {
+    if (!pieces.isEmpty() && random.nextBoolean()) {
+      return expand(any(pieces));
+    }
     List<String> body = new ArrayList<>(expand(any(lines)));
     if (body.size() == 1 && !body.getFirst().startsWith("LOCK") && random.nextInt(3) == 0) {
       return body;

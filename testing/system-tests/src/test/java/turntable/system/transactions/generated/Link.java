@@ -44,10 +44,16 @@ final class Link implements AutoCloseable {
   Answer run(String sql) {
     try (var statement = connection.createStatement()) {
       StringJoiner text = new StringJoiner("; ");
-for (boolean rows = statement.execute(sql); rows || statement.getUpdateCount() >= 0; rows = statement.getMoreResults()) {
-text.add(rows ? rows(statement.getResultSet(), sql.contains("ORDER BY") || sql.startsWith("FETCH")) : statement.getUpdateCount() + " rows");
-}
-return new Answer(text.toString(), connection.getTransactionState(), "");
+      for (boolean rows = statement.execute(sql);
+          rows || statement.getUpdateCount() >= 0;
+          rows = statement.getMoreResults()) {
+        text.add(
+            rows
+                ? rows(
+                    statement.getResultSet(), sql.contains("ORDER BY") || sql.startsWith("FETCH"))
+                : statement.getUpdateCount() + " rows");
+      }
+      return new Answer(text.toString(), connection.getTransactionState(), "");
     } catch (SQLException e) {
       return new Answer(
           "error " + e.getSQLState(),

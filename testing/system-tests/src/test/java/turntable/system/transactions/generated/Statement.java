@@ -37,7 +37,12 @@ record Statement(int session, String sql) implements Step {
 
   /** The tables on which it takes locks. */
   List<String> targets() {
-if (isPiece()) { return Stream.of(sql.split("; ", -1)).flatMap(part -> new Statement(session, part).targets().stream()).distinct().toList(); }
+    if (isPiece()) {
+      return Stream.of(sql.split("; ", -1))
+          .flatMap(part -> new Statement(session, part).targets().stream())
+          .distinct()
+          .toList();
+    }
     if (!onlyReads()
         && (startsWith("SET CONSTRAINTS") || tables().stream().anyMatch(FAMILY::contains))) {
       return FAMILY;
@@ -93,9 +98,11 @@ if (isPiece()) { return Stream.of(sql.split("; ", -1)).flatMap(part -> new State
         : KEY.matcher(sql).results().map(match -> match.group(1)).findAny().orElse(null);
   }
 
-  private boolean isPiece() { return changesRows() && contains("; "); }
+  private boolean isPiece() {
+    return changesRows() && contains("; ");
+  }
 
-private boolean replacesView() {
+  private boolean replacesView() {
     return startsWith("CREATE OR REPLACE VIEW");
   }
 
