@@ -41,8 +41,25 @@ window in which a commit can fall, so a quiet one should do better.
 | 3,000 | 24% | 11% |
 
 The rest sat out, or ran out of time. A wasted run costs engine time and next to no wait, as it overlaps the read point. At tens of
-thousands of commits a second on one table nearly every try will miss, and one read in 33 tries. To gain there, the leader would have
-to say whether the *key* was written; that was not built.
+thousands of commits a second on one table nearly every try will miss, and one read in 33 tries. To gain there, the leader has
+to say whether the *key* was written.
+
+## Asking about the key
+
+With a commit in every round trip, the simulation counted 3 trips for a key read, and 4 in a transaction.
+
+| Option | Outcome |
+| --- | --- |
+| The engine says whether the key changed | Not built. It would need a read point of its own, which is the very trip to be saved. |
+| Each read point lists the keys of a busy table's last versions | Not built. Every reader would pay for every write. |
+| The proxy asks about one key, and the leader looks in the window that it keeps for conflicts | Not built. A table and a whole hash need two numbers, and batches and relays merge lists of single ones. |
+| The same, with 20 bits of the hash in one number, and 65,536 buckets that hold the position of their last write | Chosen: 2 trips, and 3 in a transaction. |
+
+The leader answers with the oldest version that has the key's last write, the table's last unlisted write and its present definition. The early rows count if
+they are from that version or a later one, up to the read point's. They then *are* the read point's rows. Only a statement whose table has lately overtaken it asks.
+It covers reads by a primary key of integers, text or UUIDs.
+
+The first count showed no gain. The test read the same keys twice, so the result cache seemed to have them, and nothing started early.
 
 ## Checks
 

@@ -92,6 +92,9 @@ public final class RoundTrips {
 
   private String count() {
     prepare();
+    // Tables that are written together get one writer, and the definitions settle.
+    var _ = alone();
+    bed.pause(2_000);
     String trips = alone() + " trips, " + besideWriters(this::alone) + " beside writers";
     return work.holds()
         ? trips + ", held for " + held(3) + ", or " + held(LONG_QUEUE) + " in a long queue"
@@ -111,8 +114,6 @@ public final class RoundTrips {
     for (Box from : cluster.boxes) {
       cluster.boxes.forEach(to -> bed.delay(from.address, to.address, ONE_WAY_MILLIS));
     }
-    // Writes start early only once the definitions have settled.
-    bed.pause(2_000);
   }
 
   /** The median of one client. No key comes twice, so the result cache has no answer. */

@@ -1,4 +1,6 @@
-/** Takes and frees locks at a table's writer. */
+/**
+ * Takes and frees locks at a table's writer, and keeps those of readers here until one is wanted.
+ */
 @NullMarked
 package turntable.proxy.dispatch.lock;
 
