@@ -47,6 +47,9 @@ so it is good to a tenth. PostgreSQL 15 had a synchronous standby. The payment l
 | TPC-B at scale 1 | 3.2, 3.4 | 7.0, 7.0 | 14.8, 15.8 | 0.46 | 6 | 3 |
 | A payment as an ORM sends it | 1.0, 1.0 | 2.2, 2.2 | 7.2, 7.8 | 0.29 | 19 | 6 |
 
+On one machine of 32 cores, where a trip is short, TPC-B at scale 10 with 64 clients gained nothing: 2,830 a second before and 2,810 after, against PostgreSQL's 8,500.
+That was one run of each, with other changes in it. Its limit there was not traced.
+
 ## What is left
 
 The goals were the floor, PostgreSQL's rate for TPC-B, and 0.6 of it for the payment. None is met. The payment holds the fee row for these trips:

@@ -278,9 +278,9 @@ final class KeyEnforcer implements AfterWrites.Queue {
       return keys;
     }
     List<Integer> columnIds = link.key().parent().columnIds();
-    return keys.stream()
-        .filter(key -> !transaction.work().holdsRow(link.parent().table().id(), columnIds, key))
-        .toList();
+    List<List<@Nullable Object>> rest = new ArrayList<>(keys);
+    rest.removeIf(key -> transaction.work().holdsRow(link.parent().table().id(), columnIds, key));
+    return rest;
   }
 
   /** A date and a timestamp, say, can be the same number and still differ. */

@@ -66,8 +66,7 @@ public final class EarlyRead implements Runner, AutoCloseable {
   @Override
   public ReadPoint readPoint(long[] tableIds) {
     if (statement.earlyOdds().worthAskingAboutKey()) {
-      question =
-          statement.asKeyRead().map(read -> read.question(invocation.parameters())).orElse(0L);
+      question = statement.asKeyRead().question(invocation.parameters());
     }
     return dispatcher.readPoint(question == 0 ? tableIds : new long[] {tableIds[0], question});
   }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
@@ -31,6 +30,9 @@ public final class KeyRead {
           Set.of(TypeKind.TEXT, TypeKind.VARCHAR),
           Set.of(TypeKind.UUID));
 
+  /** Stands for any other statement. */
+  private static final KeyRead NONE = new KeyRead(0, new int[0], new TypeCodec[0]);
+
   private final long tableId;
   private final int[] parameters;
   private final TypeCodec[] codecs;
@@ -41,24 +43,24 @@ public final class KeyRead {
     this.codecs = codecs;
   }
 
-  static Optional<KeyRead> of(BoundStatement bound) {
+  static KeyRead of(BoundStatement bound) {
     if (!(bound.program() instanceof Program.Read<Plan> read)
         || Plans.anyExpression(read.query(), expr -> Exprs.subquery(expr) != null)) {
-      return Optional.empty();
+      return NONE;
     }
     for (Plan rows = read.query();
         Plans.children(rows).size() == 1;
         rows = Plans.children(rows).getFirst()) {
       if (rows instanceof Plan.Filter(Plan.Scan scan, Expr condition)) {
-        return Optional.ofNullable(of(bound.relations().get(scan.slot()), scan, condition));
+        return of(bound.relations().get(scan.slot()), scan, condition);
       }
     }
-    return Optional.empty();
+    return NONE;
   }
 
-  private static @Nullable KeyRead of(Relation relation, Plan.Scan scan, Expr condition) {
+  private static KeyRead of(Relation relation, Plan.Scan scan, Expr condition) {
     if (!(relation.definition() instanceof Definition.Table table) || table.primaryKey() == null) {
-      return null;
+      return NONE;
     }
     Map<Integer, Expr.Parameter> byColumn = new HashMap<>();
     for (Expr term : Exprs.conjuncts(condition)) {
@@ -78,7 +80,7 @@ public final class KeyRead {
       if (place >= 0) {
         Expr.Parameter parameter = byColumn.get(column.id());
         if (parameter == null || !areAlike(parameter.type(), column.type())) {
-          return null;
+          return NONE;
         }
         parameters[place] = parameter.index();
         codecs[place] = Types.codec(column.type());
@@ -95,7 +97,7 @@ public final class KeyRead {
   }
 
   /**
-   * What to {@link ReadPoint#aboutKey ask a read point} about the row, or zero if a value is NULL.
+   * What to {@link ReadPoint#aboutKey ask a read point} about the row, or zero if it names none.
    */
   public long question(List<@Nullable Object> arguments) {
     List<Object> key = new ArrayList<>(parameters.length);
@@ -106,6 +108,8 @@ public final class KeyRead {
       }
       key.add(value);
     }
-    return ReadPoint.aboutKey(tableId, GrantedKey.hash(GrantedKey.PRIMARY, key, codecs));
+    return key.isEmpty()
+        ? 0
+        : ReadPoint.aboutKey(tableId, GrantedKey.hash(GrantedKey.PRIMARY, key, codecs));
   }
 }

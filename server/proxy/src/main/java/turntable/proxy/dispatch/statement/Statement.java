@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -40,7 +39,7 @@ public final class Statement {
   private final Map<ZoneId, Object> notes;
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
-  private volatile @Nullable Optional<KeyRead> keyRead;
+  private volatile @Nullable KeyRead keyRead;
   private volatile @Nullable Boolean keyedInTransaction;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
@@ -206,8 +205,8 @@ public final class Statement {
     return known;
   }
 
-  public Optional<KeyRead> asKeyRead() {
-    Optional<KeyRead> known = keyRead;
+  public KeyRead asKeyRead() {
+    KeyRead known = keyRead;
     if (known == null) {
       keyRead = known = KeyRead.of(bound);
     }
