@@ -22,6 +22,8 @@ Some batches are *hurried*. They wait only above 65% load, and for at most 1 ms.
 
 So is the batch that takes the last of a client's four places. The first version missed that: four small batches could sit out a turn, while the 180 commits that would have ended it waited in the engine.
 On 32 cores, 200 inserting clients fell from 37,600 to 23,600 a second. That was one run each, of builds that differed in much else, so this is a likely cause and not a proven one.
+With the catalog alone, on a machine that was badly overloaded, turns cost 64 clients in a closed loop 19, 0 and 9% of their rate before this rule, and 8, 1 and 4% with it.
+It has a price. In one window each of those runs, turns saved 22% of the time of 3,000 random commits a second without it, and 9% with it.
 
 ## Measured
 
