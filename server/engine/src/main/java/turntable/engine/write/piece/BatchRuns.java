@@ -26,7 +26,11 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
       Reply.Failed near = run.failure();
       serials.guessFar();
       run = runOnce(piece, theirs);
-      if (near != null && near.equals(run.failure())) {
+      if (run.failure() != null) {
+        if (!run.failure().equals(near)) {
+          // The far value may itself be the cause, as by an overflow.
+          serials.catchUp();
+        }
         serials.backToMark();
         run = runOnce(piece, theirs);
       }

@@ -70,7 +70,7 @@ final class Serials {
     Supply supply = new Supply(sequence);
     supply.state = shop.sequences().getIfPresent(sequence.id());
     if (supply.state == null) {
-      takeIn(supply, Transport.await(ask(supply)));
+      takeIn(supply, Transport.await(ask(supply, 0)));
     }
     return supply;
   }
@@ -149,12 +149,18 @@ final class Serials {
     guessesFar = true;
   }
 
+  /** Learns where the sequences stand, and draws nothing. */
+  void catchUp() {
+    knownWrong = true;
+    supplies.values().forEach(supply -> takeIn(supply, Transport.await(ask(supply, 0))));
+  }
+
   /** Starts to draw the values that were guessed. The result waits, and tells if all were right. */
   BooleanSupplier drawGuessed() {
     Map<Supply, CompletableFuture<SequenceReply>> asked = new HashMap<>(2);
     for (Supply supply : supplies.values()) {
-      if (supply.used > supply.drawnCount) {
-        asked.put(supply, ask(supply));
+      if (supply.used > supply.drawnCount && supply.state != null) {
+        asked.put(supply, ask(supply, supply.used - supply.drawnCount));
       }
     }
     return () -> {
@@ -169,15 +175,11 @@ final class Serials {
     };
   }
 
-  private CompletableFuture<SequenceReply> ask(Supply supply) {
+  private CompletableFuture<SequenceReply> ask(Supply supply, int count) {
     return shop.services()
         .catalog()
         .useSequence(
-            SequenceClient.request(
-                supply.sequence,
-                0,
-                false,
-                new SequenceRequest.Draw(supply.used - supply.drawnCount)),
+            SequenceClient.request(supply.sequence, 0, false, new SequenceRequest.Draw(count)),
             Services.catalogDeadline());
   }
 
