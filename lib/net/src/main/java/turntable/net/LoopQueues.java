@@ -1,5 +1,6 @@
 package turntable.net;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -9,6 +10,10 @@ import java.util.stream.StreamSupport;
 
 /** The work that waits for a node's network threads. */
 public record LoopQueues(EventLoopGroup loops) {
+  private static final OperatingSystemMXBean SYSTEM =
+      (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+  private static final double OWN_CORES = Math.max(1, Cores.ofThisNode());
+
   /** Completes once each thread has got past what waits for it now. */
   public CompletableFuture<?> passed() {
     return CompletableFuture.allOf(
@@ -26,5 +31,10 @@ public record LoopQueues(EventLoopGroup loops) {
             .filter(collector -> !collector.getName().endsWith("Cycles"))
             .mapToLong(GarbageCollectorMXBean::getCollectionTime)
             .sum());
+  }
+
+  /** The processor time that the process has used, for each core that it may count on. */
+  public long busyNanos() {
+    return (long) (SYSTEM.getProcessCpuTime() / OWN_CORES);
   }
 }

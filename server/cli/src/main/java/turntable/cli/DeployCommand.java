@@ -10,8 +10,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.Deployment;
+import turntable.cli.cluster.ZoneLosses;
 
 @Command(
     name = "deploy",
@@ -32,11 +34,9 @@ final class DeployCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    Set<String> machines =
-        new Deployment(
-                engineB.applyTo(ClusterDirectory.readDescription(description)),
-                new ClusterDirectory(out))
-            .write();
+    ClusterDescription cluster = engineB.applyTo(ClusterDirectory.readDescription(description));
+    Set<String> machines = new Deployment(cluster, new ClusterDirectory(out)).write();
+    ZoneLosses.warnings(cluster).forEach(warning -> System.err.println("turntable: " + warning));
     Path haproxy = out.resolve("haproxy.cfg");
     System.out.printf(
         "Wrote %d machines' directories in %s%s.%n",

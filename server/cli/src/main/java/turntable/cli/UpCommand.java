@@ -11,6 +11,7 @@ import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.LocalSize;
 import turntable.cli.cluster.S3Access;
+import turntable.cli.cluster.ZoneLosses;
 import turntable.s3.Bucket;
 
 @Command(
@@ -57,6 +58,8 @@ final class UpCommand implements Callable<Integer> {
                   : ClusterDirectory.readDescription(description).withS3(size.bucket())));
       size.shortfall(where.cluster().description())
           .ifPresent(notice -> System.err.println("turntable: " + notice));
+      ZoneLosses.warnings(directory.description())
+          .forEach(warning -> System.err.println("turntable: " + warning));
     }
     LocalCluster cluster = where.cluster();
     int actual = cluster.description().endpointPort();

@@ -69,7 +69,8 @@ public final class Guests {
   public static BlobStore store(Transport doors, Passes passes) {
     return new ReplicatedStore(
         new Nodes(new WithToken(doors, passes), () -> passes.current().blobNodes()),
-        _ -> Optional.of(PlacementEntry.decode(passes.renewed().placement())));
+        _ -> Optional.of(PlacementEntry.decode(passes.renewed().placement())),
+        null);
   }
 
   private record WithToken(Transport doors, Passes passes) implements Nodes.Caller {

@@ -65,6 +65,7 @@ public final class ReplicatedStore implements BlobStore {
   /** Leaves time to check the map, after waiting for a frozen node. */
   private static final Duration LISTING_WAIT = PATIENCE.dividedBy(2);
 
+  private final @Nullable String zone;
   private final Nodes nodes;
   private final Function<Deadline, Optional<Placement>> newestPlacement;
   private final Map<String, AtomicLong> unanswered = new ConcurrentHashMap<>();
@@ -74,13 +75,20 @@ public final class ReplicatedStore implements BlobStore {
   private final AtomicLong usualNanos = new AtomicLong();
 
   public ReplicatedStore(Transport transport, Catalog catalog) {
-    this(
-        new Nodes(transport, catalog),
-        deadline ->
-            new PlacementEntry(catalog).read(deadline).map(PlacementEntry.Found::placement));
+    this(transport, catalog, null);
   }
 
-  ReplicatedStore(Nodes nodes, Function<Deadline, Optional<Placement>> newestPlacement) {
+  /** Reads go first to the copy in {@code zone}. Objects never change, so it is as good as any. */
+  public ReplicatedStore(Transport transport, Catalog catalog, @Nullable String zone) {
+    this(
+        new Nodes(transport, catalog),
+        deadline -> new PlacementEntry(catalog).read(deadline).map(PlacementEntry.Found::placement),
+        zone);
+  }
+
+  ReplicatedStore(
+      Nodes nodes, Function<Deadline, Optional<Placement>> newestPlacement, @Nullable String zone) {
+    this.zone = zone;
     this.nodes = nodes;
     this.newestPlacement = newestPlacement;
   }
@@ -185,7 +193,7 @@ public final class ReplicatedStore implements BlobStore {
   }
 
   private Attempt<byte[]> tryGet(Placement map, BlobProtocol.Get get, Deadline deadline) {
-    List<String> replicas = inOrderOfPromise(map.groupFor(get.name()), get.name());
+    List<String> replicas = inOrderOfPromise(map, get.name());
     long hedgeNanos =
         Math.clamp(3 * usualNanos.get(), HEDGE.toNanos(), MAX_HEDGE.toNanos())
             + HEDGE_NANOS_PER_BYTE * Arrays.stream(get.lengths()).asLongStream().sum();
@@ -249,10 +257,16 @@ public final class ReplicatedStore implements BlobStore {
         : new Failed<>(Reason.UNAVAILABLE, lacking >= 2);
   }
 
-  /** Each object prefers one replica, so that only one node's page cache holds it. */
-  private List<String> inOrderOfPromise(Placement.Group group, String name) {
+  /** Zones apart, each object prefers one replica, so that only one node's page cache holds it. */
+  private List<String> inOrderOfPromise(Placement map, String name) {
+    Placement.Group group = map.groupFor(name);
     List<String> replicas = new ArrayList<>(group.holders());
     Collections.rotate(replicas, name.hashCode());
+    if (zone != null) {
+      replicas.sort(
+          Comparator.comparing(
+              node -> map.node(node).filter(known -> known.zone().equals(zone)).isEmpty()));
+    }
     Map<Boolean, List<String>> doubtful =
         replicas.stream()
             .collect(

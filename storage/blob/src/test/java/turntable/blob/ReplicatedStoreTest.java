@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,12 +15,15 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.blob.BlobException.Reason;
+import turntable.net.Address;
+import turntable.net.Transport;
 
 class ReplicatedStoreTest {
   @TempDir Path root;
@@ -45,6 +49,32 @@ class ReplicatedStoreTest {
     assertThatThrownBy(call::run)
         .isInstanceOfSatisfying(
             BlobException.class, failure -> assertThat(failure.reason()).isEqualTo(reason));
+  }
+
+  @Test
+  void readsFromItsOwnZoneWhileThatAnswers() {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster.store, 20);
+      List<Address> asked = new CopyOnWriteArrayList<>();
+      Transport noting =
+          (Transport)
+              Proxy.newProxyInstance(
+                  Transport.class.getClassLoader(),
+                  new Class<?>[] {Transport.class},
+                  (_, method, arguments) -> {
+                    asked.add((Address) arguments[0]);
+                    return method.invoke(cluster.client, arguments);
+                  });
+      for (String name : written.keySet()) {
+        asked.clear();
+        new ReplicatedStore(noting, cluster.catalog, "zone1").getWhole(name);
+
+        assertThat(asked).startsWith(cluster.placement().node("b1").orElseThrow().address());
+      }
+
+      cluster.stop("b1");
+      readAll(new ReplicatedStore(noting, cluster.catalog, "zone1"));
+    }
   }
 
   @Test

@@ -108,6 +108,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
     if (!link.isClosed()) {
       scheduler.schedule(this::tick, LeaderLink.TICK);
     }
+    heartbeats.tick();
     link.tick();
     expire();
   }

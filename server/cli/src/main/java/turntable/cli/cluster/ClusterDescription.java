@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
@@ -164,19 +166,26 @@ public record ClusterDescription(
   }
 
   /**
-   * The relays that a node uses, in order. Nodes are dealt out in turn, and those of one relay fall
-   * back on different ones.
+   * The relays that a node uses, in order. Nodes are dealt out in turn, within their zone if it has
+   * any, and those of one relay fall back on different ones.
    */
   List<Address> relaysOf(NodeDescription node) {
-    List<Address> relays =
-        new ArrayList<>(
-            withRole(Member.Role.RELAY).stream().map(NodeDescription::address).toList());
-    if (relays.isEmpty() || node.reachesCatalogItself()) {
+    List<NodeDescription> all = withRole(Member.Role.RELAY);
+    if (all.isEmpty() || node.reachesCatalogItself()) {
       return List.of();
     }
+    Predicate<NodeDescription> sameZone = other -> Objects.equals(other.zone(), node.zone());
+    Predicate<NodeDescription> near = all.stream().anyMatch(sameZone) ? sameZone : _ -> true;
+    List<NodeDescription> nearRelays = all.stream().filter(near).toList();
     int place =
-        nodes.stream().sorted(Comparator.comparing(NodeDescription::role)).toList().indexOf(node);
-    Address own = relays.remove(place % relays.size());
+        nodes.stream()
+            .filter(near)
+            .sorted(Comparator.comparing(NodeDescription::role))
+            .toList()
+            .indexOf(node);
+    Address own = nearRelays.get(place % nearRelays.size()).address();
+    List<Address> relays = new ArrayList<>(all.stream().map(NodeDescription::address).toList());
+    relays.remove(own);
     Collections.shuffle(relays, new SplittableRandom(place));
     return Stream.concat(Stream.of(own), relays.stream()).limit(RELAYS_PER_NODE).toList();
   }

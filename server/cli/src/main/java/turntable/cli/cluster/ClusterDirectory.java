@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.blob.ReplicatedStore;
 import turntable.catalog.CatalogNode;
@@ -57,6 +58,7 @@ public record ClusterDirectory(Path root) {
   static final String AUTHORITY = "ca.crt";
   static final String CERTIFICATE = "machine.crt";
   static final String PRIVATE_KEY = "machine.key";
+  private static final String BORROWED_TLS = "borrowed-tls";
 
   public ClusterDirectory {
     root = root.toAbsolutePath().normalize();
@@ -152,9 +154,16 @@ public record ClusterDirectory(Path root) {
 
   /** Where the cluster's files are. */
   public BlobStore openStore(Transport transport, Catalog catalog) {
+    return openStore(transport, catalog, null);
+  }
+
+  /** For a reader in this zone. */
+  BlobStore openStore(Transport transport, Catalog catalog, @Nullable String zone) {
     try {
       Bucket s3 = description().s3();
-      return s3 == null ? new ReplicatedStore(transport, catalog) : new S3Access(this, s3).open();
+      return s3 == null
+          ? new ReplicatedStore(transport, catalog, zone)
+          : new S3Access(this, s3).open();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -166,7 +175,21 @@ public record ClusterDirectory(Path root) {
   }
 
   public Credentials credentials() throws IOException {
-    return new Credentials(read(SECRET).getBytes(UTF_8), description().needsTls() ? tls() : null);
+    return new Credentials(read(SECRET).getBytes(UTF_8), usesTls() ? tls() : null);
+  }
+
+  boolean usesTls() throws IOException {
+    return description().needsTls() || has(BORROWED_TLS);
+  }
+
+  /** Makes a cluster on loopback encrypt its traffic if the other does, with the same keys. */
+  public void borrowTls(ClusterDirectory other) throws IOException {
+    if (other.usesTls()) {
+      write(BORROWED_TLS, "");
+      for (String name : List.of(AUTHORITY, CERTIFICATE, PRIVATE_KEY)) {
+        Files.createSymbolicLink(root.resolve(name), other.root.resolve(name));
+      }
+    }
   }
 
   /**

@@ -51,6 +51,12 @@ public final class LocalSize {
   int relays;
 
   @Option(
+      names = "--zones",
+      description =
+          "Deal a new cluster's nodes out to this many zones, with a second controller if there are several.")
+  int zones = 1;
+
+  @Option(
       names = "--memory",
       paramLabel = "MB",
       description = "Memory for all nodes of a new cluster together; 0 for half of this machine's.")
@@ -123,6 +129,9 @@ public final class LocalSize {
       throw new IllegalArgumentException(
           "a cluster needs a proxy, an engine node, a blob node, and 1, 3 or 5 catalog members");
     }
+    if (zones < 1) {
+      throw new IllegalArgumentException("--zones must be at least 1");
+    }
     boolean withSpark = spark.wanted();
     List<Group> groups =
         List.of(
@@ -131,7 +140,7 @@ public final class LocalSize {
             new Group(Role.ENGINE_A, enginesA, 16),
             new Group(Role.ENGINE_B, enginesB, 16),
             new Group(Role.PROXY, proxies, 8),
-            new Group(Role.CONTROLLER, 1, 4),
+            new Group(Role.CONTROLLER, Math.min(2, zones), 4),
             new Group(Role.RELAY, relays, 1),
             new Group(Role.BATCH, withSpark ? 1 : 0, 8),
             new Group(Role.SPARK_WORKER, spark.workers, 16));
@@ -155,7 +164,7 @@ public final class LocalSize {
                 LOOPBACK,
                 next++,
                 null,
-                null,
+                zones == 1 ? null : "zone-" + (1 + (number - 1) % zones),
                 sqlPort,
                 null,
                 group.heapMb(mbPerWeight),

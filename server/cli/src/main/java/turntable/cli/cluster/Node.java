@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -177,7 +178,8 @@ public final class Node implements AutoCloseable {
           LockSupport.parkNanos(PEERS_WATCHED.toNanos());
           joining.begin(new LoopQueues(network.loops()));
         }
-        StoredTables tables = tables(catalog, own(directory.openStore(transport, catalog)));
+        StoredTables tables =
+            tables(catalog, own(directory.openStore(transport, catalog, self.zone())));
         WriterFlushes.serve(transport, tables);
         EngineNode engine =
             own(
@@ -208,7 +210,7 @@ public final class Node implements AutoCloseable {
                         directory.firstPassword(),
                         directory.read(ClusterDirectory.SECRET),
                         ProxySettings.DEFAULT_MAX_CONNECTIONS,
-                        cluster.needsTls()
+                        directory.usesTls()
                             ? new ProxySettings.Tls(
                                 directory.certificate(), directory.privateKey(), true)
                             : null),
@@ -218,23 +220,22 @@ public final class Node implements AutoCloseable {
         duties = new Duties.OfProxy(proxy);
       }
       case CONTROLLER -> {
-        BlobStore store = own(directory.openStore(transport, catalog));
+        BlobStore store = own(directory.openStore(transport, catalog, self.zone()));
         duties =
             new Duties.OfController(
                 own(new ControllerNode(transport, catalog, store, member, cluster.database())));
         if (cluster.icebergPort() != null) {
-          own(
-              new IcebergNode(
-                  catalog,
-                  store,
-                  new IcebergNode.Settings(
-                      self.host(),
-                      cluster.icebergPort(),
-                      directory.read(ClusterDirectory.SECRET).getBytes(UTF_8),
-                      cluster.needsTls() ? directory.serverContext() : null)));
+          IcebergNode.Settings iceberg =
+              new IcebergNode.Settings(
+                  self.host(),
+                  cluster.icebergPort(),
+                  directory.read(ClusterDirectory.SECRET).getBytes(UTF_8),
+                  cluster.needsTls() ? directory.serverContext() : null);
+          openControllersPort(() -> new IcebergNode(catalog, store, iceberg));
         }
         ConsoleAccess access = new ConsoleAccess(directory, cluster, catalog);
-        own(new Console(cluster.consolePort(), access::connect, access::health));
+        openControllersPort(
+            () -> new Console(cluster.consolePort(), access::connect, access::health));
       }
       case BATCH -> {
         BlobStore store = own(directory.openStore(transport, catalog));
@@ -265,6 +266,14 @@ public final class Node implements AutoCloseable {
         && !stopped.isDone()) {
       LockSupport.parkNanos(MEMBER_POLL.toNanos());
     }
+  }
+
+  private void openControllersPort(Supplier<AutoCloseable> opener) {
+    long here =
+        cluster.withRole(Member.Role.CONTROLLER).stream()
+            .filter(node -> !cluster.needsTls() || node.machine().equals(self.machine()))
+            .count();
+    own(here > 1 ? new SharedPort(opener) : opener.get());
   }
 
   private static boolean hasPeer(Catalog catalog, Member member) {

@@ -38,7 +38,7 @@ public final class Rehearsal {
 
   /** Few statements wait for the other roles. */
   private static final Set<Role> ROLES =
-      Set.of(Role.CATALOG, Role.ENGINE_A, Role.ENGINE_B, Role.PROXY);
+      Set.of(Role.CATALOG, Role.RELAY, Role.ENGINE_A, Role.ENGINE_B, Role.PROXY);
 
   /** While the cluster serves, no client waits for this node. */
   private static final int SECONDS_BESIDE_PEERS = 8;
@@ -51,6 +51,7 @@ public final class Rehearsal {
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(50);
 
+  private final ClusterDirectory real;
   private final Stage stage;
   private final NodeDescription part;
   private final Path log;
@@ -62,9 +63,11 @@ public final class Rehearsal {
   private @Nullable Process director;
   private @Nullable Node playing;
 
-  private Rehearsal(Stage stage, NodeDescription self, int seconds, long company)
+  private Rehearsal(
+      ClusterDirectory real, Stage stage, NodeDescription self, int seconds, long company)
       throws IOException {
     this.company = company;
+    this.real = real;
     this.stage = stage;
     this.seconds = seconds;
     part = stage.part(self.memberRole(), self.memoryMb());
@@ -90,7 +93,8 @@ public final class Rehearsal {
               ? 1
               : new LocalCluster(directory).nodes().stream().filter(Rehearsal::rehearses).count();
       String outcome =
-          new Rehearsal(stage, self, seconds.orElse(usual), company).offTheRecord(demand);
+          new Rehearsal(directory, stage, self, seconds.orElse(usual), company)
+              .offTheRecord(demand);
       LOG.info("{}, after {} ms", outcome, (System.nanoTime() - start) / 1_000_000);
     } catch (IOException | IllegalStateException | IllegalArgumentException e) {
       LOG.warn("could not rehearse, so this node starts slowly: {}", e.toString());
@@ -146,6 +150,7 @@ public final class Rehearsal {
 
   private void host() throws IOException {
     stage.clear();
+    stage.scratch().borrowTls(real);
     stage.expect(company);
     Files.write(log, new byte[0]);
     director =

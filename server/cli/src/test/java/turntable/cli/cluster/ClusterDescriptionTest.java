@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 import turntable.catalog.api.Member;
 import turntable.net.Address;
 
@@ -43,5 +44,23 @@ class ClusterDescriptionTest {
     assertThat(large.relaysOf(large.node("relay-1"))).isEmpty();
     ClusterDescription small = withRelays(0);
     assertThat(small.relaysOf(small.node("proxy-1"))).isEmpty();
+  }
+
+  @Test
+  void nodesShareTheRelaysOfTheirOwnZoneEvenly() {
+    ClusterDescription cluster =
+        CommandLine.populateCommand(
+                new LocalSize(), "--zones", "3", "--relays", "9", "--proxies", "36")
+            .describe(6400);
+    Map<Address, List<NodeDescription>> users =
+        cluster.withRole(Member.Role.PROXY).stream()
+            .collect(Collectors.groupingBy(proxy -> cluster.relaysOf(proxy).getFirst()));
+
+    assertThat(cluster.withRole(Member.Role.RELAY))
+        .allSatisfy(relay ->
+            assertThat(users.get(relay.address()))
+                .hasSize(4)
+                .extracting(NodeDescription::zone)
+                .containsOnly(relay.zone()));
   }
 }

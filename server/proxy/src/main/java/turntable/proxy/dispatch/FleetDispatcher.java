@@ -95,7 +95,7 @@ public final class FleetDispatcher implements Dispatcher {
             mirror,
             ids,
             self,
-            new Nodes(transport, catalog),
+            new Nodes(transport, catalog, self),
             new OpenWork(transport),
             new Shipments(),
             new Positions(catalog),

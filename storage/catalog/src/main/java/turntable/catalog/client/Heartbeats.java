@@ -81,6 +81,11 @@ public final class Heartbeats {
     pulse.time(queues);
   }
 
+  /** To be called every {@link LeaderLink#TICK}. */
+  public void tick() {
+    pulse.tick();
+  }
+
   public void askForShare(int sixteenths) {
     share = sixteenths;
   }

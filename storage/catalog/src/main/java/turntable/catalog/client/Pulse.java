@@ -17,11 +17,21 @@ final class Pulse {
   /** Several seconds, in which even an overloaded node gets one answer without queueing. */
   private static final int ANSWERS_PER_RUN = 50;
 
+  /** TCP waits about this long before it sends a lone packet again. */
+  private static final int RESEND_MILLIS = 190;
+
   private final Scheduler scheduler;
-  private final Lag.Meter travel = new Lag.Meter();
+  private final Lag.Meter travel = new Lag.Meter(RESEND_MILLIS);
   private final Lag.Meter travelOnAnyWay = new Lag.Meter();
   private final Lag.Meter stalls = new Lag.Meter();
   private final Lag.Meter queueing = new Lag.Meter();
+
+  private final Hiccups hiccups = new Hiccups();
+
+  // One tick at a time uses these.
+  private @Nullable Deadline tickDue;
+  private long pausedAtTick;
+  private long busyAtTick;
 
   // One heartbeat at a time uses these.
   private @Nullable Address nextHop;
@@ -61,6 +71,21 @@ final class Pulse {
     }
   }
 
+  /** For each tick of the client's. Time in which the node worked or collected is only load. */
+  void tick() {
+    long now = scheduler.nanoTime();
+    LoopQueues timed = queues;
+    long paused = timed == null ? 0 : timed.pausedNanos();
+    long busy = timed == null ? 0 : timed.busyNanos();
+    if (tickDue != null) {
+      hiccups.note(
+          now, now - tickDue.nanoTime() - Math.max(paused - pausedAtTick, busy - busyAtTick));
+    }
+    pausedAtTick = paused;
+    busyAtTick = busy;
+    tickDue = scheduler.after(LeaderLink.TICK);
+  }
+
   void time(LoopQueues own) {
     queues = own;
   }
@@ -90,7 +115,8 @@ final class Pulse {
    */
   Lag travel() {
     Lag present = travel.read();
-    return present.worstMillis() < Lag.NOTICEABLE_MILLIS ? present : travelOnAnyWay.read();
+    Lag any = present.worstMillis() < Lag.NOTICEABLE_MILLIS ? present : travelOnAnyWay.read();
+    return new Lag(any.usualMillis(), any.worstMillis(), present.slowSteps());
   }
 
   Lag queueing() {
@@ -107,6 +133,8 @@ final class Pulse {
   }
 
   Lag stalls() {
-    return stalls.read();
+    Lag single = stalls.read();
+    Lag together = hiccups.read();
+    return together.usualMillis() > single.usualMillis() ? together : single;
   }
 }

@@ -47,7 +47,7 @@ final class Resignation {
         self.leads() ? reason(self, others, queueing, stalls) : Optional.empty();
     if (reason.isEmpty()) {
       due = scheduler.after(SLOW_FOR);
-    } else if (scheduler.passed(due) && scheduler.passed(restUntil)) {
+    } else if ((stalls || scheduler.passed(due)) && scheduler.passed(restUntil)) {
       restUntil = scheduler.after(REST);
       return reason;
     }

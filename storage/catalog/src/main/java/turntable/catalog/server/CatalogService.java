@@ -70,7 +70,7 @@ public final class CatalogService {
   private void tick() {
     if (!replica.isStopped()) {
       OptionalInt term = replica.servingTerm();
-      term.ifPresent(fleet::tick);
+      term.ifPresent(leading -> fleet.tick(leading, replica.standing().majorityLag()));
       memory.tick();
       replica.setLimping(term.isPresent() && fleet.stallsAt(replica.address()));
       scheduler.schedule(this::tick, FleetTracker.TICK);

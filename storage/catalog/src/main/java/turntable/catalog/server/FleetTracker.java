@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,6 +16,7 @@ import turntable.catalog.api.Edition;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.host.Scheduler;
+import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.RecentFleets;
 import turntable.catalog.protocol.Reply;
@@ -47,6 +50,11 @@ final class FleetTracker {
 
   /** How long a relay may hold a heartbeat, and some slack. */
   private static final int RELAY_TICKS = 4;
+
+  /** How long a node takes to find a new leader. */
+  private static final int FINDING_TICKS = 2;
+
+  private static final int LEAST_IN_A_ZONE = 3;
 
   /** A late node is asked this often whether it is still listening. */
   private static final int RELAYED_PING_TICKS = 4;
@@ -198,7 +206,7 @@ final class FleetTracker {
             .orElse(Long.MAX_VALUE);
   }
 
-  synchronized void tick(int leaderTerm) {
+  synchronized void tick(int leaderTerm, Lag toMajority) {
     enter(leaderTerm);
     ticks++;
     homes.tick(ticks);
@@ -211,16 +219,49 @@ final class FleetTracker {
         ping(heard);
       }
     }
+    evictLostZones();
     if (sharesChanged && ticks % SHARE_TICKS == 0) {
       published = null;
     }
     if (PAUSE_TICKS == 0
         && limping.judge(
             ticks,
-            self,
+            new LimpingNodes.Leader(self, toMajority),
             alive.values().stream().map(Heard::report).filter(Objects::nonNull).toList())) {
       published = null;
     }
+  }
+
+  /** A zone's silence need not be waited out again after an election, nor for its relays. */
+  private void evictLostZones() {
+    Stream.concat(
+            wholeZones(heard -> ticks - heard.tick() - PAUSE_TICKS >= SILENCE_TICKS),
+            wholeZones(this::missedTheElection)
+                .filter(zone ->
+                    zone.stream().anyMatch(heard -> heard.member().role() == Member.Role.CATALOG)))
+        .flatMap(List::stream)
+        .forEach(heard -> evict(heard, "is silent with all of its zone"));
+  }
+
+  /**
+   * The zones in which all are quiet, while most of the fleet is not. One node may be pausing, or
+   * looking for another relay, but several seldom do so at once.
+   */
+  private Stream<List<Heard>> wholeZones(Predicate<Heard> quiet) {
+    long quietNodes = alive.values().stream().filter(quiet).count();
+    return quietNodes < LEAST_IN_A_ZONE || 2 * quietNodes >= alive.size()
+        ? Stream.of()
+        : alive.values().stream()
+            .collect(Collectors.groupingBy(heard -> heard.member().zone()))
+            .values()
+            .stream()
+            .filter(zone -> zone.size() >= LEAST_IN_A_ZONE && zone.stream().allMatch(quiet));
+  }
+
+  private boolean missedTheElection(Heard heard) {
+    return heard.report() == null
+        && ticks - heard.tick() - PAUSE_TICKS
+            >= heartbeatTicks() + FINDING_TICKS + (heard.relayed() ? RELAY_TICKS : 0);
   }
 
   /** Whether the node there limps, and stalls even now. A verdict alone may be from an old cut. */

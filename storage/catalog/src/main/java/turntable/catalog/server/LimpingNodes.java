@@ -31,14 +31,22 @@ final class LimpingNodes {
   /** 3 s, in which a node whose own link has failed connects to the others again. */
   private static final long DOUBT_TICKS = 60;
 
+  private static final int LOST_BEATS = 3;
+
   /** A heartbeat, and the name of the relay that carried it, or the empty string. */
   record Report(Beat beat, String via) {}
+
+  /** The judge, and how long it takes to reach a majority of the members. */
+  record Leader(Address address, Lag toMajority) {}
 
   private static final class Case {
     final Member member;
     long calmTicks = FIRST_CALM_TICKS;
     long lastSlowTick;
     boolean limping = true;
+
+    /** Whether this leader has seen it be slow. */
+    boolean confirmed;
 
     Case(Member member) {
       this.member = member;
@@ -66,7 +74,7 @@ final class LimpingNodes {
   }
 
   /** {@code reports} has the last of each live node. True if {@link #names} may have changed. */
-  boolean judge(long tick, Address leader, Collection<Report> reports) {
+  boolean judge(long tick, Leader leader, Collection<Report> reports) {
     boolean changed = false;
     for (Report report : reports) {
       Case known = cases.get(report.beat().member().name());
@@ -87,6 +95,16 @@ final class LimpingNodes {
                   + " ms and start "
                   + beat.stalls().usualMillis()
                   + " ms late");
+    }
+    for (Report report : losingPackets(leader, reports)) {
+      Beat beat = report.beat();
+      troubled.put(beat.member().name(), tick);
+      changed |=
+          noteSlow(
+              tick,
+              beat.member(),
+              reports,
+              beat.travel().slowSteps() + " of its last heartbeats seem to have lost a packet");
     }
     for (Report report : reports) {
       boolean believed = isBelieved(tick, report.beat(), reports);
@@ -109,7 +127,7 @@ final class LimpingNodes {
   }
 
   /** When the leader or a relay is slow, so are all who call it, and none of them is to blame. */
-  private static List<Beat> standingOut(Address leader, Collection<Report> reports) {
+  private static List<Beat> standingOut(Leader leader, Collection<Report> reports) {
     List<Report> slow =
         reports.stream()
             .filter(each ->
@@ -122,6 +140,8 @@ final class LimpingNodes {
     Map<String, List<Report>> byWay = reports.stream().collect(Collectors.groupingBy(Report::via));
     byWay.forEach(
         (via, callers) -> travel.put(via, median(callers, beat -> beat.travel().worstMillis())));
+    // Seen from a zone with bad links, the rest of the fleet is slow.
+    travel.computeIfPresent("", (_, usual) -> Math.max(usual, leader.toMajority().worstMillis()));
     for (Report report : reports) {
       Member callee = report.beat().member();
       // One that has turned to a member is alone there, and is compared with the leader's callers.
@@ -146,7 +166,7 @@ final class LimpingNodes {
     for (Report report : reports) {
       Member callee = report.beat().member();
       travel.computeIfPresent(
-          callee.address().equals(leader) ? "" : callee.name(),
+          callee.address().equals(leader.address()) ? "" : callee.name(),
           (_, usual) -> Math.max(usual, queueing(report.beat())));
     }
     return slow.stream()
@@ -158,6 +178,52 @@ final class LimpingNodes {
                 || each.beat().stalls().standsOutFrom(stalls))
         .map(Report::beat)
         .toList();
+  }
+
+  /**
+   * A link that loses a few packets in a hundred delays few heartbeats, but a statement's every
+   * message runs that risk. Delays that a queue at either end explains, or that others see too, are
+   * not counted.
+   */
+  private static List<Report> losingPackets(Leader leader, Collection<Report> reports) {
+    Map<String, Integer> byWay = new HashMap<>();
+    Map<Member.Role, Integer> byRole = new HashMap<>();
+    ToIntFunction<Report> explained =
+        each ->
+            each.beat().queueing().slowSteps()
+                + leader.toMajority().slowSteps()
+                + Math.max(
+                    byWay.computeIfAbsent(each.via(), via -> slowForAll(via, leader, reports)),
+                    byRole.computeIfAbsent(
+                        each.beat().member().role(), role -> slowForAll(role, reports)));
+    return reports.stream()
+        .filter(each -> {
+          Lag travel = each.beat().travel();
+          return travel.slowSteps() >= LOST_BEATS
+              && travel.worstMillis() >= Lag.NOTICEABLE_MILLIS
+              && travel.slowSteps() - explained.applyAsInt(each) >= LOST_BEATS;
+        })
+        .toList();
+  }
+
+  private static int slowForAll(Member.Role role, Collection<Report> reports) {
+    return median(
+        reports.stream().filter(each -> each.beat().member().role() == role).toList(),
+        beat -> beat.travel().slowSteps());
+  }
+
+  private static int slowForAll(String via, Leader leader, Collection<Report> reports) {
+    List<Report> callers = reports.stream().filter(each -> each.via().equals(via)).toList();
+    return reports.stream()
+        .map(Report::beat)
+        .filter(callee ->
+            via.isEmpty()
+                ? callee.member().address().equals(leader.address())
+                : callee.member().name().equals(via))
+        .mapToInt(callee ->
+            callee.queueing().slowSteps() + 2 * median(callers, beat -> beat.travel().slowSteps()))
+        .findAny()
+        .orElse(Integer.MAX_VALUE);
   }
 
   private static int queueing(Beat beat) {
@@ -205,13 +271,21 @@ final class LimpingNodes {
     Case known = cases.get(member.name());
     if (known != null && known.limping) {
       known.lastSlowTick = tick;
+      known.confirmed = true;
       return false;
     }
+    // An earlier leader may have blamed others for its own zone's links.
+    boolean overruled =
+        !canSpareAnother(member.role(), reports)
+            && cases
+                .values()
+                .removeIf(each -> !each.confirmed && each.member.role() == member.role());
     if (!canSpareAnother(member.role(), reports)) {
-      return false;
+      return overruled;
     }
     Case found = new Case(member);
     found.lastSlowTick = tick;
+    found.confirmed = true;
     if (known != null) {
       found.calmTicks = Math.min(2 * known.calmTicks, LONGEST_CALM_TICKS);
     }

@@ -20,6 +20,8 @@ class LimpingNodesTest {
   private final LimpingNodes limping = new LimpingNodes();
   private long tick;
   private Set<Integer> busy = Set.of();
+  private Set<Integer> lossy = Set.of();
+  private Lag toMajority = Lag.NONE;
   private Set<Integer> away = Set.of();
   private List<Member> missedByProxy = List.of();
 
@@ -37,7 +39,7 @@ class LimpingNodesTest {
     for (int i = 0; i < ticks; i++) {
       limping.judge(
           ++tick,
-          member(LEADER).address(),
+          new LimpingNodes.Leader(member(LEADER).address(), toMajority),
           IntStream.range(0, 12)
               .filter(number -> !away.contains(number))
               .mapToObj(number ->
@@ -45,9 +47,11 @@ class LimpingNodesTest {
                       new Request.Beat(
                           member(number),
                           0,
-                          slow.contains(number) ? new Lag(200, 400) : new Lag(1, 5),
+                          slow.contains(number)
+                              ? new Lag(200, 400)
+                              : lossy.contains(number) ? new Lag(1, 205, 4) : new Lag(1, 5),
                           Lag.NONE,
-                          busy.contains(number) ? new Lag(60, 90) : Lag.NONE,
+                          busy.contains(number) ? new Lag(60, 90, 4) : Lag.NONE,
                           number == 4 ? missedByProxy : List.of(),
                           Fleet.WHOLE_SHARE,
                           0),
@@ -81,6 +85,36 @@ class LimpingNodesTest {
   }
 
   @Test
+  void aFewLongDelaysAreALimpUnlessLoadOrTheLeaderExplainsThem() {
+    lossy = Set.of(0, 1, 2, 3, 4, 5);
+    assertThat(after(1, Set.of())).isEmpty();
+    lossy = Set.of(0, 1, 2);
+    assertThat(after(1, Set.of())).isEmpty();
+    lossy = Set.of(0);
+    busy = Set.of(0);
+    assertThat(after(1, Set.of())).isEmpty();
+    busy = Set.of(LEADER);
+    assertThat(after(1, Set.of())).isEmpty();
+    busy = Set.of();
+    assertThat(after(1, Set.of())).containsExactly("n0");
+  }
+
+  @Test
+  void aLeaderThatIsFarFromItsMajorityBlamesNoOne() {
+    toMajority = new Lag(1, 200, 2);
+    lossy = Set.of(1);
+    assertThat(after(1, Set.of(0))).isEmpty();
+  }
+
+  @Test
+  void anEarlierLeadersVerdictsGiveWayToThisOnes() {
+    limping.adopt(member(2));
+    limping.adopt(member(3));
+    assertThat(after(1, Set.of(2))).containsExactly("n2", "n3");
+    assertThat(after(1, Set.of(0))).containsExactly("n0", "n2");
+  }
+
+  @Test
   void eachRelapseDoublesTheWait() {
     assertThat(after(1, Set.of(0))).containsExactly("n0");
     assertThat(after(200, Set.of())).containsExactly("n0");
@@ -108,7 +142,7 @@ class LimpingNodesTest {
     Lag quick = new Lag(1, 5);
     limping.judge(
         1,
-        member(LEADER).address(),
+        new LimpingNodes.Leader(member(LEADER).address(), toMajority),
         List.of(
             report(follower, quick, ""),
             report(member(1), quick, ""),
@@ -142,7 +176,7 @@ class LimpingNodesTest {
   void onePauseIsNoLag() {
     Lag.Meter meter = new Lag.Meter();
     IntStream.range(0, 3).forEach(_ -> meter.add(900_000_000));
-    assertThat(meter.read()).isEqualTo(new Lag(0, 900));
+    assertThat(meter.read()).isEqualTo(new Lag(0, 900, 3));
     meter.add(60_000_000);
     assertThat(meter.read().standsOutFrom(1)).isTrue();
   }

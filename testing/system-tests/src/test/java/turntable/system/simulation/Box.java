@@ -13,6 +13,7 @@ final class Box {
 
   final Address address;
   final Member.Role role;
+  final String zone;
   private final World world;
   private final Threads threads;
   private final Wires wires;
@@ -28,6 +29,11 @@ final class Box {
       Program program) {
     this.address = address;
     this.role = role;
+    // A visitor, which no fault strikes, is a zone of its own.
+    zone =
+        address.host().equals(role.name())
+            ? "zone-" + (address.port() + role.ordinal()) % 3
+            : address.host();
     this.world = world;
     this.threads = threads;
     this.wires = wires;
@@ -39,7 +45,7 @@ final class Box {
       Threads.Group started = threads.new Group(address.toString());
       process = started;
       Transport transport = wires.attach(address, started);
-      Member self = new Member(address.toString(), role, address, "zone", world.eventCount());
+      Member self = new Member(address.toString(), role, address, zone, world.eventCount());
       started.start(() -> program.run(self, transport, started));
     }
   }

@@ -98,7 +98,7 @@ class ClusterSimulationTest {
               .isLessThan(
                   switch (Drills.Fault.valueOf(words[0])) {
                     case KILL -> 500;
-                    case SLOW_LINKS, LOSSY_LINKS, STUTTER -> 5_000;
+                    case SLOW_LINKS, LOSSY_LINKS, STUTTER, QUICK_STUTTER -> 5_000;
                     default -> 1_500;
                   });
           assertThat(Integer.parseInt(words[3])).isLessThan(200);

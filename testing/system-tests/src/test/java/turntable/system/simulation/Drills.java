@@ -1,6 +1,7 @@
 package turntable.system.simulation;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import turntable.catalog.api.Member.Role;
@@ -22,7 +23,8 @@ public final class Drills {
     SLOW_DISK,
     SLOW_LINKS,
     LOSSY_LINKS,
-    STUTTER;
+    STUTTER,
+    QUICK_STUTTER;
 
     /** A node that still answers takes longer to notice. */
     Duration adaptation() {
@@ -36,11 +38,14 @@ public final class Drills {
     ENGINE_A,
     ENGINE_B,
     PROXY,
-    RELAY
+    RELAY,
+    /** The leader's whole zone, which later comes back at once. */
+    ZONE
   }
 
   private static final Duration SETTLING = Duration.ofMillis(1_600);
   private static final Duration ADAPTED = Duration.ofMillis(500);
+  private static final Duration RETURN = Duration.ofSeconds(2);
 
   private Drills() {}
 
@@ -75,9 +80,9 @@ public final class Drills {
   private static boolean applies(Fault fault, Victim victim) {
     return switch (fault) {
       case KILL, FREEZE, ISOLATE -> true;
-      case CUT_FROM_LEADER, CUT_FROM_FOLLOWERS -> victim != Victim.LEADER;
+      case CUT_FROM_LEADER, CUT_FROM_FOLLOWERS -> victim != Victim.LEADER && victim != Victim.ZONE;
       case CUT_FROM_ENGINE -> victim == Victim.PROXY;
-      case SLOW_LINKS, LOSSY_LINKS, STUTTER -> victim != Victim.PROXY;
+      case SLOW_LINKS, LOSSY_LINKS, STUTTER, QUICK_STUTTER -> victim != Victim.PROXY;
       case SLOW_DISK -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
     };
   }
@@ -91,48 +96,65 @@ public final class Drills {
             cluster.boxes.stream()
                 .filter(
                     switch (which) {
-                      case LEADER -> leads;
+                      case LEADER, ZONE -> leads;
                       case FOLLOWER -> follows;
                       case ENGINE_A, ENGINE_B, PROXY, RELAY ->
                           box -> box.role == Role.valueOf(which.name());
                     })
                 .toList());
-    Consumer<Predicate<Box>> cutFrom =
-        far ->
-            cluster.boxes.stream()
-                .filter(far)
-                .filter(other -> !other.equals(victim))
-                .forEach(other -> {
-                  cluster.wires.cut(victim.address, other.address);
-                  cluster.wires.cut(other.address, victim.address);
-                });
-    switch (fault) {
-      case KILL -> victim.kill();
-      case FREEZE -> victim.process().freeze();
-      case ISOLATE -> cutFrom.accept(_ -> true);
-      case CUT_FROM_LEADER -> cutFrom.accept(leads);
-      case CUT_FROM_FOLLOWERS -> cutFrom.accept(follows);
-      case CUT_FROM_ENGINE -> cutFrom.accept(box -> box.address.toString().equals("ENGINE_A:2"));
-      case SLOW_DISK -> cluster.members.get(victim).syncWithin(Duration.ofMillis(200));
-      case SLOW_LINKS, LOSSY_LINKS ->
-          cluster.boxes.stream()
-              .filter(other -> !other.equals(victim))
-              .forEach(other ->
-                  cluster.wires.slow(
-                      victim.address,
-                      other.address,
-                      Duration.ofMillis(fault == Fault.SLOW_LINKS ? 100 : 0),
-                      fault == Fault.LOSSY_LINKS));
-      case STUTTER -> {
-        for (long at = 0; at < fault.adaptation().plus(ADAPTED).toMillis(); at += 300) {
-          world.at(world.now() + at * 1_000_000, victim.process()::freeze);
-          world.at(world.now() + (at + 280) * 1_000_000, victim.process()::thaw);
-        }
+    List<Box> victims =
+        which == Victim.ZONE
+            ? cluster.boxes.stream()
+                .filter(box ->
+                    box.zone.equals(victim.zone)
+                        && (box.role != Role.PROXY || applies(fault, Victim.PROXY)))
+                .toList()
+            : List.of(victim);
+    List<Box> others = cluster.boxes.stream().filter(box -> !victims.contains(box)).toList();
+    for (Box each : victims) {
+      Consumer<Predicate<Box>> cutFrom =
+          far ->
+              others.stream()
+                  .filter(far)
+                  .forEach(other -> {
+                    cluster.wires.cut(each.address, other.address);
+                    cluster.wires.cut(other.address, each.address);
+                  });
+      switch (fault) {
+        case KILL -> each.kill();
+        case FREEZE -> each.process().freeze();
+        case ISOLATE -> cutFrom.accept(_ -> true);
+        case CUT_FROM_LEADER -> cutFrom.accept(leads);
+        case CUT_FROM_FOLLOWERS -> cutFrom.accept(follows);
+        case CUT_FROM_ENGINE -> cutFrom.accept(box -> box.address.toString().equals("ENGINE_A:2"));
+        case SLOW_DISK -> cluster.members.get(each).syncWithin(Duration.ofMillis(200));
+        case SLOW_LINKS, LOSSY_LINKS ->
+            others.forEach(other ->
+                cluster.wires.slow(
+                    each.address,
+                    other.address,
+                    Duration.ofMillis(fault == Fault.SLOW_LINKS ? 100 : 0),
+                    fault == Fault.LOSSY_LINKS));
+        case STUTTER -> stutter(world, each, fault, 280, 300);
+        case QUICK_STUTTER -> stutter(world, each, fault, 90, 100);
+      }
+      if (fault.compareTo(Fault.ISOLATE) <= 0) {
+        each.process().excuse();
       }
     }
-    if (fault.compareTo(Fault.ISOLATE) <= 0) {
-      victim.process().excuse();
-    }
     world.runFor(fault.adaptation().plus(ADAPTED));
+    if (which == Victim.ZONE) {
+      cluster.mend();
+      victims.forEach(Box::startIfDown);
+      world.runFor(RETURN);
+    }
+  }
+
+  private static void stutter(
+      World world, Box victim, Fault fault, int stoppedMillis, int periodMillis) {
+    for (long at = 0; at < fault.adaptation().plus(ADAPTED).toMillis(); at += periodMillis) {
+      world.at(world.now() + at * 1_000_000, victim.process()::freeze);
+      world.at(world.now() + (at + stoppedMillis) * 1_000_000, victim.process()::thaw);
+    }
   }
 }

@@ -21,7 +21,8 @@ final class Mischief {
     LOSE_DATA,
     FAIL_DISK,
     SLOW_DISK,
-    BLOB_OUTAGE
+    BLOB_OUTAGE,
+    LOSE_ZONE
   }
 
   private static final Duration STORM = Duration.ofSeconds(3);
@@ -100,6 +101,7 @@ final class Mischief {
         member.syncWithin(Duration.ofMillis(world.anyOf(List.of(30, 150, 600))));
         later(() -> member.syncWithin(CatalogMember.USUAL_SYNC));
       }
+      case LOSE_ZONE -> loseZone(keeper.zone);
       case BLOB_OUTAGE -> {
         cluster.store.setDown(true);
         later(() -> cluster.store.setDown(false));
@@ -110,6 +112,27 @@ final class Mischief {
   private void kill(Box box) {
     box.kill();
     later(box::startIfDown);
+  }
+
+  /** Its nodes still reach each other, unless they are frozen too. They all come back at once. */
+  private void loseZone(String zone) {
+    boolean frozen = world.oneIn(2);
+    List<Box> lost = cluster.boxes.stream().filter(box -> box.zone.equals(zone)).toList();
+    for (Box inside : lost) {
+      for (Box other : cluster.boxes) {
+        if (!lost.contains(other)) {
+          cluster.wires.cut(inside.address, other.address);
+          cluster.wires.cut(other.address, inside.address);
+        }
+      }
+      if (frozen) {
+        inside.process().freeze();
+      }
+    }
+    later(() -> {
+      cluster.wires.heal();
+      lost.forEach(box -> box.process().thaw());
+    });
   }
 
   private void cutOff(Box victim, Kind kind) {

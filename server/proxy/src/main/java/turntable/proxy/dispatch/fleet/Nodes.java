@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
@@ -76,13 +76,21 @@ public final class Nodes {
   }
 
   /** What is counted once for each fleet. */
-  private record Census(Fleet fleet, int nodesOfA, int nodesOfB, int busyRequests) {
-    static Census of(Fleet fleet) {
+  private record Census(
+      Fleet fleet,
+      int nodesOfA,
+      int nodesOfB,
+      ReadZone zoneOfA,
+      ReadZone zoneOfB,
+      int busyRequests) {
+    static Census of(Fleet fleet, Address self) {
       int proxies = Math.max(2, fleet.withRole(Member.Role.PROXY).size());
       return new Census(
           fleet,
           fleet.withRole(Member.Role.ENGINE_A).size(),
           fleet.withRole(Member.Role.ENGINE_B).size(),
+          ReadZone.of(fleet, self, Member.Role.ENGINE_A),
+          ReadZone.of(fleet, self, Member.Role.ENGINE_B),
           Math.max(LEAST_BUSY_REQUESTS, 2 * BUSY_REQUESTS / proxies));
     }
   }
@@ -102,9 +110,12 @@ public final class Nodes {
   private final Set<Member> laggards = ConcurrentHashMap.newKeySet();
 
   private final HotTables hot = new HotTables();
-  private volatile Census census = Census.of(new Fleet(-1, List.of()));
+  private final Address self;
+  private volatile Census census;
 
-  public Nodes(Transport transport, Catalog catalog) {
+  public Nodes(Transport transport, Catalog catalog, Address self) {
+    this.self = self;
+    census = Census.of(new Fleet(-1, List.of()), self);
     this.transport = transport;
     this.catalog = catalog;
   }
@@ -167,18 +178,17 @@ public final class Nodes {
    * node.
    */
   public @Nullable Member writer(Engine engine, long tableId) {
-    return writer(engine, tableId, List.of());
+    return writer(engine, tableId, _ -> true);
   }
 
-  private @Nullable Member writer(Engine engine, long tableId, List<Member> avoided) {
+  private @Nullable Member writer(Engine engine, long tableId, Predicate<Member> allowed) {
     Member chosen =
         catalog
             .fleet()
             .writer(
                 engine,
                 tableId,
-                node ->
-                    (suspects.isEmpty() || !suspects.contains(node)) && !avoided.contains(node));
+                node -> (suspects.isEmpty() || !suspects.contains(node)) && allowed.test(node));
     if (chosen != null && !outages.isEmpty()) {
       outages.remove(engine);
     }
@@ -189,7 +199,7 @@ public final class Nodes {
     Fleet fleet = catalog.fleet();
     Census known = census;
     if (known.fleet().version() != fleet.version()) {
-      known = Census.of(fleet);
+      known = Census.of(fleet, self);
       census = known;
     }
     return known;
@@ -203,28 +213,30 @@ public final class Nodes {
     Census counted = census();
     int nodes = engine == Engine.A ? counted.nodesOfA() : counted.nodesOfB();
     int readers = nodes < LEAST_NODES_TO_SPREAD ? 1 : hot.spreadOf(tableId, nodes);
+    Predicate<Member> allowed = node -> !avoided.contains(node);
     if (readers == 1) {
-      return nearest(engine, tableId, avoided, counted.busyRequests());
+      return nearest(engine, tableId, allowed, counted.busyRequests());
     }
-    long key = tableId + READER_STRIDE * ThreadLocalRandom.current().nextInt(readers);
+    ReadZone zone =
+        (engine == Engine.A ? counted.zoneOfA() : counted.zoneOfB()).forReaders(readers);
+    long key = tableId + READER_STRIDE * ThreadLocalRandom.current().nextInt(zone.partOf(readers));
     Member writer = readers < READERS_WITHOUT_WRITER ? null : writer(engine, tableId);
     Member other =
-        writer == null
-            ? null
-            : nearest(
-                engine,
-                key,
-                Stream.concat(avoided.stream(), Stream.of(writer)).toList(),
-                counted.busyRequests());
-    return other != null ? other : nearest(engine, key, avoided, counted.busyRequests());
+        nearest(
+            engine,
+            key,
+            allowed.and(node -> zone.has(node) && !node.equals(writer)),
+            counted.busyRequests());
+    return other != null && !laggards.contains(other)
+        ? other
+        : nearest(engine, key, allowed, counted.busyRequests());
   }
 
   private @Nullable Member nearest(
-      Engine engine, long tableId, List<Member> avoided, int busyRequests) {
-    Member preferred = writer(engine, tableId, avoided);
+      Engine engine, long tableId, Predicate<Member> allowed, int busyRequests) {
+    Member preferred = writer(engine, tableId, allowed);
     if (preferred != null && laggards.contains(preferred)) {
-      Member prompt =
-          writer(engine, tableId, Stream.concat(avoided.stream(), laggards.stream()).toList());
+      Member prompt = writer(engine, tableId, allowed.and(node -> !laggards.contains(node)));
       return prompt != null ? prompt : preferred;
     }
     int load = preferred == null ? 0 : health(preferred).inFlight.get();
@@ -233,7 +245,7 @@ public final class Nodes {
     }
     // The further the load is over the mark, the more nodes the table may spill to.
     Member spare =
-        writer(engine, tableId + 1 + ThreadLocalRandom.current().nextInt(load / 2), avoided);
+        writer(engine, tableId + 1 + ThreadLocalRandom.current().nextInt(load / 2), allowed);
     return spare != null && !laggards.contains(spare) && health(spare).inFlight.get() < load / 2
         ? spare
         : preferred;

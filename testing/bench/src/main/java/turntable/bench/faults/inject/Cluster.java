@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import turntable.client.Endpoint;
 public final class Cluster implements AutoCloseable {
   private static final int COMMAND_MINUTES = 4;
   private static final int STOP_SECONDS = 30;
+  private static final double STOPPED_SHARE = 0.875;
   private static final Pattern EXPORT = Pattern.compile("export (\\w+)='(.*)'");
 
   record Result(boolean succeeded, String output, String errors) {
@@ -178,6 +180,20 @@ public final class Cluster implements AutoCloseable {
   void freeze(List<Site> nodes) throws IOException {
     frozen.addAll(pids(nodes));
     signal("STOP", pids(nodes));
+  }
+
+  /** Lets the nodes run for only a part of each period. */
+  void stutter(List<Site> nodes, Duration period, Duration length) throws IOException {
+    frozen.addAll(pids(nodes));
+    double seconds = period.toMillis() / 1e3;
+    // One shell keeps the beat better than a process for each signal would.
+    String script =
+        "for _ in $(seq %d); do kill -s STOP \"$@\"; sleep %s; kill -s CONT \"$@\"; sleep %s; done"
+            .formatted(
+                length.dividedBy(period), seconds * STOPPED_SHARE, seconds * (1 - STOPPED_SHARE));
+    run(Stream.concat(Stream.of("sh", "-c", script, "sh"), pids(nodes).stream()).toList())
+        .checked();
+    thaw();
   }
 
   void thaw() throws IOException {

@@ -8,10 +8,12 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 
 /**
  * Stands between the nodes, each of which has a loopback address of its own. A cut link holds its
@@ -25,6 +27,7 @@ final class Forwarders implements AutoCloseable {
 
   private final Map<InetSocketAddress, ServerSocket> listeners = new ConcurrentHashMap<>();
   private final Map<Link, CountDownLatch> cuts = new ConcurrentHashMap<>();
+  private final Map<Link, Supplier<Duration>> delays = new ConcurrentHashMap<>();
 
   /** Passes connections to {@code advertised} on to the node, unless it already does. */
   void open(InetSocketAddress advertised, InetSocketAddress node) throws IOException {
@@ -55,7 +58,13 @@ final class Forwarders implements AutoCloseable {
     cuts.putIfAbsent(link, new CountDownLatch(1));
   }
 
+  /** Holds each burst of bytes, and those that come meanwhile. */
+  void delay(Link link, Supplier<Duration> each) {
+    delays.put(link, each);
+  }
+
   void heal() {
+    delays.clear();
     cuts.values().forEach(CountDownLatch::countDown);
     cuts.clear();
   }
@@ -88,7 +97,14 @@ final class Forwarders implements AutoCloseable {
         if (length < 0) {
           return;
         }
+        Supplier<Duration> delay = delays.get(link);
+        if (delay != null) {
+          Thread.sleep(delay.get());
+        }
         out.write(buffer, 0, length);
+        if (delay != null) {
+          out.write(in.readNBytes(in.available()));
+        }
       }
     } catch (IOException _) {
       // One end is gone, and closing tells the other.

@@ -10,6 +10,8 @@ public record Mishap(Kind kind, Target target) {
   public enum Kind {
     KILL,
     FREEZE,
+    /** Stopped for most of the time, again and again. */
+    STUTTER,
     /** A clean stop. */
     RESTART,
     EMPTY_DISK,
@@ -31,6 +33,10 @@ public record Mishap(Kind kind, Target target) {
     CUT_FROM_FOLLOWERS,
     /** Cut off from one node of each engine. */
     CUT_FROM_ENGINES,
+    /** All that it sends and is sent arrives late. */
+    SLOW,
+    /** One message in five arrives only after TCP has sent it again. */
+    LOSSY,
     /** Kills, freezes and partitions that overlap, with no time to recover between them. */
     STORM;
 
@@ -55,6 +61,8 @@ public record Mishap(Kind kind, Target target) {
     RELAY,
     /** The catalog's leader, a blob node, a node of each engine and a proxy. */
     ONE_OF_EACH,
+    /** Every node in the zone of the catalog's leader. */
+    ZONE,
     ALL_CATALOGS,
     ALL_BLOBS,
     ALL_ENGINES,
@@ -102,7 +110,7 @@ public record Mishap(Kind kind, Target target) {
     }
 
     return switch (target) {
-      case CATALOG_LEADER, CATALOG_FOLLOWER, BLOB, ONE_OF_EACH -> kind != Kind.STORM;
+      case CATALOG_LEADER, CATALOG_FOLLOWER, BLOB, ONE_OF_EACH, ZONE -> kind != Kind.STORM;
       // These keep nothing on disk that they would read again.
       case ENGINE_A, ENGINE_B, PROXY, CONTROLLER, RELAY ->
           !Set.of(Kind.OLD_DISK, Kind.CORRUPT_DISK, Kind.STORM).contains(kind);

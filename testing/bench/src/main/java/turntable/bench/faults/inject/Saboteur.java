@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.History;
@@ -32,6 +33,12 @@ public final class Saboteur {
   /** Time for a node to use up the blocks that it already has. */
   private static final Duration DISK_GRACE = Duration.ofSeconds(3);
 
+  /** Time for the cluster to find that a node limps. */
+  private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(3);
+
+  private static final Duration SLOW_LINK = Duration.ofMillis(100);
+  private static final Duration FIRST_RESEND = Duration.ofMillis(200);
+  private static final int LOST_ONE_IN = 5;
   private static final int LONG_ONE_IN = 5;
   private static final int STORM_GUSTS = 12;
 
@@ -117,6 +124,11 @@ public final class Saboteur {
                   Target.PROXY)
               .flatMap(each -> victims(each, random).stream())
               .toList();
+      case ZONE ->
+          where(site ->
+              where(this::leads).stream()
+                  .limit(1)
+                  .anyMatch(leader -> leader.zone().equals(site.zone())));
       case ALL_CATALOGS -> where(site -> site.role().equals("catalog"));
       case ALL_BLOBS -> where(site -> site.role().equals("blob"));
       case ALL_ENGINES -> where(site -> site.role().startsWith("engine"));
@@ -184,6 +196,13 @@ public final class Saboteur {
         Workload.pause(length);
         cluster.thaw();
       }
+      case STUTTER ->
+          cluster.stutter(
+              victims,
+              Duration.ofMillis(random.nextBoolean() ? 100 : 500),
+              length.plus(TIME_TO_NOTICE));
+      case SLOW -> delay(victims, () -> SLOW_LINK, length);
+      case LOSSY -> delay(victims, () -> timeToResend(random), length);
       case STORM -> storm(victims, random);
       case ISOLATE, MUTE, DEAFEN -> partition(kind, victims, _ -> true, length);
       case SPLIT -> partition(kind, victims, _ -> random.nextBoolean(), length);
@@ -192,6 +211,26 @@ public final class Saboteur {
       case CUT_FROM_ENGINES ->
           partition(kind, victims, site -> site.name().matches("engine-.-1"), length);
     }
+  }
+
+  private void delay(List<Site> victims, Supplier<Duration> each, Duration length) {
+    for (Site other : where(site -> !victims.contains(site))) {
+      for (Site victim : victims) {
+        cluster.forwarders().delay(new Forwarders.Link(victim.host(), other.host()), each);
+        cluster.forwarders().delay(new Forwarders.Link(other.host(), victim.host()), each);
+      }
+    }
+    Workload.pause(length.plus(TIME_TO_NOTICE));
+    cluster.forwarders().heal();
+  }
+
+  /** TCP waits twice as long after each further loss. */
+  private static Duration timeToResend(Random random) {
+    Duration wait = Duration.ZERO;
+    while (random.nextInt(LOST_ONE_IN) == 0 && wait.compareTo(TIME_TO_NOTICE) < 0) {
+      wait = wait.multipliedBy(2).plus(FIRST_RESEND);
+    }
+    return wait;
   }
 
   private boolean stopsWithin(Site victim, Duration length) throws IOException {

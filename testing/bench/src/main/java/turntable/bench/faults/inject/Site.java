@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 record Site(
     String name,
     String role,
+    String zone,
     String host,
     int port,
     int forwardingPort,
@@ -28,6 +29,7 @@ record Site(
           new Group("engine-b", 2, 768),
           new Group("proxy", 2, 512),
           new Group("controller", 1, 512));
+  private static final int ZONES = 3;
   private static final int FORWARDING_PORTS = 30;
   private static final int SQL_PORTS = 60;
 
@@ -46,6 +48,7 @@ record Site(
             new Site(
                 group.role() + "-" + number,
                 group.role(),
+                "zone-" + (1 + sites.size() % ZONES),
                 "127.0.0." + (forwarded ? index : 1),
                 port,
                 forwarded ? port + FORWARDING_PORTS : port,
@@ -82,6 +85,8 @@ record Site(
         name,
         "role",
         role,
+        "zone",
+        zone,
         "host",
         host,
         "port",
