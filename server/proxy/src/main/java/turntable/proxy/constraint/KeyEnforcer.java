@@ -278,8 +278,12 @@ final class KeyEnforcer implements AfterWrites.Queue {
       return keys;
     }
     List<Integer> columnIds = link.key().parent().columnIds();
-    List<List<@Nullable Object>> rest = new ArrayList<>(keys);
-    rest.removeIf(key -> transaction.work().holdsRow(link.parent().table().id(), columnIds, key));
+    List<List<@Nullable Object>> rest = new ArrayList<>(keys.size());
+    for (List<@Nullable Object> key : keys) {
+      if (!transaction.work().holdsRow(link.parent().table().id(), columnIds, key)) {
+        rest.add(key);
+      }
+    }
     return rest;
   }
 

@@ -132,7 +132,7 @@ public final class RoundTrips {
   private long wholeTrips(Client client, String sql) {
     long start = bed.world().now();
     client.run(sql, keysUsed, 100 + keysUsed);
-    return Duration.ofNanos(bed.world().now() - start).toMillis() / (2 * ONE_WAY_MILLIS);
+    return Duration.ofNanos(bed.world().now() - start).toMillis() / (2L * ONE_WAY_MILLIS);
   }
 
   /** Meanwhile another proxy's clients update other rows. */
@@ -142,7 +142,7 @@ public final class RoundTrips {
     for (int i = 0; i < OTHER_WRITERS; i++) {
       Client client = bed.client(2);
       String sql = i % 2 == 0 ? DEBIT : FEE;
-      long key = 200 + i;
+      long key = 200L + i;
       writers.add(
           bed.meanwhile(() -> {
             while (!over.get()) {
