@@ -41,6 +41,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Carrying PostgreSQL's numeric in Spark](decisions/numeric-carrier.md)
 - [One deadline, and waits that cost nothing extra](decisions/one-deadline.md)
 - [One executor](decisions/one-executor.md)
+- [Stored functions](decisions/routines.md)
 - [One-piece commits and readers' locks: the models](decisions/one-piece-commits.md)
 - [Pages cached packed, in a cache of our own](decisions/packed-pages.md)
 - [Reading clients' Parquet files](decisions/parquet-import.md)

@@ -292,7 +292,9 @@ public final class Entries {
 
   /** The tables, partitions and domains whose defaults or checks name a relation. */
   public Stream<Item> naming(Item relation) {
-    return dependents(Item.idOfNamed(relation.oid()));
+    return Stream.of(relation.oid(), relation.id())
+        .distinct()
+        .flatMap(id -> dependents(Item.idOfNamed(id)));
   }
 
   /**

@@ -136,7 +136,7 @@ public final class ProxyNode implements AutoCloseable {
             Stream.of(
                     migrations.all(),
                     evidence.procedures(),
-                    List.of(new StatementCheck(guard, controller).procedure()),
+                    new StatementCheck(guard, controller).procedures(),
                     DriftProcedures.all(quarantines))
                 .flatMap(List::stream)
                 .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),

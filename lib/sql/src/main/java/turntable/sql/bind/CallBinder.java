@@ -94,6 +94,9 @@ final class CallBinder {
     if (drawn != null) {
       return drawn;
     }
+    if (!exists && call.arguments().stream().anyMatch(NamedArgument.class::isInstance)) {
+      throw Functions.missing(name, List.of());
+    }
     List<Expr> arguments =
         JsonPaths.arguments(name, positional(name, call, scope.binding()), scope);
     if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {

@@ -65,6 +65,27 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
     return new Resolved(query, bound.found().dependencies());
   }
 
+  /** Resolves a routine's query. {@code inputs} has a column for each parameter. */
+  public Resolved body(Query written, Relation inputs) {
+    Query named =
+        Nodes.map(
+            written,
+            Expression.Placeholder.class,
+            parameter -> {
+              if (parameter.number() < 1
+                  || parameter.number() > inputs.definition().columns().size()) {
+                throw Parameters.undefined(parameter.number(), 0);
+              }
+              return Expression.ColumnId.own(parameter.number());
+            });
+    Bound<Query> bound =
+        bind(
+            RangeIds.numbered(named, false),
+            (tree, root) -> QueryBinder.bind(tree, root.overRowOf(inputs)));
+    Query query = resolved(bound);
+    return new Resolved(query, bound.found().dependencies());
+  }
+
   /** Puts a cast on each literal of a stored expression that takes its type from its place. */
   public Expression withLiteralsTyped(Expression stored, Relation table) {
     Bound<Expression> bound = bindOnce(stored, (tree, root) -> bindValue(tree, table, null, root));

@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
@@ -8,6 +9,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.RoutineOverloads;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
@@ -117,5 +119,24 @@ public final class RoutineTypes {
         routine.parameters().stream().map(each -> types.apply(each.type())).toList(),
         types.apply(routine.result()),
         fields);
+  }
+
+  /** The row whose columns a {@link Routine.Parsed} body names. */
+  public static Relation inputsAsRow(String name, Routine routine, Namespace namespace) {
+    List<Definition.TableColumn> columns = new ArrayList<>();
+    for (Routine.Parameter input : routine.inputs()) {
+      columns.add(
+          new Definition.TableColumn(
+              columns.size() + 1,
+              input.name(),
+              resolve(input.type(), namespace),
+              false,
+              null,
+              Definition.Identity.NONE,
+              null,
+              null));
+    }
+    return new Relation(
+        0, "", name, new Definition.Table(columns, null, List.of(), List.of(), columns.size() + 1));
   }
 }

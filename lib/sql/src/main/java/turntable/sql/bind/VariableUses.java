@@ -193,10 +193,13 @@ public final class VariableUses {
   }
 
   private int indexOf(List<String> name) {
-    if (!parameters.contains(name)) {
-      parameters.add(name);
+    for (int i = 0; i < parameters.size(); i++) {
+      if (variables.areSame(parameters.get(i), name)) {
+        return i;
+      }
     }
-    return parameters.indexOf(name);
+    parameters.add(name);
+    return parameters.size() - 1;
   }
 
   private Variables.@Nullable Found find(List<String> name) {

@@ -19,5 +19,8 @@ public interface Variables {
   /** A variable or a field of one, by its dotted name. A parameter is also called {@code $1}. */
   @Nullable Found find(List<String> name);
 
+  /** Whether two names that it has found mean one and the same. */
+  boolean areSame(List<String> one, List<String> other);
+
   Conflict conflict();
 }

@@ -26,7 +26,6 @@ final class CatalogFunctions {
   private static final List<String> OF_ABSENT_OBJECTS =
       List.of(
           "pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns(oid): text",
-          "pg_get_function_sqlbody(oid): text",
           "shobj_description(oid, name): text");
 
   private CatalogFunctions() {}

@@ -45,6 +45,7 @@ public enum SessionFunction {
   FUNCTION_ARGUMENTS("pg_get_function_arguments(oid): text"),
   FUNCTION_IDENTITY("pg_get_function_identity_arguments(oid): text"),
   FUNCTION_DEFINITION("pg_get_functiondef(oid): text"),
+  FUNCTION_BODY("pg_get_function_sqlbody(oid): text"),
   FUNCTION_IS_VISIBLE("pg_function_is_visible(oid): bool"),
   FUNCTION_PRIVILEGE(withRoles("has_function_privilege", "text", "oid")),
   SERIAL_SEQUENCE("pg_get_serial_sequence(text, text): text"),

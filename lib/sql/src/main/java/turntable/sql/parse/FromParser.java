@@ -69,7 +69,7 @@ final class FromParser {
       return parenthesizedJoin(in);
     }
     if (in.accept("rows", "from")) {
-      return functionRows(in, in.parenthesizedList(OperandParser::operand));
+      return functionRows(in, in.parenthesizedList(FromParser::listedFunction));
     }
     if (atFunction(in)) {
       return functionRows(in, List.of(OperandParser.operand(in)));
@@ -80,6 +80,12 @@ final class FromParser {
     Named table = new Named(relation(in), alias(in));
     in.refuse("TABLESAMPLE", "tablesample");
     return table;
+  }
+
+  private static Expression listedFunction(Tokens in) {
+    Expression call = OperandParser.operand(in);
+    in.refuse("a column definition list inside ROWS FROM", "as");
+    return call;
   }
 
   private static boolean atFunction(Tokens in) {

@@ -12,6 +12,7 @@ import turntable.sql.SqlState;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Query;
 import turntable.sql.syntax.RoutineChange;
 import turntable.sql.syntax.RoutineChange.Kind;
 import turntable.sql.syntax.RoutineChange.Option;
@@ -53,7 +54,36 @@ final class RoutineParser {
       }
     }
     return new OfRoutines(
-        new RoutineChange.Create(name, procedure, orReplace, parameters, result, set, options(in)));
+        new RoutineChange.Create(
+            name, procedure, orReplace, parameters, result, set, options(in), parsedBody(in)));
+  }
+
+  private static RoutineChange.@Nullable Parsed parsedBody(Tokens in) {
+    if (in.accept("return")) {
+      return new RoutineChange.Parsed(
+          Query.of(
+              new Query.Select(
+                  false,
+                  List.of(),
+                  List.of(new Query.Item(ExpressionParser.expression(in), null)),
+                  List.of(),
+                  null,
+                  List.of(),
+                  false,
+                  null,
+                  List.of())),
+          false);
+    }
+    if (!in.accept("begin", "atomic")) {
+      return null;
+    }
+    if (!in.at("end")
+        && !in.at("return")
+        && StatementParser.statement(in) instanceof Query query
+        && in.accept(";", "end")) {
+      return new RoutineChange.Parsed(query, true);
+    }
+    throw in.unsupported("BEGIN ATOMIC with anything but one query");
   }
 
   private static QualifiedName name(Tokens in) {
@@ -121,7 +151,7 @@ final class RoutineParser {
   private static RoutineChange.Options options(Tokens in) {
     Map<Option, String> stated = new EnumMap<>(Option.class);
     List<RoutineChange.Setting> settings = new ArrayList<>();
-    while (!in.atStatementEnd() && !in.accept("restrict")) {
+    while (!in.atStatementEnd() && !in.at("begin") && !in.at("return") && !in.accept("restrict")) {
       if (in.at("set") || in.at("reset")) {
         settings.add(setting(in));
         continue;
@@ -138,7 +168,7 @@ final class RoutineParser {
   private static Map.Entry<Option, String> option(Tokens in) {
     in.refuse("a window function of your own", "window");
     in.refuse("a function's SUPPORT or TRANSFORM", "support", "transform");
-    in.refuse("a function's body that is not a string", "begin", "return");
+
     if (in.accept("strict") || in.accept("returns", "null", "on", "null", "input")) {
       return Map.entry(Option.STRICT, "true");
     }

@@ -63,8 +63,7 @@ final class StepParser {
     String word = in.next().text();
     String second =
         switch (word) {
-          case "return" ->
-              body.find(List.of(in.peek().text())) == null ? in.acceptAny("next", "query") : "";
+          case "return" -> in.acceptAny("next", "query");
           case "get" -> in.at("stacked") ? "stacked diagnostics" : "diagnostics";
           default -> "";
         };

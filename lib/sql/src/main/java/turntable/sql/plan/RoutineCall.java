@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -34,6 +35,23 @@ public record RoutineCall(
   public interface Runner {
     /** {@code arguments} are the values of its inputs. */
     @Nullable Object call(RoutineCall call, @Nullable Object[] arguments, Environment caller);
+  }
+
+  public static List<RoutineCall> allIn(BoundStatement statement) {
+    List<RoutineCall> calls = new ArrayList<>();
+    for (Plan query : statement.program().queries()) {
+      var _ =
+          Plans.anyExpression(
+              query,
+              node -> {
+                if (node instanceof Expr.Call call
+                    && call.function().body() instanceof RoutineCall routine) {
+                  calls.add(routine);
+                }
+                return false;
+              });
+    }
+    return calls;
   }
 
   public List<SqlType> inputTypes() {

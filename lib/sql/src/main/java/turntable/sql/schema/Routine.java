@@ -1,14 +1,17 @@
 package turntable.sql.schema;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.net.codec.Since;
 
 /**
  * A function or a procedure. It names its types by oid, so that a change to one leaves it alone.
  *
  * @param result the type of one value or row; record if it has several outputs
  * @param settings each as {@code name=value}
+ * @param parsed set if its body is no string; {@code body} is then empty
  */
 public record Routine(
     boolean procedure,
@@ -18,7 +21,8 @@ public record Routine(
     boolean returnsSet,
     Traits traits,
     List<String> settings,
-    String body) {
+    String body,
+    @Since(8) @Nullable Parsed parsed) {
   private static final char BEFORE_SLOT = '\0';
 
   public enum Language {
@@ -62,6 +66,9 @@ public record Routine(
       return this != IN && this != VARIADIC;
     }
   }
+
+  /** The query of RETURN or of BEGIN ATOMIC. It names the inputs as the columns of its own row. */
+  public record Parsed(Definition.View view, boolean atomic) {}
 
   /** {@code name} is empty if it has none. */
   public record Parameter(String name, Mode mode, long type, @Nullable StoredTree defaultValue) {}
@@ -113,6 +120,28 @@ public record Routine(
 
   public Routine with(Traits newTraits, List<String> newSettings) {
     return new Routine(
-        procedure, language, parameters, result, returnsSet, newTraits, newSettings, body);
+        procedure, language, parameters, result, returnsSet, newTraits, newSettings, body, parsed);
+  }
+
+  public Routine with(Parsed query) {
+    return new Routine(
+        procedure, language, parameters, result, returnsSet, traits, settings, body, query);
+  }
+
+  public Routine withTypes(UnaryOperator<Long> change) {
+    return new Routine(
+        procedure,
+        language,
+        parameters.stream()
+            .map(each ->
+                new Parameter(
+                    each.name(), each.mode(), change.apply(each.type()), each.defaultValue()))
+            .toList(),
+        change.apply(result),
+        returnsSet,
+        traits,
+        settings,
+        body,
+        parsed);
   }
 }

@@ -97,14 +97,22 @@ public sealed interface StoredObject {
       };
     }
 
-    /** The query of a view, materialized or not. */
+    /** The query of a view, materialized or not, or of a routine whose body is no string. */
     public Definition.@Nullable View view() {
+      if (definition instanceof Definition.Callable(Routine routine)) {
+        return routine.parsed() == null ? null : routine.parsed().view();
+      }
       return source != null && definition instanceof Definition.Table table
           ? source.withColumns(table.columns())
           : definition instanceof Definition.View view ? view : null;
     }
 
     public Rel withView(Definition.View changed) {
+      if (definition instanceof Definition.Callable(Routine routine) && routine.parsed() != null) {
+        return with(
+            new Definition.Callable(
+                routine.with(new Routine.Parsed(changed, routine.parsed().atomic()))));
+      }
       return definition instanceof Definition.View
           ? with(changed)
           : new Rel(

@@ -16,8 +16,11 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ColumnId;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.NamedType;
@@ -89,6 +92,81 @@ public record Definitions(Style style) {
         });
   }
 
+  /** A routine's {@link Routine.Parsed} body, as its definition shows it. */
+  public String body(
+      Routine.Parsed body, Relation inputs, Function<QualifiedName, Source> sources) {
+    Query query = body.view().query().query();
+    boolean alone = Nodes.all(FromItem.class, query).findAny().isEmpty();
+    Style shown =
+        inferred(
+                    each -> new Definitions(each).bodyToRun(body, inputs, sources),
+                    text ->
+                        meaning(text, inputs)
+                            .equals(
+                                meaning(
+                                    new Definitions(style.exact()).bodyToRun(body, inputs, sources),
+                                    inputs)))
+                .isPresent()
+            ? style
+            : style.exact();
+    Level level =
+        overRow(
+            new Level(query, shown, sources),
+            inputs,
+            input ->
+                input.name().isEmpty()
+                    ? "$" + input.id()
+                    : alone
+                        ? Identifiers.quote(input.name())
+                        : Identifiers.quote(inputs.name(), input.name()));
+    return Layout.finish(
+        body.atomic()
+            ? "BEGIN ATOMIC\n" + print(query, level) + ";\nEND"
+            : "RETURN "
+                + new ExpressionPrinter(level, 0)
+                    .as(((Query.Select) query.body()).items().getFirst().value(), SqlType.TEXT));
+  }
+
+  /** Its query, with the inputs by number. */
+  public String bodyToRun(
+      Routine.Parsed body, Relation inputs, Function<QualifiedName, Source> sources) {
+    Query query = body.view().query().query();
+    return Layout.finish(
+        print(query, overRow(new Level(query, style, sources), inputs, input -> "$" + input.id())));
+  }
+
+  private static String print(Query query, Level level) {
+    return new QueryPrinter(level, 0)
+        .print(query, new QueryPrinter.Header(true, List.of(), List.of()))
+        .text();
+  }
+
+  private static Level overRow(
+      Level level, Relation inputs, Function<TableColumn, String> reference) {
+    level.rangeNames.add(inputs.name());
+    level.ranges.add(
+        new Level.Range(
+            ColumnId.OWN_ROW,
+            inputs.name(),
+            inputs.definition().columns().stream()
+                .map(column ->
+                    new Slot(
+                        ColumnId.own(column.id()),
+                        column.name(),
+                        column.type(),
+                        reference.apply(column)))
+                .toList()));
+    return level;
+  }
+
+  private List<Object> meaning(String query, Relation inputs) {
+    return meaning(
+        Binder.bindAsWritten(
+            (Query) Parser.parseStatement(query),
+            style.namespace(),
+            inputs.definition().columns().stream().map(TableColumn::type).toList()));
+  }
+
   /** A check, a default or a part of an index; an untyped constant takes {@code type}. */
   public String expression(Expression stored, SqlType type, Relation table) {
     return expression(stored, type, table, Identifiers::quote);
@@ -118,15 +196,6 @@ public record Definitions(Style style) {
 
   private static Function<Style, String> printer(
       Expression stored, SqlType type, Relation table, UnaryOperator<String> reference) {
-    List<Slot> columns =
-        table.definition().columns().stream()
-            .map(column ->
-                new Slot(
-                    ColumnId.own(column.id()),
-                    column.name(),
-                    column.type(),
-                    reference.apply(column.name())))
-            .toList();
     return style -> {
       Level level =
           new Level(
@@ -135,8 +204,9 @@ public record Definitions(Style style) {
               _ -> {
                 throw Shown.unhandled();
               });
-      level.ranges.add(new Level.Range(ColumnId.OWN_ROW, table.name(), columns));
-      return new ExpressionPrinter(level, 0).as(stored, type);
+      return new ExpressionPrinter(
+              overRow(level, table, column -> reference.apply(column.name())), 0)
+          .as(stored, type);
     };
   }
 

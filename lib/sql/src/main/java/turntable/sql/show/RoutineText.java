@@ -1,6 +1,9 @@
 package turntable.sql.show;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -8,10 +11,12 @@ import turntable.sql.bind.RoutineTypes;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
@@ -84,6 +89,37 @@ public record RoutineText(Routine routine, Style style) {
                     0, "", "", new Definition.Table(List.of(), null, List.of(), List.of(), 1)));
   }
 
+  /** Null if its body is a string. */
+  public @Nullable String parsedBody(
+      String name, Function<QualifiedName, Definitions.Source> sources) {
+    return routine.parsed() == null
+        ? null
+        : new Definitions(style)
+            .body(
+                routine.parsed(),
+                RoutineTypes.inputsAsRow(name, routine, style.namespace()),
+                sources);
+  }
+
+  /** The query of a body that is no string, with what it names spelt as that is now called. */
+  public static String queryOf(String name, Routine routine, Namespace namespace) {
+    return new Definitions(new Style(Style.Mode.PORTABLE, namespace))
+        .bodyToRun(
+            requireNonNull(routine.parsed()),
+            RoutineTypes.inputsAsRow(name, routine, namespace),
+            named -> {
+              Relation now =
+                  named.id() == 0
+                      ? namespace.find(requireNonNull(named.schema()), named.name())
+                      : namespace.find(named.id());
+              if (now == null) {
+                throw MissingRelations.error(named);
+              }
+              String text = Identifiers.quote(now.schema(), now.name());
+              return new Definitions.Source(text, text, now.name(), now.definition().columns());
+            });
+  }
+
   /** Null for a procedure. */
   public @Nullable String result() {
     List<String> columns =
@@ -98,7 +134,8 @@ public record RoutineText(Routine routine, Style style) {
             : (routine.returnsSet() ? "SETOF " : "") + typeName(routine.result());
   }
 
-  public String definition(String qualifiedName) {
+  /** {@code parsedBody} is null if its body is a string. */
+  public String definition(String qualifiedName, @Nullable String parsedBody) {
     String kind = routine.procedure() ? "procedure" : "function";
     StringBuilder quote = new StringBuilder("$" + kind);
     while (routine.body().contains(quote)) {
@@ -116,7 +153,10 @@ public record RoutineText(Routine routine, Style style) {
             Stream.ofNullable(result()).map(result -> " RETURNS " + result),
             Stream.of(" LANGUAGE " + Texts.lower(routine.language().name()), traits()),
             routine.settings().stream().map(RoutineText::setting),
-            Stream.of("AS " + quote + "$" + routine.body() + quote + "$"))
+            Stream.of(
+                parsedBody != null
+                    ? parsedBody
+                    : "AS " + quote + "$" + routine.body() + quote + "$"))
         .flatMap(lines -> lines)
         .filter(line -> !line.isEmpty())
         .collect(Collectors.joining("\n", "", "\n"));

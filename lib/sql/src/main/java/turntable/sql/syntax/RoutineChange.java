@@ -54,6 +54,9 @@ public sealed interface RoutineChange {
 
   record Options(Map<Option, String> stated, List<Setting> settings) {}
 
+  /** A body that is no string: BEGIN ATOMIC, or else RETURN. */
+  record Parsed(Query query, boolean atomic) {}
+
   /** The columns of RETURNS TABLE are among the parameters. */
   record Create(
       QualifiedName name,
@@ -62,7 +65,8 @@ public sealed interface RoutineChange {
       List<Parameter> parameters,
       @Nullable TypeOf result,
       boolean returnsSet,
-      Options options)
+      Options options,
+      @Nullable Parsed body)
       implements RoutineChange {}
 
   record SetOptions(Target target, Options options) implements RoutineChange {}

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.BlockParser;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.Shape;
 import turntable.sql.plan.Plan;
@@ -36,8 +37,47 @@ class MutatedStatementTest {
           "COPY (SELECT 1) TO STDOUT CSV HEADER QUOTE AS E'\\x41\\u00e9'",
           "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL search_path TO a, 'b'",
           "DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT $tag$x$tag$, U&'\\0041'; FETCH FORWARD 5 FROM c",
+          "CREATE OR REPLACE FUNCTION s.f(a int, INOUT b t.c%TYPE DEFAULT 1, VARIADIC c text[] = '{}') RETURNS SETOF int LANGUAGE sql STABLE STRICT COST 5 SET search_path = a, b AS 'SELECT 1'",
+          "CREATE FUNCTION f(double precision) RETURNS TABLE (a int) LANGUAGE sql BEGIN ATOMIC SELECT 1; END",
+          "CREATE PROCEDURE p(OUT a int) SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN END $$; CALL p(a => 1); DO LANGUAGE plpgsql 'BEGIN END'",
+          "ALTER FUNCTION f(int) RENAME TO g; ALTER ROUTINE f RESET ALL; DROP FUNCTION IF EXISTS f(int), g CASCADE; GRANT EXECUTE ON FUNCTION f(int) TO r",
+          "CREATE TYPE pair AS (a int, b text); COMMENT ON PROCEDURE p(IN int) IS 'x'",
           "GRANT SELECT, UPDATE ON ALL TABLES IN SCHEMA s TO r",
           "PREPARE p (int) AS SELECT $1; EXPLAIN (ANALYZE) EXECUTE p (1) /* note */");
+
+  private static final List<String> BODIES =
+      List.of(
+          "#variable_conflict use_column << top >> DECLARE n CONSTANT int NOT NULL := 1 ; r t % ROWTYPE ; m t.a % TYPE [ ] ; y ALIAS FOR $1 ; BEGIN r.a := n ; x [ 1 ] = 2 ; RETURN top.n ; END top",
+          "BEGIN IF x > 1 THEN NULL ; ELSIF x < 0 THEN RETURN NEXT x ; ELSE RETURN QUERY SELECT 1 ; END IF ; CASE x WHEN 1, 2 THEN RETURN ; ELSE RETURN QUERY EXECUTE 'q' USING x ; END CASE ; END",
+          "DECLARE r record ; BEGIN << l >> FOR i IN REVERSE 9 .. 1 BY 2 LOOP CONTINUE l WHEN i = 3 ; FOR r IN SELECT * FROM t LOOP EXIT ; END LOOP ; END LOOP l ; END",
+          "BEGIN WHILE x LOOP FOREACH x SLICE 1 IN ARRAY x LOOP PERFORM f(x) ; END LOOP ; END LOOP ; FOR x IN EXECUTE 'q' LOOP COMMIT AND CHAIN ; END LOOP ; END",
+          "DECLARE c SCROLL CURSOR (k int) FOR SELECT k ; d refcursor ; BEGIN OPEN c(k := 1) ; OPEN d FOR EXECUTE 'q' ; FETCH RELATIVE -1 FROM c INTO x ; MOVE FORWARD ALL IN d ; CLOSE c ; FOR r IN c(2) LOOP END LOOP ; END",
+          "BEGIN SELECT a, b INTO STRICT x, found FROM t ; INSERT INTO t VALUES (1) RETURNING a INTO x ; EXECUTE 'q' INTO x USING 1, 2 ; GET DIAGNOSTICS x = ROW_COUNT ; CALL p(x) ; END",
+          "BEGIN RAISE NOTICE '% %%' , x USING HINT = 'h' ; ASSERT x , 'm' ; EXCEPTION WHEN unique_violation OR SQLSTATE '22012' THEN GET STACKED DIAGNOSTICS x := MESSAGE_TEXT ; RAISE ; WHEN OTHERS THEN RAISE SQLSTATE 'P0002' ; END");
+
+  @Test
+  void everyBodyIsParsedOrRefused() {
+    List<List<String>> corpus =
+        BODIES.stream().map(body -> List.of(BETWEEN_TOKENS.split(body))).toList();
+    Random random = new Random(Long.getLong("turntable.fuzz.seed", 1));
+    int parsed = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      String text = mutate(corpus, random);
+      try {
+        var _ =
+            BlockParser.parse(
+                text,
+                new BlockParser.Heading(
+                    "f", List.of("x", "$1", "found"), !text.contains("top"), true, false));
+        parsed++;
+      } catch (SqlException e) {
+        assertThat(e.state()).as(text).isNotEqualTo(SqlState.INTERNAL_ERROR);
+      } catch (RuntimeException e) {
+        throw new AssertionError(text, e);
+      }
+    }
+    assertThat(parsed).as("mutants that got through the parser").isGreaterThan(ROUNDS / 100);
+  }
 
   @Test
   void everyStatementIsBoundOrRefused() throws IOException {

@@ -31,6 +31,7 @@ public final class DryRun {
       throws IOException, SQLException {
     boolean checked = !hasLogs() || logs.run(endpoint);
     if (to == Engine.B) {
+      checked &= new RoutineCheck(endpoint, logs.searchPath()).run(connection);
       printBlockers(connection, pattern);
     }
     return printTables(connection, to, pattern) && checked;

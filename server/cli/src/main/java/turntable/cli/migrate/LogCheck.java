@@ -39,7 +39,7 @@ final class LogCheck {
 
   @Option(
       names = "--search-path",
-      description = "The search path with which the logged sessions start.")
+      description = "The search path of the logged sessions, and for routines' bodies.")
   private String searchPath = "public";
 
   @Option(
@@ -107,15 +107,18 @@ final class LogCheck {
         done += group.getValue().size();
       }
     }
-    System.out.println(
-        "Different statements in the log: "
-            + String.join(
-                ", ",
-                verdicts.entrySet().stream()
-                    .map(count -> count.getValue() + " " + count.getKey())
-                    .toList())
-            + ".");
+    System.out.println("Different statements in the log: " + summary(verdicts) + ".");
     return !verdicts.containsKey("unchecked");
+  }
+
+  static String summary(Map<String, Integer> verdicts) {
+    return verdicts.entrySet().stream()
+        .map(count -> count.getValue() + " " + count.getKey())
+        .collect(Collectors.joining(", "));
+  }
+
+  String searchPath() {
+    return searchPath;
   }
 
   private void applySettings(Connection connection, Map<String, String> changed)

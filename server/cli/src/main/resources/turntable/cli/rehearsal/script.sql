@@ -11,6 +11,9 @@ CREATE SCHEMA $s;
   CREATE TABLE $s.events (account bigint, amount numeric(18,2), note text, at timestamp DEFAULT now());
   CREATE INDEX ON $s.entries (account);
   CREATE VIEW $s.open_accounts AS SELECT * FROM $s.accounts WHERE open
+CREATE FUNCTION $s.pay(payer bigint, amount numeric) RETURNS numeric LANGUAGE plpgsql AS 'DECLARE account $s.accounts; BEGIN
+  UPDATE $s.accounts SET balance = balance - amount WHERE id = payer RETURNING * INTO STRICT account;
+  IF amount > 0 THEN INSERT INTO $s.events VALUES (payer, amount); END IF; RETURN account.balance; END'
 INSERT INTO $s.accounts SELECT k, 'account ' || k, 'kind ' || k % 5, k * 10.5 FROM generate_series(0, 199) AS g (k)
 INSERT INTO $s.entries SELECT -k, k % 200, k * 1.25, nullif(k % 7, 0), k / 3.0, 'status ' || k % 4, current_date - k % 30, now() - k * interval '1 minute'
   FROM generate_series(0, 1199) AS g (k)
@@ -112,6 +115,9 @@ ROLLBACK
 BEGIN; CREATE TEMPORARY TABLE work (id int PRIMARY KEY) ON COMMIT DROP; ALTER TABLE work ADD COLUMN note text
 INSERT INTO work VALUES (1, 'one')
 COMMIT
+
+== 20 a function
+SELECT $s.pay(?, 1.5)
 
 == 2 flips
 ALTER TABLE $s.accounts SET ENGINE a

@@ -2,7 +2,10 @@ package turntable.proxy.command;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
@@ -11,39 +14,90 @@ import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.execution.RowByRow;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planned.Recipe;
 import turntable.proxy.planning.Planning;
+import turntable.proxy.routine.BodyReader;
+import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
+import turntable.proxy.spi.Forecast;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.RowSteps;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.RoutineForms;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Sourced;
+import turntable.sql.syntax.Statement.CallProcedure;
 import turntable.sql.syntax.Statement.CopyFrom;
 import turntable.sql.syntax.Statement.CopyTo;
 import turntable.sql.syntax.Statement.Declare;
+import turntable.sql.syntax.Statement.Do;
 import turntable.sql.syntax.Statement.Explain;
 import turntable.sql.syntax.Statement.Plannable;
 import turntable.sql.syntax.Statement.Prepare;
+import turntable.sql.type.SqlType;
 
 /** Finds the queries and writes inside a statement, and plans them without running anything. */
-public record EngineWork(Session session, Planning planning, Entries entries) {
+final class EngineWork {
   /**
    * Names a materialized view's query, as apart from its rows. No real schema can have the name.
    */
   private static final String QUERY_SCHEMA = "pg_query";
 
-  public List<Statement> of(Sourced<? extends turntable.sql.syntax.Statement> statement) {
+  private final Session session;
+  private final Planning planning;
+  private final Entries entries;
+  private final Set<RoutineCall> followed = new HashSet<>();
+  private final List<Forecast.Gap> gaps = new ArrayList<>();
+
+  EngineWork(Session session, Entries entries) {
+    this.session = session;
+    this.planning = new Planning(session);
+    this.entries = entries;
+  }
+
+  Forecast foresee(Sourced<turntable.sql.syntax.Statement> statement) {
+    new UtilityTrial(session, entries).check(statement.tree());
+    return new Forecast(of(statement, List.of()), gaps);
+  }
+
+  Forecast foresee(Item routine) {
+    return new Forecast(inside(new BodyReader(session, planning).callOf(routine)), gaps);
+  }
+
+  private List<Statement> inside(RoutineCall call) {
+    List<Statement> sent = new ArrayList<>();
+    if (followed.add(call)) {
+      gaps.addAll(
+          new BodyReader(session, planning).read(call, meaning -> sent.addAll(of(meaning))));
+    }
+    return sent;
+  }
+
+  private List<Statement> of(RoutineCode.Meaning meaning) {
+    if (meaning.plan() != null) {
+      return sent(meaning.plan());
+    }
+    List<SqlType> types = meaning.rewritten().types();
+    if (types.isEmpty()) {
+      new UtilityTrial(session, entries).check(meaning.tree());
+    }
+    return of(new Sourced<>(meaning.tree(), meaning.rewritten().text()), types);
+  }
+
+  private List<Statement> of(
+      Sourced<? extends turntable.sql.syntax.Statement> statement, List<SqlType> types) {
     return switch (statement.tree()) {
       case Plannable tree -> {
-        Planned shared = planning.find(statement.text(), List.of());
-        yield sent(shared != null ? shared : planning.plan(statement.text(), tree, List.of()));
+        Planned shared = planning.find(statement.text(), types);
+        yield sent(shared != null ? shared : planning.plan(statement.text(), tree, types));
       }
       case Prepare prepare ->
           sent(
@@ -53,8 +107,11 @@ public record EngineWork(Session session, Planning planning, Entries entries) {
                   prepare.parameters().stream()
                       .map(name -> Binder.parameterType(name, session.names(entries, List.of())))
                       .toList()));
-      case Declare declare -> of(declare.query());
-      case CopyTo copy when copy.query() != null -> of(copy.query());
+      case Do block -> inside(RoutineRunner.blockOf(block.body()));
+      case CallProcedure call when RoutineCommands.isStored(call) ->
+          sent(planning.plan(Recipe.of(RoutineForms.procedureCall(call.text()), types)));
+      case Declare declare -> of(declare.query(), types);
+      case CopyTo copy when copy.query() != null -> of(copy.query(), types);
       case CopyFrom copy -> {
         Item table = relation(copy.table());
         List<String> columns =
@@ -73,9 +130,9 @@ public record EngineWork(Session session, Planning planning, Entries entries) {
       }
       case Explain explain
           when explain.options().stream().anyMatch(option -> option.name().equals("analyze")) ->
-          of(explain.statement());
-      case SchemaChange.CreateTableAs table -> of(table.query());
-      case SchemaChange.CreateMaterializedView view -> of(view.table().query());
+          of(explain.statement(), types);
+      case SchemaChange.CreateTableAs table -> of(table.query(), types);
+      case SchemaChange.CreateMaterializedView view -> of(view.table().query(), types);
       case SchemaChange.Refresh refresh when refresh.withData() ->
           refresh(relation(refresh.name()));
       default -> List.of();
@@ -113,7 +170,10 @@ public record EngineWork(Session session, Planning planning, Entries entries) {
   }
 
   private List<Statement> sent(Planned planned) {
-    CachedPlan whole = requireNonNull(planned.plan());
+    return sent(requireNonNull(planned.plan()));
+  }
+
+  private List<Statement> sent(CachedPlan whole) {
     Stream<CachedPlan> parts =
         !whole.steps().isEmpty()
             ? whole.steps().stream().map(CachedPlan.Step::plan)
@@ -121,10 +181,17 @@ public record EngineWork(Session session, Planning planning, Entries entries) {
                 ? RowByRow.stepsOf(whole, session, entries).all()
                 : Stream.of(whole);
     return parts
-        .flatMap(plan -> plan.callsRoutines() ? plan.pieces().sent().stream() : Stream.of(plan))
+        .flatMap(plan ->
+            Stream.concat(
+                sentFor(plan),
+                RoutineCall.allIn(plan.bound()).stream().flatMap(call -> inside(call).stream())))
+        .toList();
+  }
+
+  private static Stream<Statement> sentFor(CachedPlan part) {
+    return part.sentParts().stream()
         .filter(plan -> plan.writes() || !plan.needsProxy())
         .map(CachedPlan::statement)
-        .filter(statement -> statement.tableIds().length > 0)
-        .toList();
+        .filter(statement -> statement.tableIds().length > 0);
   }
 }

@@ -2,12 +2,13 @@ package turntable.proxy.command;
 
 import java.util.List;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.proxy.cursor.Portal;
 import turntable.proxy.cursor.Portals;
-import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.PreparedStatements;
 import turntable.proxy.session.Introspection;
 import turntable.proxy.session.Session;
+import turntable.proxy.spi.Forecast;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
@@ -30,10 +31,13 @@ public record NamedStatements(PreparedStatements statements, Portals portals)
   }
 
   @Override
-  public List<turntable.proxy.dispatch.statement.Statement> engineWork(
-      Sourced<Statement> statement, Session session, Entries entries) {
-    new UtilityTrial(session, entries).check(statement.tree());
-    return new EngineWork(session, new Planning(session), entries).of(statement);
+  public Forecast foresee(Item routine, Session session, Entries entries) {
+    return new EngineWork(session, entries).foresee(routine);
+  }
+
+  @Override
+  public Forecast foresee(Sourced<Statement> statement, Session session, Entries entries) {
+    return new EngineWork(session, entries).foresee(statement);
   }
 
   public record Carried(

@@ -43,12 +43,12 @@ public record Rebinding(Mirror mirror, SystemCatalog system)
               system,
               List.of());
       try {
-        bound.add(
-            new CachedPlan(
-                    new StatementText.Plain(shape.text()),
-                    Binder.bind(plannable, names, shape.parameters()),
-                    names)
-                .statement());
+        new CachedPlan(
+                new StatementText.Plain(shape.text()),
+                Binder.bind(plannable, names, shape.parameters()),
+                names)
+            .sentParts()
+            .forEach(part -> bound.add(part.statement()));
       } catch (SqlException notHere) {
         errors.add(notHere);
       }

@@ -403,4 +403,9 @@ public final class CachedPlan {
     }
     return false;
   }
+
+  /** What engines get of it: itself, unless it calls routines. */
+  public List<CachedPlan> sentParts() {
+    return callsRoutines() ? pieces().sent() : List.of(this);
+  }
 }

@@ -11,6 +11,7 @@ import turntable.sql.bind.VariableUses;
 import turntable.sql.parse.BlockParser;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Routine;
+import turntable.sql.show.RoutineText;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.PseudoType;
@@ -29,19 +30,25 @@ public final class RoutineCode {
 
   private record Key(Procedural.Sql sql, Scope scope) {}
 
+  private final String name;
+  private final Routine routine;
   private final Procedural.@Nullable Body body;
   private final List<Procedural.Sql> statements;
   private final Map<Key, Meaning> meanings = new ConcurrentHashMap<>();
 
   public RoutineCode(String name, Routine routine) {
+    this.name = name;
+    this.routine = routine;
     boolean procedural = routine.language() == Routine.Language.PLPGSQL;
     body = procedural ? BlockParser.parse(routine.body(), headingOf(name, routine)) : null;
     statements =
         procedural
             ? List.of()
-            : Parser.parse(routine.body()).stream()
-                .map(each -> new Procedural.Sql(each.text(), 0))
-                .toList();
+            : routine.parsed() != null
+                ? List.of(new Procedural.Sql("", 0))
+                : Parser.parse(routine.body()).stream()
+                    .map(each -> new Procedural.Sql(each.text(), 0))
+                    .toList();
   }
 
   private static BlockParser.Heading headingOf(String name, Routine routine) {
@@ -70,6 +77,10 @@ public final class RoutineCode {
   /** Those of a routine in SQL. */
   public List<Procedural.Sql> statements() {
     return statements;
+  }
+
+  public String textOf(Procedural.Sql sql, Names names) {
+    return routine.parsed() == null ? sql.text() : RoutineText.queryOf(name, routine, names);
   }
 
   /** It may be out of date. */

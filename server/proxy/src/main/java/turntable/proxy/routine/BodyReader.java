@@ -1,6 +1,7 @@
 package turntable.proxy.routine;
 
 import java.util.List;
+import java.util.function.Consumer;
 import turntable.metadata.Item;
 import turntable.proxy.execution.NestedRows;
 import turntable.proxy.plan.CachedPlan;
@@ -8,6 +9,7 @@ import turntable.proxy.plan.Names;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
+import turntable.proxy.spi.Forecast;
 import turntable.sql.SqlException;
 import turntable.sql.bind.RoutineTypes;
 import turntable.sql.plan.RoutineCall;
@@ -59,7 +61,25 @@ public record BodyReader(Session session, Planning planning) {
     }
   }
 
-  private RoutineCall callOf(Item item) {
+  /** Shows the visitor every statement that can be planned now, and returns the others. */
+  public List<Forecast.Gap> read(RoutineCall call, Consumer<RoutineCode.Meaning> visitor) {
+    RoutineCode code;
+    try {
+      code = new RoutineCode(call.name(), call.routine());
+    } catch (SqlException error) {
+      // It was restored with check_function_bodies off.
+      return List.of(new Forecast.Gap(call.name(), 0, error));
+    }
+    Frame frame = frameOf(call, code);
+    return RoutineRunner.withSettings(
+        session,
+        call.routine().settings(),
+        () ->
+            new BodyWalk(call.name(), frame, new Meanings(session, planning, code, frame), visitor)
+                .over(code));
+  }
+
+  public RoutineCall callOf(Item item) {
     Names names = session.names(session.transaction().entries(), List.of());
     return RoutineTypes.call(
         item.id(),

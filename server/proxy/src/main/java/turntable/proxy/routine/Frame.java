@@ -75,6 +75,9 @@ final class Frame implements Variables {
       if (mode.isInput() || body != null) {
         Variable variable = declare(parameters.get(i).name(), call.types().get(i), false);
         store(variable, mode.isInput() ? arguments[inputs++] : null);
+        if (variable.shape == null && variable.value instanceof RowValue row) {
+          variable.shape = RowShape.of(row);
+        }
         alias("$" + (body == null ? inputs : i + 1), variable);
         if (mode.isOutput()) {
           outputs.add(variable);
@@ -214,6 +217,11 @@ final class Frame implements Variables {
     }
     RowShape shape = place.isWhole() ? place.variable().shape : null;
     return new Found(place.type(), shape == null ? null : shape.names());
+  }
+
+  @Override
+  public boolean areSame(List<String> one, List<String> other) {
+    return existing(one).equals(existing(other));
   }
 
   @Override

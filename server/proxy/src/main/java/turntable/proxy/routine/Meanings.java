@@ -38,14 +38,14 @@ record Meanings(Session session, Planning planning, RoutineCode code, Variables 
     Meaning meaning;
     Entries entries = session.transaction().entries();
     try {
-      meaning = workOut(sql.text(), entries);
+      meaning = workOut(sql, entries);
     } catch (SqlException error) {
       // This proxy may have yet to hear of a table.
       Entries confirmed = session.transaction().view().confirmedEntries();
       if (confirmed.equals(entries)) {
         throw error;
       }
-      meaning = workOut(sql.text(), confirmed);
+      meaning = workOut(sql, confirmed);
     }
     code.put(sql, scope, meaning);
     return meaning;
@@ -70,10 +70,11 @@ record Meanings(Session session, Planning planning, RoutineCode code, Variables 
   }
 
   /** The tree is that of the text as written only for a CALL, whose plan is that of a query. */
-  private Meaning workOut(String written, Entries entries) {
+  private Meaning workOut(Procedural.Sql sql, Entries entries) {
+    Names names = session.names(entries, List.of());
+    String written = code.textOf(sql, names);
     Statement tree = parse(written);
     String text = asQuery(tree, written);
-    Names names = session.names(entries, List.of());
     VariableUses.Rewritten rewritten = VariableUses.rewrite(text, variables, names);
     Statement parsed = parse(rewritten.text());
     return new Meaning(

@@ -127,7 +127,7 @@ record Raising(Session session, Frame frame, SqlRunner sql) {
    */
   boolean isTakenBy(SqlException error, Procedural.Handler handler) {
     String own = error.state().code();
-    if (own.matches("(08|57|58|72|XX)...")
+    if (isFatal(error)
         || (own.equals(SqlState.SERIALIZATION_FAILURE.code())
             && (!session.transaction().modes().repeatable() || error.fields().containsKey('H')))) {
       return false;
@@ -137,6 +137,11 @@ record Raising(Session session, Frame frame, SqlRunner sql) {
             condition.equals(Procedural.Handler.OTHERS)
                 ? !own.matches("0A...|53...") && !error.code().matches("57014|P0004")
                 : Conditions.covers(condition, error.code()));
+  }
+
+  /** It comes from the cluster or from a cancel, and says nothing of the statement. */
+  static boolean isFatal(SqlException error) {
+    return error.state().code().matches("(08|57|58|72|XX)...");
   }
 
   static String diagnostic(SqlException error, String item) {

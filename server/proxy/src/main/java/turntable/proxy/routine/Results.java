@@ -63,6 +63,8 @@ final class Results {
           fields,
           "returned record type does not match expected record type");
       keep(fields.row(row.toArray()));
+    } else if (value.value() == null && fields != null && call.routine().returnsSet()) {
+      keep(fields.row(new Object[fields.size()]));
     } else if (value.value() == null || value.value() instanceof RowValue) {
       keep(value.value());
     } else {

@@ -101,7 +101,7 @@ public final class RoutineRunner implements RoutineCall.Runner {
     var _ = run(block, new RoutineCode(BLOCK, block.routine()), new Object[0], null, mayCommit);
   }
 
-  static RoutineCall blockOf(String body) {
+  public static RoutineCall blockOf(String body) {
     Routine.Traits traits = Routine.Traits.usual(false);
     return new RoutineCall(
         0,
@@ -114,7 +114,8 @@ public final class RoutineRunner implements RoutineCall.Runner {
             false,
             traits,
             List.of(),
-            body),
+            body,
+            null),
         List.of(),
         SqlType.of(TypeKind.VOID),
         null);
@@ -162,7 +163,9 @@ public final class RoutineRunner implements RoutineCall.Runner {
                 : new Interpreter(this, call, frame, sql, mayCommit && plain).run(body);
     frames.push(frame);
     try {
-      return plain ? work.get() : asDefiner(call, () -> withSettings(routine.settings(), work));
+      return plain
+          ? work.get()
+          : asDefiner(call, () -> withSettings(session, routine.settings(), work));
     } catch (RerunException rerun) {
       // No statement around it can start again.
       throw RetryBudget.refusal("could not serialize access: " + rerun.getMessage());
@@ -206,7 +209,8 @@ public final class RoutineRunner implements RoutineCall.Runner {
   }
 
   /** A plain SET inside the routine outlasts it, as in PostgreSQL. */
-  private @Nullable Object withSettings(List<String> clauses, Supplier<@Nullable Object> work) {
+  static <T extends @Nullable Object> T withSettings(
+      Session session, List<String> clauses, Supplier<T> work) {
     Settings settings = session.settings();
     Settings.State before = settings.save();
     List<String[]> pairs = clauses.stream().map(clause -> clause.split("=", 2)).toList();

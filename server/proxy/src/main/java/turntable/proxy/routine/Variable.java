@@ -27,6 +27,9 @@ final class Variable {
 
   Frame.@Nullable Level level;
 
+  /** The columns of a cursor, in a body that is only being read. */
+  @Nullable RowShape rows;
+
   Variable(String name, SqlType declared, boolean notNull, @Nullable RowShape shape) {
     this.name = name;
     this.declared = declared;

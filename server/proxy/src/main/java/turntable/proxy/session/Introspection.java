@@ -2,6 +2,8 @@ package turntable.proxy.session;
 
 import java.util.List;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.spi.Forecast;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
@@ -12,6 +14,7 @@ public interface Introspection {
 
   List<SessionInfo.CursorInfo> cursors();
 
-  List<turntable.proxy.dispatch.statement.Statement> engineWork(
-      Sourced<Statement> statement, Session session, Entries entries);
+  Forecast foresee(Item routine, Session session, Entries entries);
+
+  Forecast foresee(Sourced<Statement> statement, Session session, Entries entries);
 }

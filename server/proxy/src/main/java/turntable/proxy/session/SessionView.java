@@ -9,6 +9,7 @@ import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.Activity;
+import turntable.proxy.spi.Forecast;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
 import turntable.proxy.spi.SystemCatalog;
@@ -34,9 +35,13 @@ public final class SessionView implements SessionInfo {
   }
 
   @Override
-  public List<turntable.proxy.dispatch.statement.Statement> engineWork(
-      Sourced<Statement> statement) {
-    return session.introspection().engineWork(statement, session, entries());
+  public Forecast foresee(Item routine) {
+    return session.introspection().foresee(routine, session, entries());
+  }
+
+  @Override
+  public Forecast foresee(Sourced<Statement> statement) {
+    return session.introspection().foresee(statement, session, entries());
   }
 
   @Override

@@ -96,6 +96,10 @@ public final class Settings {
   /** The value as SHOW would print it. Throws if no role could give the setting that value. */
   public static String check(String name, String value) {
     requireChangeable(name, () -> true);
+    if (keyOf(name).matches("plpgsql\\.(extra_errors|variable_conflict)")
+        && !value.matches("(?i)none|error|")) {
+      throw SqlException.unsupported("changing " + name);
+    }
     Parameter parameter = Parameters.find(keyOf(name));
     return parameter == null
         ? value

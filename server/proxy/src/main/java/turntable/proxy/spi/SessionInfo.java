@@ -71,7 +71,10 @@ public interface SessionInfo {
    * What this session would send to engines for a statement, planned as if a client had sent it.
    * Nothing is run. Throws the error with which the statement would be refused.
    */
-  List<turntable.proxy.dispatch.statement.Statement> engineWork(Sourced<Statement> statement);
+  Forecast foresee(Sourced<Statement> statement);
+
+  /** The same for any call of a routine. Its refusals are among the gaps. */
+  Forecast foresee(Item routine);
 
   /** Stored and system relations under this session's search path. */
   Namespace namespace();

@@ -157,8 +157,15 @@ final class Dependencies {
                 relation.schema().id(),
                 0,
                 'n'),
-            onColumn(ObjectIds.TYPE_CATALOG, rowType, relation, 0, 'i'))
-        .filter(row -> relation.item() != null && row.id() != 0);
+            onColumn(ObjectIds.TYPE_CATALOG, rowType, relation, 0, 'i'),
+            new Row(
+                ObjectIds.TYPE_CATALOG,
+                ObjectIds.arrayType(relation.id()),
+                ObjectIds.TYPE_CATALOG,
+                rowType,
+                0,
+                'i'))
+        .filter(row -> relation.item() != null && row.id() != 0 && row.onId() != 0);
   }
 
   private static Stream<Row> ofIndex(RelationInfo index, Directory directory) {
@@ -225,6 +232,18 @@ final class Dependencies {
                     .types()
                     .distinct()
                     .filter(type -> type >= ObjectIds.FIRST_STORED)
+                    .map(type ->
+                        new Row(
+                            StoredRoutines.CATALOG,
+                            item.id(),
+                            ObjectIds.TYPE_CATALOG,
+                            type,
+                            0,
+                            'n')),
+                Stream.ofNullable(item.view())
+                    .flatMap(view -> view.dependencies().stream())
+                    .flatMap(read -> onRead(StoredRoutines.CATALOG, item.id(), read, directory)),
+                item.rel().typeIds().stream()
                     .map(type ->
                         new Row(
                             StoredRoutines.CATALOG,
@@ -309,33 +328,32 @@ final class Dependencies {
                       0,
                       'i')),
               requireNonNull(relation.view()).dependencies().stream()
-                  .flatMap(read -> ofRule(relation, read, directory)));
+                  .flatMap(read -> onRead(RULE_CATALOG, ruleOf(relation), read, directory)));
     };
   }
 
   /**
    * A view that groups may lean on a primary key, which lets it select the table's other columns.
    */
-  private static Stream<Row> ofRule(
-      RelationInfo relation, Definition.Dependency named, Directory directory) {
+  private static Stream<Row> onRead(
+      long catalog, long reader, Definition.Dependency named, Directory directory) {
     RelationInfo read = directory.relation(named.id());
     if (read == null) {
       return new StoredRoutines(directory)
               .find(named.id())
-              .map(routine ->
-                  new Row(
-                      RULE_CATALOG, ruleOf(relation), StoredRoutines.CATALOG, routine.id(), 0, 'n'))
+              .map(
+                  routine -> new Row(catalog, reader, StoredRoutines.CATALOG, routine.id(), 0, 'n'))
               .stream();
     }
     Definition.Needs needs =
         Objects.requireNonNullElse(named.needs(), new Definition.Needs(List.of(), false));
-    long rule = ruleOf(relation);
+
     List<Integer> columnIds = needs.columnIds();
     return Stream.concat(
         (columnIds.isEmpty() ? Stream.of(0) : columnIds.stream())
-            .map(id -> onColumn(RULE_CATALOG, rule, read, id, 'n')),
+            .map(id -> onColumn(catalog, reader, read, id, 'n')),
         ConstraintInfo.of(read, directory)
             .filter(key -> key.kind() == 'p' && needs.primaryKey())
-            .map(key -> new Row(RULE_CATALOG, rule, CONSTRAINT_CATALOG, key.id(), 0, 'n')));
+            .map(key -> new Row(catalog, reader, CONSTRAINT_CATALOG, key.id(), 0, 'n')));
   }
 }

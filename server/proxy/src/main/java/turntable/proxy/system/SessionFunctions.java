@@ -102,8 +102,10 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case FUNCTION_DEFINITION ->
           stored
               .find(a.int8(0))
-              .map(item -> stored.text(item).definition(stored.qualifiedName(item)))
+              .map(item ->
+                  stored.text(item).definition(stored.qualifiedName(item), stored.parsedBody(item)))
               .orElse(BuiltInFunctions.definition(a.int8(0)));
+      case FUNCTION_BODY -> stored.find(a.int8(0)).map(stored::parsedBody).orElse(null);
       case SERIAL_SEQUENCE ->
           serialSequence(RegisteredNames.column(names.relation(a.text(0)), a.text(1)));
       case OBJECT_DESCRIPTION -> description(a);

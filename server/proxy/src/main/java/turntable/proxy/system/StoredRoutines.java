@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
@@ -93,6 +94,10 @@ record StoredRoutines(Directory directory) {
         new Style(Style.Mode.FULL, directory.zone(), names, new RegisteredNames(directory)::shown));
   }
 
+  @Nullable String parsedBody(Item item) {
+    return text(item).parsedBody(item.name(), new ViewText(directory)::source);
+  }
+
   /** The rows of pg_proc, in the form of those that are built in. */
   Stream<BuiltIns.Row> rows() {
     return all().map(this::row);
@@ -133,6 +138,9 @@ record StoredRoutines(Directory directory) {
         routine.signature().stream().map(String::valueOf).collect(Collectors.joining(" ")));
     row.put("prosrc", routine.body());
     row.put("public", flag(directory.rights().allows(item, Access.Privilege.EXECUTE)));
+    if (routine.parsed() != null) {
+      row.put("prosqlbody", routine.parsed().view().query());
+    }
     if (!onlyIn) {
       row.put("proallargtypes", array(all.stream().map(Routine.Parameter::type)));
       row.put(

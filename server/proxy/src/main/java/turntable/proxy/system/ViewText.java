@@ -19,7 +19,7 @@ record ViewText(Directory directory) {
             + ";";
   }
 
-  private Definitions.Source source(QualifiedName name) {
+  Definitions.Source source(QualifiedName name) {
     RelationInfo now =
         name.id() == 0
             ? directory.resolve(name.schema(), name.name())

@@ -16,6 +16,8 @@ import turntable.system.transactions.Client;
 final class Database implements AutoCloseable {
   private static final List<String> OBJECTS =
       List.of(
+          "SELECT translate(pg_get_functiondef(p.oid), E',\\n', '; ') FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE "
+              + Choices.OWN,
           "SELECT " + NAME + ", relkind" + RELATIONS + " AND relkind NOT IN ('i', 'I')",
           "SELECT indrelid::regclass::text, indisunique, pg_get_indexdef(indexrelid, 2, false), count(*) FROM pg_index WHERE indrelid IN (SELECT c.oid"
               + RELATIONS

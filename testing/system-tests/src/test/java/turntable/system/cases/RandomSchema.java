@@ -11,18 +11,21 @@ final class RandomSchema {
   enum Theme {
     ANYTHING,
     PARTITIONS_KEYS,
-    MEANINGS
+    MEANINGS,
+    ROUTINES
   }
 
   private final Choices pick;
   private final RandomWrites writes;
   private final RandomMeanings meanings;
+  private final RandomRoutines routines;
   private final Theme theme;
   private int names;
 
   RandomSchema(Choices pick, Theme theme) {
     this.theme = theme;
     this.meanings = new RandomMeanings(pick);
+    this.routines = new RandomRoutines(pick);
     this.pick = pick;
     this.writes = new RandomWrites(pick);
   }
@@ -30,7 +33,12 @@ final class RandomSchema {
   /** Until it may {@code destroy}, it only builds. */
   String next(boolean destroy) {
     if (theme != Theme.ANYTHING && pick.below(2) == 0) {
-      return pick.statement(theme == Theme.MEANINGS ? meanings.kinds() : partitionsKeys());
+      return pick.statement(
+          switch (theme) {
+            case MEANINGS -> meanings.kinds();
+            case ROUTINES -> routines.kinds(destroy);
+            default -> partitionsKeys();
+          });
     }
     return pick.statement(destroy && pick.below(2) == 0 ? changes() : additions());
   }

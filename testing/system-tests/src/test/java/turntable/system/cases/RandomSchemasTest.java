@@ -66,6 +66,12 @@ class RandomSchemasTest {
     compare(seed, Theme.MEANINGS, directory);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void routinesAreCalledAndKept(long seed, @TempDir Path directory) throws SQLException {
+    compare(seed, Theme.ROUTINES, directory);
+  }
+
   private static void compare(long seed, Theme theme, Path directory) throws SQLException {
     String name = theme.name().toLowerCase(Locale.ROOT) + seed;
     try (Database oracle = new Database(postgres, "random_" + name);

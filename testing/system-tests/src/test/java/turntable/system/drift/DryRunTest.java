@@ -136,6 +136,56 @@ class DryRunTest {
     }
   }
 
+  @Test
+  void aStoredBodyIsJudgedBeforeItHasRun() throws SQLException {
+    billing.run(
+        """
+        CREATE SCHEMA books;
+        CREATE TABLE books.fees (v float8);
+        CREATE TABLE books.months (id int PRIMARY KEY, total numeric);
+        CREATE FUNCTION books.thin(m int) RETURNS void LANGUAGE sql SET search_path = books
+          AS 'DELETE FROM fees WHERE random() < ALL (SELECT v + m FROM fees)';
+        CREATE PROCEDURE books.close_month() LANGUAGE plpgsql AS $$
+          DECLARE
+            m record;
+            later CURSOR (k int) FOR SELECT * FROM books.months WHERE id > k;
+          BEGIN
+            FOR m IN SELECT * FROM books.months LOOP
+              FOR n IN later(m.id) LOOP
+                CASE n.id WHEN 1 THEN UPDATE books.months SET total = n.total WHERE id = m.id;
+                END CASE;
+              END LOOP;
+            END LOOP;
+          EXCEPTION WHEN others THEN RAISE NOTICE '%', sqlerrm;
+          END $$;
+        CREATE PROCEDURE books.any_table(t text) LANGUAGE plpgsql
+          AS $$BEGIN EXECUTE 'TRUNCATE ' || t; END$$;
+        CREATE PROCEDURE books.audit() LANGUAGE plpgsql AS $$BEGIN
+          IF false THEN PERFORM pg_switch_wal(); END IF; END$$
+        """);
+    try {
+      Shell.Result run = migrate("--to=b", "--dry-run", "--tables=billing.books.*");
+      assertThat(run.output())
+          .contains(
+              "billing.books.thin: blocked",
+              "billing.books.fees: held back by this write",
+              "billing.books.any_table: partly checked",
+              "billing.books.audit: refused",
+              "audit, line 2",
+              "billing.books.months: ready; 3 of 3",
+              "1 passed")
+          .doesNotContain("close_month");
+      assertThat(run.status()).isOne();
+      String logged = "CALL turntable.check_statement($q$%s$q$, 'job', '', 1)";
+      assertThat(billing.answer(logged.formatted("DO 'BEGIN CALL books.audit(); END'")))
+          .startsWith("error 0A000");
+      assertThat(billing.answer(logged.formatted("CALL books.close_month()"))).startsWith("passed");
+      assertThat(billing.answer(logged.formatted("SELECT books.thin(1)"))).startsWith("blocked");
+    } finally {
+      billing.run("DROP SCHEMA books CASCADE");
+    }
+  }
+
   private static String check(String statement) {
     return sql.answer("CALL turntable.check_statement($q$" + statement + "$q$, 'job', '', 1)");
   }

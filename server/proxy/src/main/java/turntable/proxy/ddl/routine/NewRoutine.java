@@ -6,12 +6,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.view.Views;
 import turntable.proxy.plan.Names;
 import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RoutineTypes;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.show.RoutineText;
@@ -27,8 +31,9 @@ public record NewRoutine(RoutineChange.Create create, Editor editor) {
 
   public Routine define() {
     Map<Option, String> stated = create.options().stated();
-    String language = stated.get(Option.LANGUAGE);
-    String body = stated.get(Option.BODY);
+    RoutineChange.Parsed parsed = create.body();
+    String language = stated.getOrDefault(Option.LANGUAGE, parsed == null ? null : "SQL");
+    String body = parsed == null ? stated.get(Option.BODY) : "";
     if (language == null || body == null) {
       throw invalid(language == null ? "no language specified" : "no function body specified");
     }
@@ -43,7 +48,8 @@ public record NewRoutine(RoutineChange.Create create, Editor editor) {
             create.returnsSet(),
             Routine.Traits.usual(create.returnsSet()),
             List.of(),
-            body);
+            body,
+            null);
     if (routine.inputs().size() > MAX_ARGUMENTS) {
       throw new SqlException(
           SqlState.TOO_MANY_ARGUMENTS,
@@ -60,7 +66,30 @@ public record NewRoutine(RoutineChange.Create create, Editor editor) {
               ? "SQL functions cannot return type trigger"
               : "trigger functions cannot have declared arguments");
     }
-    return withOptions(routine, create.options(), editor);
+    return withOptions(
+        parsed == null ? routine : routine.with(resolved(parsed, routine)),
+        create.options(),
+        editor);
+  }
+
+  private Routine.Parsed resolved(RoutineChange.Parsed body, Routine routine) {
+    if (create.options().stated().containsKey(Option.BODY)) {
+      throw invalid("duplicate function body specified");
+    }
+    if (routine.language() != Routine.Language.SQL) {
+      throw invalid("inline SQL function body only valid for language SQL");
+    }
+    if (routine.types().anyMatch(PseudoType::isPolymorphic)) {
+      throw invalid("SQL function with unquoted function body cannot have polymorphic arguments");
+    }
+    Relation inputs =
+        RoutineTypes.inputsAsRow(create.name().name(), routine, editor.workspace().names());
+    Definition.View view =
+        Views.of(editor.resolver().body(body.query(), inputs), List.of(), editor.entries());
+    view.dependencies().stream()
+        .flatMap(named -> Stream.ofNullable(editor.entries().byId(named.id())))
+        .forEach(editor::relyOn);
+    return new Routine.Parsed(view, body.atomic());
   }
 
   private Routine.Parameter parameter(

@@ -313,6 +313,7 @@ final class Partitions {
         .forEach(index -> new PartitionIndexes(editor).mirror(index, partition, null));
     List<Item> indexes = Indexes.of(partition, editor);
     indexes.forEach(editor::drop);
+    Successions successions = new Successions(editor, partition);
     editor.drop(partition);
     Definition.Table stored = tree.table().table();
     Item table =
@@ -332,6 +333,7 @@ final class Partitions {
                         List.of(),
                         stored.checks().stream().filter(Definition.Check::isConstraint).toList(),
                         stored.nextColumnId())));
+    successions.passRoutines(table);
 
     for (Item index : indexes) {
       StoredObject.IndexKind kind = Indexes.index(index).kind();

@@ -3,6 +3,7 @@ package turntable.proxy.ddl.table;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
@@ -10,6 +11,7 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.StoredObject.Standing;
 import turntable.sql.syntax.Expression.FieldId;
@@ -82,6 +84,27 @@ final class Successions {
             editor.replace(
                 view, view.rel().withView(reading(successor.id(), requireNonNull(view.view())))));
     passRowType(table, successor);
+    passRoutines(successor);
+  }
+
+  /** Those that take or return its rows. A DETACH does this too. */
+  void passRoutines(Item successor) {
+    Map<Long, Long> types =
+        Map.of(
+            ObjectIds.rowType(table.id()),
+            ObjectIds.rowType(successor.id()),
+            ObjectIds.arrayType(table.id()),
+            ObjectIds.arrayType(successor.id()));
+    for (Item user :
+        before.naming(table).filter(each -> each.kind() == Entry.Kind.ROUTINE).toList()) {
+      Item now = editor.get(user.id());
+      editor.replace(
+          now,
+          now.rel()
+              .with(
+                  new Definition.Callable(
+                      now.routine().withTypes(type -> types.getOrDefault(type, type)))));
+    }
   }
 
   /** To the columns of whole rows, in the views that read a relation and those that read them. */

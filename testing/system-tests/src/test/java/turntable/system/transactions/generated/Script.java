@@ -16,6 +16,16 @@ record Script(List<Step> steps) {
   static final int SESSIONS = 3;
   static final Map<String, List<String>> TABLES = Sections.of("tables.txt");
 
+  private static final String FUNCTIONS =
+      """
+      CREATE FUNCTION fn_plus(a int, b int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN a + b; END';
+      CREATE FUNCTION fn_same(a int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN a; END';
+      CREATE FUNCTION fn_total(name text) RETURNS int STABLE LANGUAGE plpgsql
+        AS $$DECLARE n int; BEGIN EXECUTE 'SELECT sum(v) FROM ' || name INTO n; RETURN n; END$$;
+      CREATE FUNCTION fn_rows(query text) RETURNS SETOF int LANGUAGE plpgsql
+        AS 'BEGIN RETURN QUERY EXECUTE query; END'
+      """;
+
   /** Reads what {@link #toString} or a failure printed. */
   static Script parse(List<String> lines) {
     return new Script(lines.stream().filter(Sections::isContent).map(Step::parse).toList());
@@ -38,11 +48,16 @@ record Script(List<Step> steps) {
   }
 
   Stream<String> setUp() {
-    return Stream.concat(
-        definitions().flatMap(lines -> lines.stream().limit(lines.size() - 1)),
-        statements()
-            .flatMap(statement -> Stream.ofNullable(statement.gate()))
-            .map(gate -> "CREATE SEQUENCE " + gate));
+    return Stream.of(
+            definitions().flatMap(lines -> lines.stream().limit(lines.size() - 1)),
+            statements()
+                .flatMap(statement -> Stream.ofNullable(statement.gate()))
+                .map(gate -> "CREATE SEQUENCE " + gate),
+            statements()
+                .filter(statement -> statement.sent().contains("fn_"))
+                .limit(1)
+                .map(_ -> FUNCTIONS))
+        .flatMap(each -> each);
   }
 
   Stream<String> finalReads() {

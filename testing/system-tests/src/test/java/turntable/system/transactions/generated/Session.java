@@ -31,11 +31,11 @@ final class Session {
     sentAt = System.nanoTime();
     mayHaveStartedOver = false;
     mayHaveLostPlace = false;
-    actual = tested.start(statement.sql());
+    actual = tested.start(statement.sent());
   }
 
   void askOracle() {
-    expected = oracle.start(statement().sql());
+    expected = oracle.start(statement().sent());
   }
 
   void answered() {

@@ -20,6 +20,16 @@ record Statement(int session, String sql) implements Step {
   /** A view, and the table under it. */
   static final List<String> VIEW = List.of("front", "behind");
 
+  /** A comment in it may ask for a routine around it, which changes none of its traits. */
+  String sent() {
+    if (contains("/* in a function */")) {
+      return "SELECT * FROM fn_rows($$" + sql + "$$)";
+    }
+    return contains("/* in a block */")
+        ? "DO $$BEGIN " + sql + "\n; EXCEPTION WHEN division_by_zero THEN NULL; END$$"
+        : sql;
+  }
+
   /** In the order named, so that the first is the one that a write changes. */
   List<String> tables() {
     return TABLE
