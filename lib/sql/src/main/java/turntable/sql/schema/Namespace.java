@@ -1,6 +1,5 @@
 package turntable.sql.schema;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +31,7 @@ public interface Namespace {
 
   /** The functions and procedures of this name in one schema. */
   default List<Relation> routines(String schema, String name) {
-    List<Relation> found = new ArrayList<>(0);
-    for (Relation next; (next = find(schema, Routine.slotName(name, found.size()))) != null; ) {
-      found.add(next);
-    }
-    return found;
+    return List.of();
   }
 
   /** Whether the name is also that of a type of rows, unlike an index's or a sequence's. */

@@ -1,5 +1,6 @@
 package turntable.sql.schema;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -79,6 +80,15 @@ public record Routine(
    */
   public static String slotName(String name, int slot) {
     return name + BEFORE_SLOT + slot;
+  }
+
+  /** For a namespace that finds routines by the names of their slots. */
+  public static List<Relation> inSlots(Namespace namespace, String schema, String name) {
+    List<Relation> found = new ArrayList<>(0);
+    for (Relation next; (next = namespace.find(schema, slotName(name, found.size()))) != null; ) {
+      found.add(next);
+    }
+    return found;
   }
 
   public static Routine of(Relation entry) {

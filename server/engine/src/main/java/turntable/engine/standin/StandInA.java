@@ -23,6 +23,7 @@ import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
@@ -98,6 +99,11 @@ public record StandInA(Resources resources) implements QueryEngine {
 
   /** Only what the statement named at the proxy, so that each name resolves as it did there. */
   private record Names(List<Relation> relations, List<String> searchPath) implements Namespace {
+    @Override
+    public List<Relation> routines(String schema, String name) {
+      return Routine.inSlots(this, schema, name);
+    }
+
     private static final String TEMPORARY = "pg_temp";
 
     @Override

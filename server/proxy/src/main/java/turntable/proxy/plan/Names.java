@@ -18,6 +18,7 @@ import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
@@ -212,5 +213,10 @@ public final class Names implements Namespace {
 
   public List<Lookup> lookups() {
     return List.copyOf(lookups);
+  }
+
+  @Override
+  public List<Relation> routines(String schema, String name) {
+    return Routine.inSlots(this, schema, name);
   }
 }
