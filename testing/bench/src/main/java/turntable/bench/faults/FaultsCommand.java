@@ -167,6 +167,10 @@ public final class FaultsCommand implements Callable<Integer> {
     if (mishaps.isEmpty()) {
       throw new IllegalArgumentException("with --s3 there are no blob nodes to strike");
     }
+    if (mishaps.stream().anyMatch(mishap -> mishap.kind() == Mishap.Kind.REPLACE)
+        && mishaps.stream().anyMatch(mishap -> mishap.kind().partitions())) {
+      throw new IllegalArgumentException("replace cannot go with faults of the network");
+    }
     Path root = directory;
     if (root == null) {
       root = Files.createTempDirectory("turntable-faults");

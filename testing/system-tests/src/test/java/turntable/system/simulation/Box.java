@@ -14,6 +14,10 @@ final class Box {
   final Address address;
   final Member.Role role;
   final String zone;
+
+  /** A node that replaces another has that one's. */
+  String name;
+
   private final World world;
   private final Threads threads;
   private final Wires wires;
@@ -34,6 +38,7 @@ final class Box {
         address.host().equals(role.name())
             ? "zone-" + (address.port() + role.ordinal()) % 3
             : address.host();
+    this.name = address.toString();
     this.world = world;
     this.threads = threads;
     this.wires = wires;
@@ -45,7 +50,8 @@ final class Box {
       Threads.Group started = threads.new Group(address.toString());
       process = started;
       Transport transport = wires.attach(address, started);
-      Member self = new Member(address.toString(), role, address, zone, world.eventCount());
+
+      Member self = new Member(name, role, address, zone, world.eventCount());
       started.start(() -> program.run(self, transport, started));
     }
   }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import turntable.blob.BlobException;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Member.Role;
 import turntable.catalog.raft.Tuning;
@@ -57,6 +58,7 @@ final class Cluster {
   final List<Box> boxes = new ArrayList<>();
   final Map<Box, CatalogMember> members = new LinkedHashMap<>();
   final List<Proxy> proxies = new ArrayList<>();
+  final Map<Threads.Group, EngineNode> engines = new LinkedHashMap<>();
   final Map<Address, Catalog> catalogsOfEngines = new HashMap<>();
   private final World world;
   private final Threads threads;
@@ -117,6 +119,27 @@ final class Cluster {
         new Box(
             addresses(role, count + 1).getLast(), role, world, threads, wires, this::runEngine));
     boxes.getLast().startIfDown();
+  }
+
+  /** Starts an engine node beside this one and under its name. It takes half the tables first. */
+  void startSuccessorOf(Box old, Duration half) {
+    Box successor =
+        new Box(
+            new Address(old.address.host(), old.address.port() + 10),
+            old.role,
+            world,
+            threads,
+            wires,
+            (self, transport, process) -> {
+              Catalog catalog = connect(self, transport, process);
+              catalog.askForShare(Fleet.WHOLE_SHARE / 2);
+              runEngine(self, transport, process, catalog);
+              Pause.of(half.toNanos());
+              catalog.askForShare(Fleet.WHOLE_SHARE);
+            });
+    successor.name = old.name;
+    boxes.add(successor);
+    successor.startIfDown();
   }
 
   private void addMember(Address address, Tuning tuning) {
@@ -231,19 +254,23 @@ final class Cluster {
   }
 
   private void runEngine(Member self, Transport transport, Threads.Group process) {
-    Catalog catalog = connect(self, transport, process);
+    runEngine(self, transport, process, connect(self, transport, process));
+  }
+
+  private void runEngine(Member self, Transport transport, Threads.Group process, Catalog catalog) {
     catalogsOfEngines.put(self.address(), catalog);
     QueryEngine queries =
         self.role() == Role.ENGINE_A
             ? new StandInA(Resources.serial())
             : new StandInB(Resources.serial());
-    var _ =
+    engines.put(
+        process,
         new EngineNode(
             transport,
             catalog,
             new StoredTables(catalog, store, storage),
             queries,
-            EngineNode.Settings.defaults(self));
+            EngineNode.Settings.defaults(self)));
   }
 
   /**

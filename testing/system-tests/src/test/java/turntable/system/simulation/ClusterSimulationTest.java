@@ -51,6 +51,18 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void engineNodesThatLeaveOnPurposeLoseNoLock() throws Exception {
+    long count = Long.getLong("simulation.count", 12);
+    List<String> report =
+        simulate(ReplacementSeeds.class, Long.getLong("simulation.first", 0), count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
+    if (count >= 12) {
+      assertThat(report.getFirst()).contains("nodes replaced=", "nodes stopped=");
+    }
+  }
+
+  @Test
   void promisesHoldForViewsPartitionsIndexesAndMerge() throws Exception {
     long count = Long.getLong("simulation.count", 20);
     List<String> report = simulate(ParcelSeeds.class, Long.getLong("simulation.first", 0), count);

@@ -149,6 +149,37 @@ final class Run {
     });
   }
 
+  /**
+   * Work that holds locks, while engine nodes are replaced or stopped on purpose. Two runs in three
+   * have no fault, and so must lose no lock.
+   */
+  static Report withReplacements(long seed) {
+    World world = new World(seed);
+    boolean calm = !world.oneIn(3);
+    List<Script.Kind> kinds = new ArrayList<>(List.of(Script.Kind.values()));
+    kinds.removeIf(kind -> kind.compareTo(Script.Kind.SLOW_WRITE) >= 0);
+    kinds.addAll(List.of(Script.Kind.LOCK_THEN_WRITE, Script.Kind.MUTEX));
+    kinds.addAll(Collections.nCopies(world.anyOf(List.of(0, 1, 3)), Script.Kind.FLIP));
+    Run run =
+        new Run(
+            world,
+            calm ? Weather.mild(world) : Weather.any(world),
+            new Cluster.Shape(false, world.oneIn(4), false, Duration.ofMinutes(1)),
+            kinds,
+            world.anyOf(List.of(30, 100)));
+    run.calm = calm;
+    run.cluster.boxes.forEach(Box::startIfDown);
+    world.runFor(JOINING);
+    return run.run((_, cluster) -> {
+      ReplacementSeeds.replaceSome(world, cluster, run.journal);
+      if (calm) {
+        world.runFor(CALM.plus(JOINING));
+      } else {
+        new Mischief(world, cluster, run.journal).rage();
+      }
+    });
+  }
+
   /** Short work that never pauses, on a cluster with no troubles of its own. */
   static Run fair(long seed, boolean relays) {
     return new Run(

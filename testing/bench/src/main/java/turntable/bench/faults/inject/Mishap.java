@@ -14,6 +14,8 @@ public record Mishap(Kind kind, Target target) {
     STUTTER,
     /** A clean stop. */
     RESTART,
+    /** The restart command, which clients must not notice. */
+    REPLACE,
     EMPTY_DISK,
     OLD_DISK,
     CORRUPT_DISK,
@@ -40,7 +42,12 @@ public record Mishap(Kind kind, Target target) {
     /** Kills, freezes and partitions that overlap, with no time to recover between them. */
     STORM;
 
-    /** These need root, so they are caused only when asked for by name. */
+    /** A node cannot be replaced behind the forwarders that partitions need. */
+    boolean onlyByName() {
+      return mounts() || this == REPLACE;
+    }
+
+    /** These need root. */
     public boolean mounts() {
       return this == FULL_DISK || this == FAILED_SYNC;
     }
@@ -87,7 +94,7 @@ public record Mishap(Kind kind, Target target) {
     }
     return all.stream()
         .filter(mishap ->
-            (patterns.isEmpty() && !mishap.kind.mounts())
+            (patterns.isEmpty() && !mishap.kind.onlyByName())
                 || patterns.stream().anyMatch(mishap::matches))
         .toList();
   }
@@ -97,6 +104,9 @@ public record Mishap(Kind kind, Target target) {
   }
 
   private boolean isWorthTrying() {
+    if (kind == Kind.REPLACE) {
+      return true;
+    }
     if (kind.mounts()) {
       return Set.of(Target.CATALOG_LEADER, Target.CATALOG_FOLLOWER, Target.BLOB).contains(target);
     }
@@ -122,7 +132,7 @@ public record Mishap(Kind kind, Target target) {
   private boolean matches(String pattern) {
     return pattern.equals(label(kind))
         || pattern.equals(toString())
-        || (pattern.equals(":" + label(target)) && !kind.mounts());
+        || (pattern.equals(":" + label(target)) && !kind.onlyByName());
   }
 
   static String label(Enum<?> value) {

@@ -99,7 +99,7 @@ public final class Saboteur {
               names,
               start,
               freezes ? undone : history.nowMicros(),
-              Site.sqlAddresses(victims),
+              mishap.kind() == Kind.REPLACE ? List.of() : Site.sqlAddresses(victims),
               freezes));
     }
     if (victims.stream().anyMatch(site -> site.role().equals("blob"))) {
@@ -161,6 +161,12 @@ public final class Saboteur {
     switch (kind) {
       case KILL -> restart(victims, "KILL", length, _ -> {});
       case RESTART -> restart(victims, "TERM", length, _ -> {});
+      case REPLACE ->
+          cluster
+              .turntable(
+                  Stream.concat(Stream.of("restart"), victims.stream().map(Site::name))
+                      .toArray(String[]::new))
+              .checked();
       case EMPTY_DISK -> restart(victims, "KILL", length, Disks::delete);
       case CORRUPT_DISK -> restart(victims, "KILL", length, data -> Disks.corrupt(data, random));
       case OLD_DISK -> {
