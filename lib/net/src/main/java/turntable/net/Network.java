@@ -16,6 +16,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -51,7 +53,9 @@ public final class Network implements Transport, AutoCloseable {
   private final AtomicLong calls = new AtomicLong();
   private final Credentials credentials;
   private final @Nullable InetSocketAddress bound;
-  private @Nullable Channel port;
+
+  /** The port, and the connections that came to it. */
+  private final ChannelGroup inbound;
 
   /** Listens on {@code listen}, if given, where port 0 takes any free one. */
   public Network(@Nullable Address listen, Credentials credentials) {
@@ -64,6 +68,7 @@ public final class Network implements Transport, AutoCloseable {
     this.threads.forEach(loop -> peers.put(loop, new ConcurrentHashMap<>()));
     this.balancer = new Balancer(this.threads);
     this.credentials = credentials;
+    this.inbound = new DefaultChannelGroup(loops.next(), true);
     serve(Versions.ASK, _ -> CompletableFuture.completedFuture(Versions.THIS_BUILD));
     this.bound = listen == null ? null : bind(listen);
   }
@@ -96,9 +101,7 @@ public final class Network implements Transport, AutoCloseable {
             .group(loops)
             .channel(EventLoops.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                pipeline(
-                    false, channel -> new InboundConnection(channel, services, balancer), () -> {}))
+            .childHandler(pipeline(false, this::accept, () -> {}))
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -106,13 +109,21 @@ public final class Network implements Transport, AutoCloseable {
       throw new IllegalStateException(
           "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
-    port = binding.channel();
+    inbound.add(binding.channel());
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
-  /** Frees the port. The threads go on, for the node's other sockets. */
+  private ChannelHandler accept(Channel channel) {
+    inbound.add(channel);
+    return new InboundConnection(channel, services, balancer);
+  }
+
+  /**
+   * Frees the port, and ends the callers' connections so that they reach whoever has it next. The
+   * threads go on, for the node's other sockets.
+   */
   public void stopListening() {
-    requireNonNull(port, "not listening").close().awaitUninterruptibly();
+    inbound.close().awaitUninterruptibly();
   }
 
   private ChannelFuture dial(

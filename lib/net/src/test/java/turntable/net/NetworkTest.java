@@ -156,4 +156,17 @@ class NetworkTest {
       assertThat(Transport.await(echo(client, "up"))).isEqualTo("up");
     }
   }
+
+  @Test
+  void callersReachWhoeverHasAFreedPortNext() {
+    server.serve(ECHO, _ -> CompletableFuture.completedFuture("old"));
+    assertThat(echo(client, "").join()).isEqualTo("old");
+    server.stopListening();
+    try (Network next = Network.listen(server.address(), SECRET)) {
+      next.serve(ECHO, _ -> CompletableFuture.completedFuture("new"));
+      // The first call may be sent before the caller has seen its connection close.
+      assertThat(echo(client, "").exceptionallyCompose(_ -> echo(client, "")).join())
+          .isEqualTo("new");
+    }
+  }
 }

@@ -49,8 +49,8 @@ final class RestartCommand implements Callable<Integer> {
       names = "--at-once",
       paramLabel = "N",
       description =
-          "How many nodes may start together. Each keeps a core or two busy while it warms up.")
-  private int atOnce = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+          "How many nodes may start together. They share a rehearsal, and each needs memory beside its predecessor.")
+  private int atOnce = 8;
 
   @Override
   public Integer call() throws IOException {

@@ -107,6 +107,10 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     [Service]
     User=turntable
     ExecStart=/opt/turntable/turntable node run %1$s --dir /var/lib/turntable
+    ExecReload=/opt/turntable/turntable restart %1$s --dir /var/lib/turntable
+    PIDFile=/var/lib/turntable/run/%1$s.pid
+    TimeoutStartSec=600
+    TimeoutStopSec=120
     SuccessExitStatus=143
     Restart=on-failure
     RestartSec=1

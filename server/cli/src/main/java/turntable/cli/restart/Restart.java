@@ -46,7 +46,7 @@ public final class Restart {
   private final Settings settings;
   private final Slack slack;
   private final Consumer<String> report;
-  private final Semaphore turns;
+
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
   /** Of the roles that keep data, or that cannot overlap, only one node is away at a time. */
@@ -58,22 +58,19 @@ public final class Restart {
     this.settings = settings;
     this.report = report;
     this.slack = new Slack(cluster.description(), catalog, report);
-    this.turns = new Semaphore(settings.atOnce(), true);
   }
 
   /** Stops at the first failure. The nodes that it has not reached go on as they were. */
   public void replace(List<NodeDescription> nodes) {
     for (List<NodeDescription> group : groups(nodes, slack.leader())) {
+      Semaphore turns = new Semaphore(slack.hasMemoryToDouble(group) ? settings.atOnce() : 1);
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         for (NodeDescription node : group) {
           turns.acquireUninterruptibly();
-          threads.execute(() -> replaceInTurn(node));
+          threads.execute(() -> replaceInTurn(node, turns));
         }
       }
-      RuntimeException first = failure.get();
-      if (first != null) {
-        throw first;
-      }
+      throwFirstFailure();
     }
   }
 
@@ -95,7 +92,7 @@ public final class Restart {
         .toList();
   }
 
-  private void replaceInTurn(NodeDescription node) {
+  private void replaceInTurn(NodeDescription node, Semaphore turns) {
     try {
       try {
         if (failure.get() != null) {
@@ -115,7 +112,7 @@ public final class Restart {
   }
 
   private void startSuccessor(NodeDescription node) throws IOException {
-    boolean roomy = Slack.hasMemoryForSecond(node, cluster.nodes().size());
+    boolean roomy = slack.hasMemoryToDouble(List.of(node));
     if (roomy && LocalCluster.canOverlap(node)) {
       cluster.switchTo(cluster.standBy(node), node);
     } else if (node.memberRole() == Member.Role.PROXY) {
@@ -135,6 +132,7 @@ public final class Restart {
   private void stopAndStart(NodeDescription node, @Nullable Process standingBy) throws IOException {
     away.lock();
     try {
+      throwFirstFailure();
       slack.awaitFor(node);
       if (standingBy != null) {
         cluster.switchTo(standingBy, node);
@@ -151,6 +149,10 @@ public final class Restart {
         throw new IllegalStateException(
             node.name() + " cannot copy the files that it lacks, so no other node may stop");
       }
+    } catch (RuntimeException e) {
+      // Before the next node has its turn to stop.
+      failure.compareAndSet(null, e);
+      throw e;
     } finally {
       away.unlock();
     }
@@ -177,6 +179,13 @@ public final class Restart {
     }
     if (settings.cut()) {
       cluster.cutShort(node);
+    }
+  }
+
+  private void throwFirstFailure() {
+    RuntimeException first = failure.get();
+    if (first != null) {
+      throw first;
     }
   }
 }

@@ -1,6 +1,7 @@
 package turntable.cli.restart;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,12 +88,24 @@ record Slack(ClusterDescription cluster, CatalogClient catalog, Consumer<String>
     return cluster.withRole(node.memberRole()).stream().filter(peer -> !peer.equals(node));
   }
 
-  static boolean hasMemoryForSecond(NodeDescription node, int nodesHere) throws IOException {
-    long availableMb =
-        Files.readAllLines(Path.of("/proc/meminfo")).stream()
-            .filter(line -> line.startsWith("MemAvailable:"))
-            .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
-            .sum();
-    return availableMb > node.memoryMb() / (nodesHere == 1 ? 1 : FIRST_PART_OF_HEAP);
+  /** Whether their machine has room for a second process of each of these nodes. */
+  boolean hasMemoryToDouble(List<NodeDescription> nodes) {
+    boolean alone =
+        cluster.nodes().stream()
+                .filter(node -> node.machine().equals(nodes.getFirst().machine()))
+                .count()
+            == 1;
+    try (Stream<String> lines = Files.lines(Path.of("/proc/meminfo"))) {
+      long availableMb =
+          lines
+              .filter(line -> line.startsWith("MemAvailable:"))
+              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
+              .sum();
+      return availableMb
+          > nodes.stream().mapToLong(NodeDescription::memoryMb).sum()
+              / (alone ? 1 : FIRST_PART_OF_HEAP);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -2,6 +2,7 @@ package turntable.bench.faults.check;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import turntable.bench.faults.history.Call;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.Event.Commit;
@@ -25,6 +26,14 @@ public final class Checker {
    */
   private static final Set<String> ALLOWED_STATES =
       Set.of("", "40001", "08007", "40P01", "57P01", "08001", "08003", "08006");
+
+  /**
+   * The refusals that clients cause each other. A lost lock reads like the first, but for its
+   * detail.
+   */
+  private static final Pattern AMONG_CLIENTS =
+      Pattern.compile(
+          "(?s)(concurrent update|concurrent schema change|another engine by force)(?!.*After a failure)");
 
   private Checker() {}
 
@@ -63,8 +72,13 @@ public final class Checker {
 
   private static void checkAnswers(List<Event> history, Verdict verdict) {
     List<Fault> muting = all(history, Fault.class).stream().filter(Fault::mutes).toList();
+    List<Fault> restarts =
+        all(history, Fault.class).stream().filter(fault -> fault.kind().equals("replace")).toList();
     for (Operation operation : all(history, Operation.class)) {
       Call call = operation.call();
+      if (showsFault(call) && restarts.stream().anyMatch(restart -> Summary.meets(restart, call))) {
+        verdict.add(Promise.UNSEEN, call.toString());
+      }
       if (!ALLOWED_STATES.contains(call.state())) {
         verdict.add(Promise.SQLSTATE, call.toString());
       }
@@ -72,6 +86,14 @@ public final class Checker {
         verdict.add(Promise.PROMPT, call.toString());
       }
     }
+  }
+
+  private static boolean showsFault(Call call) {
+    return switch (call.state()) {
+      case "", "40P01" -> false;
+      case "40001" -> !AMONG_CLIENTS.matcher(call.message()).find();
+      default -> true;
+    };
   }
 
   /** How long the call's own proxy stood still during it. */

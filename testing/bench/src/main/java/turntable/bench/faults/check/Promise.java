@@ -14,6 +14,7 @@ public enum Promise {
   FENCED("nothing commits through a stale engine or epoch"),
   PROMPT("no statement waits over 10 seconds"),
   SQLSTATE("a fault shows only as 40001, 08007 or a lost connection"),
+  UNSEEN("the restart command ends no connection, fails no statement and loses no lock"),
   RECOVERS("the cluster recovers from each fault that it is said to survive");
 
   private final String text;

@@ -93,7 +93,7 @@ public final class Summary {
                 .orElse("-"));
   }
 
-  private static boolean meets(Fault fault, Call call) {
+  static boolean meets(Fault fault, Call call) {
     return fault.start() <= call.end() && call.since() <= fault.end();
   }
 }

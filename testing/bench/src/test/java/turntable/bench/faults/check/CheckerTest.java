@@ -258,6 +258,17 @@ class CheckerTest {
   }
 
   @Test
+  void aRestartMustShowNoError() {
+    Fault restart = new Fault("replace", "all", List.of(), 10, 20, List.of(), false);
+    for (String state : List.of("40001", "57P01", "08006")) {
+      assertThat(broken(restart, new Read(call(1, 9, 11, Outcome.NO_EFFECT, state), List.of())))
+          .containsExactly(Promise.UNSEEN);
+      assertThat(broken(restart, new Read(call(1, 21, 22, Outcome.NO_EFFECT, state), List.of())))
+          .isEmpty();
+    }
+  }
+
+  @Test
   void aShortFreezeDoesNotExcuseALongWait() {
     assertThat(
             broken(
