@@ -48,8 +48,12 @@ final class ClusterEngine implements QueryEngine {
   /** With no executor for this long, a job gives up and the driver registers anew. */
   private static final Duration WAIT_FOR_EXECUTORS = Duration.ofSeconds(60);
 
+  /** For a job that comes when they have been gone for longer. */
+  private static final Duration LEAST_WAIT = Duration.ofSeconds(2);
+
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_ATTEMPTS = 4;
+  private static final int POOLS = 64;
   private static final ScopedValue<String> JOB = ScopedValue.newInstance();
 
   /** The cluster cannot run anything just now. */
@@ -64,6 +68,7 @@ final class ClusterEngine implements QueryEngine {
   private final Driver driver;
   private final SparkEngine spark;
   private volatile int executors;
+  private volatile Deadline expectedBy = Deadline.after(WAIT_FOR_EXECUTORS);
   private volatile boolean closed;
 
   ClusterEngine(Path scratch, Map<String, String> settings, Door door) {
@@ -81,6 +86,9 @@ final class ClusterEngine implements QueryEngine {
       try {
         SparkContext context = driver.context();
         executors = context.isStopped() ? 0 : context.getExecutorIds().size();
+        if (executors > 0) {
+ expectedBy = Deadline.after(WAIT_FOR_EXECUTORS);
+}
         if (context.isStopped() || patience.passed()) {
           LOG.warn("the Spark cluster has no executor for this node, which registers again");
           driver.restart();
@@ -112,10 +120,10 @@ final class ClusterEngine implements QueryEngine {
   }
 
   void awaitExecutors(Runnable checkCancelled) {
-    Deadline patience = Deadline.after(WAIT_FOR_EXECUTORS);
+    Deadline least = Deadline.after(LEAST_WAIT);
     while (executors == 0 || driver.context().isStopped()) {
       checkCancelled.run();
-      if (patience.passed()) {
+      if (least.passed() && expectedBy.passed()) {
         throw new UnavailableException("it has no executor");
       }
       LockSupport.parkNanos(POLL.toNanos());
@@ -172,7 +180,7 @@ final class ClusterEngine implements QueryEngine {
     @Override
     public BatchStream open(
         IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
-      return open(slots, parameters, environment, () -> new ClusterTasks(door, cores(), List.of()));
+      return open(slots, parameters, JOB.isBound() ? environment : new Unhurried(environment), () -> new ClusterTasks(door, cores(), List.of()));
     }
 
     /**
@@ -190,7 +198,7 @@ final class ClusterEngine implements QueryEngine {
         try {
           BatchStream rows =
               query.open(
-                  slots, parameters, environment, tasks.get(), Map.of(Events.JOB, JOB.orElse("")));
+                  slots, parameters, environment, tasks.get(), labels());
           if (!varies || !lostSince(before)) {
             return rows;
           }
@@ -207,6 +215,38 @@ final class ClusterEngine implements QueryEngine {
       }
       throw new UnavailableException(
           "executors were lost in each of " + MAX_ATTEMPTS + " attempts");
+    }
+  }
+
+  /** Spark shares the cores among pools, and never forgets one. Witness checks have their own. */
+  private static Map<String, String> labels() {
+    String pool = JOB.isBound() ? "jobs-" + Math.floorMod(JOB.get().hashCode(), POOLS) : "checks";
+    return Map.of(Events.JOB, JOB.orElse(""), "spark.scheduler.pool", pool);
+  }
+
+  /**
+   * A witness round is given up, unjudged, after so many checks for a cancel. On a busy cluster
+   * every round would be, so this makes them rarer.
+   */
+  private static final class Unhurried implements Environment.Forwarding {
+    private final Environment base;
+    private volatile Deadline due = Deadline.after(Duration.ZERO);
+
+    Unhurried(Environment base) {
+      this.base = base;
+    }
+
+    @Override
+    public Environment base() {
+      return base;
+    }
+
+    @Override
+    public void checkCancelled() {
+      if (due.passed()) {
+        base.checkCancelled();
+        due = Deadline.after(Duration.ofSeconds(1));
+      }
     }
   }
 

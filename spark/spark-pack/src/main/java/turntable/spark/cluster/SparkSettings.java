@@ -103,6 +103,7 @@ record SparkSettings(SparkRoles.Host host) {
     settings.put("spark.task.reaper.killTimeout", "15s");
     settings.put("spark.shuffle.io.retryWait", "1s");
     settings.put("spark.locality.wait", "0");
+    settings.put("spark.scheduler.mode", "FAIR");
     settings.putAll(host.settings());
     settings.put(
         EXECUTOR_OPTIONS, OWN_EXECUTOR_OPTIONS + settings.getOrDefault(EXECUTOR_OPTIONS, ""));
