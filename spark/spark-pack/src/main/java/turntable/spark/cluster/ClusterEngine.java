@@ -87,8 +87,8 @@ final class ClusterEngine implements QueryEngine {
         SparkContext context = driver.context();
         executors = context.isStopped() ? 0 : context.getExecutorIds().size();
         if (executors > 0) {
- expectedBy = Deadline.after(WAIT_FOR_EXECUTORS);
-}
+          expectedBy = Deadline.after(WAIT_FOR_EXECUTORS);
+        }
         if (context.isStopped() || patience.passed()) {
           LOG.warn("the Spark cluster has no executor for this node, which registers again");
           driver.restart();
@@ -180,7 +180,11 @@ final class ClusterEngine implements QueryEngine {
     @Override
     public BatchStream open(
         IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
-      return open(slots, parameters, JOB.isBound() ? environment : new Unhurried(environment), () -> new ClusterTasks(door, cores(), List.of()));
+      return open(
+          slots,
+          parameters,
+          JOB.isBound() ? environment : new Unhurried(environment),
+          () -> new ClusterTasks(door, cores(), List.of()));
     }
 
     /**
@@ -196,9 +200,7 @@ final class ClusterEngine implements QueryEngine {
         awaitExecutors(environment::checkCancelled);
         long before = events.losses();
         try {
-          BatchStream rows =
-              query.open(
-                  slots, parameters, environment, tasks.get(), labels());
+          BatchStream rows = query.open(slots, parameters, environment, tasks.get(), labels());
           if (!varies || !lostSince(before)) {
             return rows;
           }

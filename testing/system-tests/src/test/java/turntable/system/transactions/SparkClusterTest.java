@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,15 +28,20 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.system.Postgres;
 import turntable.system.ProcessCluster;
+import turntable.system.Shell;
 
 /** A cluster of processes with two Spark workers, beside PostgreSQL. It runs with -Pspark. */
 @EnabledIfSystemProperty(named = "turntable.engines", matches = ".+")
 class SparkClusterTest {
   private static final int ROWS = 800_000;
 
-  /** True of every row, at a cost. With {@code -Dspark.slowness} a job can last 40 minutes. */
+  /** True of every row, at a cost that a setting gives. */
   private static final String SLOWLY =
-      "length(md5(repeat(s, " + 500 * Integer.getInteger("spark.slowness", 1) + "))) = 32";
+      "length(md5(repeat(s, current_setting('test.cost')::int))) = 32";
+
+  /** With {@code -Dspark.slowness} a job can last 40 minutes. */
+  private static final String FULL_COST =
+      "SET test.cost = " + 500 * Integer.getInteger("spark.slowness", 1);
 
   private static ProcessCluster cluster;
   private static Postgres postgres;
@@ -75,7 +81,7 @@ class SparkClusterTest {
     both(
         "CREATE TABLE t (id int PRIMARY KEY, v numeric(12,2) NOT NULL CHECK (v >= 0), s text)",
         "INSERT INTO t SELECT i, i % 1000, i::text FROM generate_series(1, " + ROWS + ") i");
-    batch.must("ALTER TABLE t SET ENGINE b", "SET turntable.batch = on");
+    batch.must("ALTER TABLE t SET ENGINE b", "SET turntable.batch = on", FULL_COST);
     other.must("SET turntable.engine = a");
   }
 
@@ -121,14 +127,16 @@ class SparkClusterTest {
     return Address.parse(cluster.node(node).get("address").asText()).port();
   }
 
-  private static void killExecutor() {
-    List<ProcessHandle> executors =
-        ProcessHandle.of(cluster.node("spark-worker-1").get("pid").asLong())
-            .orElseThrow()
-            .children()
-            .toList();
-    assertThat(executors).isNotEmpty();
-    executors.forEach(ProcessHandle::destroyForcibly);
+  private static ProcessHandle executorOf(String worker) {
+    return ProcessHandle.of(cluster.node(worker).get("pid").asLong())
+        .orElseThrow()
+        .children()
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void signal(String signal, ProcessHandle process) {
+    Shell.run(Map.of(), List.of("kill", "-" + signal, String.valueOf(process.pid()))).checked();
   }
 
   @Test
@@ -267,18 +275,14 @@ class SparkClusterTest {
   void longJobsOutlastAFlipACompactionAndAnExecutor() throws Exception {
     String read = "SELECT count(*), sum(v) FROM t";
     String before = oracle.must(read);
-    CompletableFuture<String> longRead = startLong(read + " WHERE " + SLOWLY);
-    awaitJob("tasks > 0 AND executors = 2");
     String rewrite = "UPDATE t SET s = s || '.' WHERE id % 3 = 0";
-    disturb(longRead, () -> assertThat(other.must(rewrite)).isEqualTo(oracle.must(rewrite)));
-    assertThat(longRead.join()).isEqualTo(before);
+    assertThat(
+            disturbed(read, () -> assertThat(other.must(rewrite)).isEqualTo(oracle.must(rewrite))))
+        .isEqualTo(before);
 
     other.must("ALTER TABLE t SET ENGINE b");
     String write = "UPDATE t SET v = v + 1000";
-    CompletableFuture<String> longWrite = startLong(write + " WHERE " + SLOWLY);
-    awaitJob("tasks > 0 AND executors = 2");
-    disturb(longWrite, () -> {});
-    assertThat(longWrite.join()).isEqualTo(oracle.must(write));
+    assertThat(disturbed(write, () -> {})).isEqualTo(oracle.must(write));
     requireSameRows("t");
     assertThat(
             other.must(
@@ -290,16 +294,64 @@ class SparkClusterTest {
         .isEqualTo("a");
   }
 
-  /** Kills an executor and flips the table, then sends short writes until the job ends. */
-  private void disturb(CompletableFuture<String> job, Runnable more) {
-    killExecutor();
-    other.must("ALTER TABLE t SET ENGINE a");
-    awaitJob("tasks_failed > 0");
-    more.run();
+  /**
+   * Runs a statement slowly. Meanwhile it kills an executor in the middle of its tasks, flips the
+   * table, and sends short writes. The other executor is frozen for a while, so that the job cannot
+   * end before all that on a fast machine.
+   */
+  private String disturbed(String statement, Runnable more) {
+    rehearse(statement);
+    ProcessHandle victim = executorOf("spark-worker-1");
+    ProcessHandle holder = executorOf("spark-worker-2");
+    CompletableFuture<String> job;
     SplittableRandom random = new SplittableRandom(1);
-    while (!job.isDone()) {
-      String sql = "UPDATE t SET v = v + 1 WHERE id = " + random.nextInt(1, ROWS);
-      assertThat(other.must(sql)).isEqualTo(oracle.must(sql));
+    try {
+      List.of(victim, holder).forEach(executor -> signal("STOP", executor));
+      job = startLong(statement + " WHERE " + SLOWLY);
+      awaitJob("tasks > 1 AND executors = 2");
+      Duration midway = victim.info().totalCpuDuration().orElseThrow().plusMillis(800);
+      signal("CONT", victim);
+      while (victim.info().totalCpuDuration().orElseThrow().compareTo(midway) < 0) {
+        LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+      }
+      victim.destroyForcibly();
+      awaitJob("tasks_failed > 0");
+      other.must("ALTER TABLE t SET ENGINE a");
+      more.run();
+      writeOneRow(random);
+      assertThat(job).isNotDone();
+    } finally {
+      victim.destroyForcibly();
+      if (holder.isAlive()) {
+        signal("CONT", holder);
+      }
     }
+    while (!job.isDone()) {
+      writeOneRow(random);
+    }
+    return job.join();
+  }
+
+  /** Has the statement's shape checked, and waits until both executors take tasks. */
+  private void rehearse(String statement) {
+    String quick = statement + " WHERE " + SLOWLY;
+    Deadline deadline = Deadline.after(Duration.ofMinutes(3));
+    for (boolean both = false; !both; ) {
+      assertThat(deadline.passed()).as("two executors").isFalse();
+      CompletableFuture<String> run =
+          CompletableFuture.supplyAsync(
+              () -> batch.must("BEGIN", "SET LOCAL test.cost = 20", quick, "ROLLBACK"),
+              Thread::startVirtualThread);
+      while (!run.isDone()) {
+        both |= other.must("SELECT executors FROM turntable.batch_jobs").equals("2");
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+      }
+      run.join();
+    }
+  }
+
+  private void writeOneRow(SplittableRandom random) {
+    String sql = "UPDATE t SET v = v + 1 WHERE id = " + random.nextInt(1, ROWS);
+    assertThat(other.must(sql)).isEqualTo(oracle.must(sql));
   }
 }
