@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  * its rate. It gets one of the other loops, as does any client while it holds locks.
  */
 public final class Seating {
-  /** With zero, clients are still gathered. See journal/decisions/rounds.md. */
+  /**
+   * A round lasts this long for each loop that works in rounds, so a busier proxy makes larger
+   * batches. With zero, clients are still gathered. See journal/decisions/rounds.md.
+   */
   private static final long ROUND_NANOS = Long.getLong("turntable.roundMicros", 1_000) * 1_000;
 
+  private static final int MAX_STRETCH = 4;
   private static final long PATIENT_NANOS = 10_000_000;
   private static final long WINDOW_NANOS = 50_000_000;
 
@@ -66,7 +71,10 @@ public final class Seating {
           .get(i)
           .setPace(
               i < gathered
-                  ? new Loop.Pace(ROUND_NANOS, loops.size() / gathered, Deadline.after(ROUNDS_LAST))
+                  ? new Loop.Pace(
+                      ROUND_NANOS * Math.min(gathered, MAX_STRETCH),
+                      loops.size() / gathered,
+                      Deadline.after(ROUNDS_LAST))
                   : null);
     }
     width = gathered;
@@ -77,6 +85,7 @@ public final class Seating {
     private final Channel client;
     private final int number;
     private long usualRestNanos;
+    private volatile boolean resting;
     private volatile @Nullable Thread server;
 
     private Seat(Channel client, int number) {
@@ -84,8 +93,23 @@ public final class Seating {
       this.number = number;
     }
 
+    /** Says that the client's next message will begin a transaction. */
+    public void rest() {
+      resting = true;
+    }
+
+    /** On the client's loop: tells the thread that serves it of a message. */
+    public void wake(Thread waiting) {
+      if (resting && client.eventLoop() instanceof PacedLoop loop) {
+        loop.wakeInNextRound(waiting);
+      } else {
+        LockSupport.unpark(waiting);
+      }
+    }
+
     /** Says that the client begins a transaction, so long after its last answer. */
     public void returnAfter(long restNanos) {
+      resting = false;
       if (server == null) {
         server = Thread.currentThread();
       }

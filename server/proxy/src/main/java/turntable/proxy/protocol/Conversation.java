@@ -230,6 +230,8 @@ final class Conversation {
     boolean holdsLocks = session.transaction().mayHoldLocks();
     if (holdsLocks) {
       connection.seat().hurry();
+    } else if (idle && !inBlock) {
+      connection.seat().rest();
     }
     connection.setBetweenTransactions(idle && !inBlock);
     long millis = idle ? session.settings().values().idleMillis(inBlock) : 0;

@@ -467,7 +467,7 @@ public final class Connection {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      LockSupport.unpark(server);
+      seat.wake(server);
     }
 
     @Override
