@@ -9,6 +9,11 @@
 #   pair        the same, always on one pair of rows
 #   tpcb        pgbench's own TPC-B at scale 10
 # After "piped-", the last three send each transaction in one piece.
+# For comparison, it also has these reads:
+#   key         one of those rows, by a prepared statement; "literal" puts the key in the text
+#   rows        10,000 rows of pgbench's accounts
+#   columns     a table's columns, from information_schema
+#   connect     a key read on a new connection
 # With EXPLAIN=1 it also prints the mean steps of Turntable's transactions, and its busiest threads.
 # STEP_SECONDS is the length of each run, which follows a warm-up of the same length. See also common.sh.
 set -euo pipefail
@@ -46,6 +51,9 @@ script() {
       printf '%s\n' "\\set from random(1, $rows)" "\\set to random(1, $rows)" 'BEGIN;' \
         'UPDATE debits SET n = n - 1 WHERE id = :from;' 'UPDATE credits SET n = n + 1 WHERE id = :to;' 'END;'
       ;;
+    key | literal | connect) printf '%s\n' "\\set id random(1, $rows)" 'SELECT * FROM debits WHERE id = :id;' ;;
+    rows) printf '%s\n' '\set id random(1, 990000)' 'SELECT * FROM pgbench_accounts WHERE aid BETWEEN :id AND :id + 9999;' ;;
+    columns) echo "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'debits' ORDER BY 1;" ;;
     tpcb) pgbench --show-script=tpcb-like 2>&1 | tail -n +2 ;;
     *) usage ;;
   esac
@@ -79,13 +87,17 @@ explain() {
 
 # PostgreSQL's sessions take their processor time with them, so it is read while they run.
 measure() {
-  local clients=${2#*:} from until explained=
+  local clients=${2#*:} from until explained= mode=(-M prepared)
+  case $2 in
+    literal:*) mode=(-M simple) ;;
+    connect:*) mode=(-M simple -C) ;;
+  esac
   if [ -n "${EXPLAIN:-}" ] && [ "$1" = turntable ]; then
     explained=yes
     sql -c "ALTER ROLE $PGUSER SET turntable.trace_one_in = 200"
   fi
   script "${2%:*}" >"$WORK/script.sql"
-  pgbench -n -M prepared -s 10 -c "$clients" -j $((clients < 8 ? clients : 8)) -T $((2 * seconds + 1)) -P 1 \
+  pgbench -n "${mode[@]}" -s 10 -c "$clients" -j $((clients < 8 ? clients : 8)) -T $((2 * seconds + 1)) -P 1 \
     -f "$WORK/script.sql" >"$WORK/pgbench.out" 2>"$WORK/pgbench.log" &
   sleep "$seconds"
   from=$(server_ticks "$1")
