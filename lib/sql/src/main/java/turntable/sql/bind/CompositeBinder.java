@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -114,6 +115,11 @@ final class CompositeBinder {
 
   /** The container after an assignment to one of its elements. */
   static Expr withElement(Expr container, Modification.SetClause clause, Scope scope) {
+    return withElement(container, clause, UnaryOperator.identity(), scope);
+  }
+
+  static Expr withElement(
+      Expr container, Modification.SetClause clause, UnaryOperator<Expr> prepare, Scope scope) {
     Binding binding = scope.binding();
     SqlType type = container.type();
     if (clause.value() instanceof Expression.Default) {
@@ -130,7 +136,7 @@ final class CompositeBinder {
     Expr value =
         Coercions.assign(
             binding,
-            scope.bind(clause.value()),
+            prepare.apply(scope.bind(clause.value())),
             clause.columns().getFirst().name(),
             type.element());
     if (type.array()) {

@@ -2,6 +2,7 @@ package turntable.sql.bind;
 
 import java.util.ArrayList;
 import java.util.List;
+import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
 import turntable.sql.parse.RoutineForms;
 import turntable.sql.plan.Expr;
@@ -24,13 +25,22 @@ final class FormBinder {
       return RoutineCalls.procedure(procedure, scope);
     }
     if (name.equals(RoutineForms.WITH_ELEMENT) && arguments.size() > 2) {
+      Expr container = scope.bind(arguments.getFirst());
       return CompositeBinder.withElement(
-          scope.bind(arguments.getFirst()),
+          container,
           new Modification.SetClause(
               List.of(new Modification.ColumnTarget("element", 0)),
               false,
               arguments.subList(2, arguments.size()),
               arguments.get(1)),
+          value ->
+              value.type().equals(SqlType.TEXT)
+                  ? Coercions.convert(
+                      scope.binding(),
+                      value,
+                      container.type().element().unmodified(),
+                      Casts.Context.EXPLICIT)
+                  : value,
           scope);
     }
     if (arguments.size() == 1 && !(arguments.getFirst() instanceof Expression.NamedArgument)) {

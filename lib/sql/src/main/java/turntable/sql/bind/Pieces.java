@@ -93,7 +93,7 @@ public record Pieces(
     private final PlanCutter cutter;
     private final List<Program<Plan>> writes = new ArrayList<>();
 
-    /** With one more slot, for the rows that are locked. */
+    /** With one more slot, for the rows that are locked or written. */
     private BoundStatement widened;
 
     Maker(BoundStatement whole) {
@@ -187,10 +187,19 @@ public record Pieces(
         throw SqlException.unsupported(
             "calling a stored function in a write that has a locking subquery");
       }
-      boolean returns = checks || write.enclosed() || needProxy(write.returning());
+      boolean returns =
+          checks
+              || (computes && onConflict != null && onConflict.update() != null)
+              || write.enclosed()
+              || needProxy(write.returning());
       boolean locks = computes && write.command() != Program.Command.INSERT;
       Binding binding = new Binding(Namespace.EMPTY, List.of());
       int given = whole.parameters().size() + steady.size();
+      if (returns
+          && whole.sources().stream().noneMatch(each -> each.role() == Source.Role.CHANGED)) {
+        List<Column> row = scanOf(Source.Role.TARGET, binding).output();
+        addChanged(row.subList(0, row.size() - 2), write);
+      }
       Plan changed = returns ? scanOf(Source.Role.CHANGED, binding) : null;
       if (locks) {
         writes.add(lockOf(write, binding));
@@ -225,6 +234,12 @@ public record Pieces(
               : null,
           checks ? write.violations() : null,
           returns && write.returning() != null ? cutter.cut(write.returning(), STORED) : null);
+    }
+
+    private void addChanged(List<Column> columns, Program.Write<Plan> write) {
+      widened =
+          whole.withSlot(
+              Slots.keyless(Source.Role.CHANGED, columns), whole.relations().get(write.target()));
     }
 
     private List<Column> withoutJoined(Plan changes) {
@@ -268,10 +283,7 @@ public record Pieces(
       target.key().forEach(place -> changes.add(row.get(place)));
       changes.addAll(row);
       Plan newest = binding.project(stored, changes);
-      widened =
-          whole.withSlot(
-              Slots.keyless(Source.Role.CHANGED, stored.output()),
-              whole.relations().get(write.target()));
+      addChanged(stored.output(), write);
       return new Program.Write<>(
           Program.Command.LOCK,
           write.target(),

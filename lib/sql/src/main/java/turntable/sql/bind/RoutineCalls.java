@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -20,6 +21,7 @@ import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.RowShape;
 import turntable.sql.type.SqlType;
@@ -63,8 +65,9 @@ final class RoutineCalls {
   }
 
   private static @Nullable Bound bind(
-      List<Relation> routines, FunctionCall call, boolean procedure, Scope scope) {
+      List<Relation> routines, FunctionCall written, boolean procedure, Scope scope) {
     Binding binding = scope.binding();
+    FunctionCall call = withoutVoids(written, procedure, binding);
     List<Expr> given = call.arguments().stream().map(each -> scope.bind(valueOf(each))).toList();
     RoutineChoice choice =
         RoutineChoice.among(routines, call, Coercions.types(given), procedure, binding);
@@ -76,6 +79,24 @@ final class RoutineCalls {
     binding.slots().needToCall(choice.entry(), call.name().id() == 0);
     binding.slots().note(found -> found.routine(call.name(), choice.entry()));
     return withArguments(choice, given, binding);
+  }
+
+  /** JDBC sends a parameter of type void for each output. A procedure's must keep its place. */
+  private static FunctionCall withoutVoids(FunctionCall call, boolean procedure, Binding binding) {
+    Predicate<Object> isVoid =
+        node ->
+            node instanceof Expression.Placeholder parameter
+                && binding.parameters().isVoid(parameter.number());
+    return call.arguments().stream().noneMatch(isVoid)
+        ? call
+        : Nodes.map(
+            call,
+            (_, copy) ->
+                procedure && isVoid.test(copy)
+                    ? new Expression.Literal(Expression.LiteralKind.NULL, "", 0)
+                    : copy instanceof List<?> list
+                        ? list.stream().filter(isVoid.negate()).toList()
+                        : copy);
   }
 
   private static Expression valueOf(Expression argument) {

@@ -1,6 +1,7 @@
 package turntable.proxy.command;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -83,6 +84,15 @@ final class Explanation {
   private void describe(Confirmed confirmed, List<@Nullable Object> arguments) {
     CachedPlan plan = confirmed.plan();
     ReadPoint point = confirmed.point();
+    if (plan.callsRoutines()) {
+      add("Stored functions: the proxy runs them");
+      for (CachedPlan piece : plan.sentParts()) {
+        describe(
+            new Confirmed(piece, confirmed.runner(), point, confirmed.entries()),
+            Arrays.asList(Arrays.copyOf(arguments.toArray(), piece.bound().parameters().size())));
+      }
+      return;
+    }
     Dispatcher.Routing routing =
         point == null || executor.engines().runsHere(plan)
             ? null

@@ -37,6 +37,7 @@ import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
@@ -280,6 +281,7 @@ final class CallingWrite {
     for (@Nullable Object[] row : ValueRows.of(result).all()) {
       if (program.onConflict() != null && program.onConflict().update() != null) {
         requireChecks(asInsert(row));
+        requireFirstUpsertOf(row);
       }
       if (program.returning() != null) {
         returned.add(row);
@@ -287,6 +289,27 @@ final class CallingWrite {
       }
     }
     count += result.count();
+  }
+
+  /** The writer can tell this only within one lot. */
+  private void requireFirstUpsertOf(@Nullable Object[] row) {
+    List<Integer> arbiter = requireNonNull(requireNonNull(program.onConflict()).arbiter());
+    List<Integer> ids =
+        requireNonNull(confirmed.plan().statement().target()).definition().columns().stream()
+            .map(Definition.TableColumn::id)
+            .toList();
+    List<Integer> places = arbiter.stream().filter(ids::contains).map(ids::indexOf).toList();
+    List<@Nullable Object> key = new ArrayList<>();
+    (places.isEmpty() ? target.key() : places).forEach(place -> key.add(row[place]));
+    if (key.isEmpty() || key.contains(null) || overtaken) {
+      return;
+    }
+    if (!changedRows.add(key)) {
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "ON CONFLICT DO UPDATE command cannot affect row a second time");
+    }
+    hold(ValueSizes.OBJECT_BYTES + ValueSizes.of(key));
   }
 
   private @Nullable Object[] asInsert(@Nullable Object[] row) {

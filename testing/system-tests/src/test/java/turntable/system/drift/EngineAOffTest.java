@@ -28,6 +28,8 @@ class EngineAOffTest {
           "SELECT v, count(*) FROM (SELECT v FROM t LIMIT 5) s GROUP BY ROLLUP (v)",
           "BEGIN; CREATE TEMP TABLE stage ON COMMIT DROP AS SELECT * FROM t; DELETE FROM t USING stage WHERE t.id = -stage.id; COMMIT",
           "WITH gone AS (DELETE FROM t WHERE v > 100 RETURNING v) INSERT INTO t (v) SELECT v FROM gone",
+          "CREATE OR REPLACE FUNCTION share(x float8) RETURNS float8 RETURN x / (SELECT count(*) FROM t)",
+          "DO 'BEGIN UPDATE t SET v = share(v) WHERE share(v) >= 0; END'",
           "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SELECT sum(v) FROM t; COMMIT",
           "SELECT count(*) FROM t /* " + "x".repeat(70_000) + " */");
 
