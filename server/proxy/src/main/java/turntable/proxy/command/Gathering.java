@@ -66,7 +66,7 @@ public final class Gathering {
       return sent.size() <= OnePiece.MAX_STATEMENTS;
     }
     complete =
-        statement instanceof Prepared.Utility utility && utility.tree() instanceof Statement.Commit;
+        statement instanceof Prepared.Utility utility && commits(utility.tree());
     return complete;
   }
 
@@ -89,7 +89,7 @@ public final class Gathering {
     complete =
         own.size() == rest.size()
             ? !session.transaction().inBlock()
-            : rest.get(own.size()).tree() instanceof Statement.Commit;
+            : commits(rest.get(own.size()).tree());
     try {
       complete = complete && own.stream().allMatch(each -> add(each.text()));
     } catch (SqlException _) {
@@ -99,7 +99,10 @@ public final class Gathering {
     runIfComplete();
   }
 
-  /** For a Sync or the end of a string, which commits unless a block is open. */
+  /** AND CHAIN fails outside a block. */
+private boolean commits(Statement tree) { return tree instanceof Statement.Commit(boolean chain) && (!chain || session.transaction().inBlock()); }
+
+/** For a Sync or the end of a string, which commits unless a block is open. */
   public boolean endRequest() {
     complete |= !session.transaction().inBlock();
     return true;

@@ -86,7 +86,9 @@ final class ExtendedQuery {
     }
   }
 
-  /** As {@link #startBoundQuery}, unless the message at hand runs or ends that very portal. */
+  boolean hasJustBound() { return justBound != null; }
+
+/** As {@link #startBoundQuery}, unless the message at hand runs or ends that very portal. */
   private void startBoundQueryUnless(String portalName) {
     if (portalName.equals(justBound)) {
       justBound = null;

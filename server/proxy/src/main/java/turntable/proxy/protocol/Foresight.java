@@ -61,7 +61,7 @@ final class Foresight {
       Statements statements,
       ExtendedQuery extended) {
     if (!holdSeveral(first, connection, session.transaction().inBlock())
-        || !statements.mayStartPiece()) {
+        || extended.hasJustBound() || !statements.mayStartPiece()) {
       return;
     }
     Foresight foresight = new Foresight(session, named, statements, extended);

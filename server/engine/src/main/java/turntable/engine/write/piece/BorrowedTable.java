@@ -34,6 +34,7 @@ final class BorrowedTable {
   }
 
   private final Locking locking;
+private final boolean locks;
   private final Head.Sight sight;
   private final long since;
   private final Slot whole = new Slot();
@@ -42,7 +43,7 @@ final class BorrowedTable {
 
   private long base;
 
-  BorrowedTable(Locking locking) {
+  BorrowedTable(Locking locking, boolean locks) { this.locks = locks;
     this.locking = locking;
     this.since = writer().head().version().position();
     this.sight = writer().head().new Sight();
@@ -62,7 +63,7 @@ final class BorrowedTable {
   }
 
   private boolean tryLock(@Nullable RowKey key, Slot slot, LockMode mode) {
-    if ((mode.blocked() & ~slot.blocked) == 0) {
+    if (!locks || (mode.blocked() & ~slot.blocked) == 0) {
       return true;
     }
     try {
@@ -158,8 +159,7 @@ final class BorrowedTable {
   }
 
   private static boolean isAsFound(RowKey key, Slot slot, @Nullable Row row) {
-    return (slot.read && key.primary()) || row == null || slot.found == null
-        ? RowKey.stampOf(row) == RowKey.stampOf(slot.found)
+    return ((slot.read && key.primary()) || row == null || slot.found == null) ? RowKey.stampOf(row) == RowKey.stampOf(slot.found)
         : row.id() == slot.found.id();
   }
 

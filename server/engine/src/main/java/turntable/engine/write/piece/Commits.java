@@ -98,7 +98,7 @@ final class Commits {
     };
   }
 
-  private static Reply replyTo(Outcome outcome) {
+  static Reply replyTo(Outcome outcome) {
     Reply.Written done = new Reply.Written(0, Reply.Rows.NONE, null);
     return switch (outcome) {
       case Outcome.Committed _ -> done;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.Partnership.Account;
 import turntable.engineapi.Partnership.Influence;
-import turntable.engineapi.Partnership.Key;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Passed;
 import turntable.engineapi.Partnership.Stop;
 import turntable.engineapi.Partnership.Told;
@@ -22,7 +22,7 @@ final class Counterpart {
   static final Account UNHEARD = Account.of(Influence.NONE);
 
   private final Account theirs;
-  private final List<Key> asked = new ArrayList<>(0);
+  private final List<Partnership.Key> asked = new ArrayList<>(0);
   private final List<Told> told = new ArrayList<>(0);
   private final List<Passed> passed = new ArrayList<>(0);
 
@@ -40,17 +40,17 @@ final class Counterpart {
   }
 
   /** The keys of this writer's tables that the other wants at a position. */
-  List<Key> askedAt(int position) {
-    List<Key> all = theirs.influence().asked();
+  List<Partnership.Key> askedAt(int position) {
+    List<Partnership.Key> all = theirs.influence().asked();
     return all.isEmpty() ? all : all.stream().filter(key -> key.position() == position).toList();
   }
 
-  void tell(Key key, @Nullable Row row) {
+  void tell(Partnership.Key key, @Nullable Row row) {
     told.add(new Told(key, row == null ? null : Values.encode(Arrays.asList(row.values()))));
   }
 
-  Key ask(int position, long tableId, int constraint, List<Object> values) {
-    asked.add(new Key(position, tableId, constraint, Values.encode(new ArrayList<>(values))));
+  Partnership.Key ask(int position, long tableId, int constraint, List<Object> values) {
+    asked.add(new Partnership.Key(position, tableId, constraint, Values.encode(new ArrayList<>(values))));
     return asked.getLast();
   }
 
@@ -59,7 +59,7 @@ final class Counterpart {
    * repeated.
    */
   @Nullable Row find(int position, long tableId, RowKey key) {
-    Key wanted = ask(position, tableId, key.constraint(), key.values());
+    Partnership.Key wanted = ask(position, tableId, key.constraint(), key.values());
     for (Told each : theirs.influence().told()) {
       if (each.row() != null && each.key().isSameAs(wanted)) {
         // The id and the stamp of a new row differ from run to run, and only its writer needs them.

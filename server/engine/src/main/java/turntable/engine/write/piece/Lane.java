@@ -1,5 +1,8 @@
 package turntable.engine.write.piece;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +21,8 @@ import turntable.net.RpcException;
  * vigils.
  */
 final class Lane {
+private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+
   /** Others wait for a batch's locks while it runs, which this keeps to some milliseconds. */
   private static final int MAX_BATCH = 256;
 
@@ -31,6 +36,7 @@ final class Lane {
 
   private boolean running;
   private boolean closed;
+private volatile boolean waitsForStorage;
 
   Lane(Workshop shop, Consumer<Lane> onIdle) {
     this.shop = shop;
@@ -49,7 +55,10 @@ final class Lane {
     return true;
   }
 
-  private void wake() {
+  /** Whether its last batch had to fetch rows, one piece after the other. */
+boolean waitsForStorage() { return waitsForStorage; }
+
+private void wake() {
     synchronized (this) {
       if (running) {
         return;
@@ -87,12 +96,13 @@ final class Lane {
       try {
         // A batch has one owner, and would have to wait for the locks of any other.
         loans.stream().skip(1).forEach(Loan::end);
-        new Round(shop, loans.isEmpty() ? new Loan(shop, partner) : loans.getFirst(), batch)
-            .play()
-            .forEach(this::setAside);
-      } catch (RpcException noIds) {
-        batch.forEach(piece -> piece.reply().completeExceptionally(noIds));
-      }
+        Round round = new Round(shop, loans.isEmpty() ? new Loan(shop, partner) : loans.getFirst(), batch);
+round.play().forEach(this::setAside);
+waitsForStorage = round.waitedForStorage();
+      } catch (RuntimeException | Error failure) {
+LOG.warn("A batch of pieces failed", failure);
+// The lane must go on. Each proxy finds out from the catalog whether its piece committed.
+batch.forEach(piece -> piece.reply().complete(Commits.replyTo(new Outcome.Unknown()))); }
     }
   }
 

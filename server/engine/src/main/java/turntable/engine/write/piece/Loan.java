@@ -25,7 +25,9 @@ final class Loan {
   private final Partner partner;
   private final Map<TableWriter, BorrowedTable> tables = new HashMap<>(4);
 
-  Loan(Workshop shop, @Nullable Address partner) {
+  private boolean locks = true;
+
+Loan(Workshop shop, @Nullable Address partner) {
     this(shop, shop.services().ids().next(), partner);
   }
 
@@ -37,7 +39,10 @@ final class Loan {
     this.owner = shop.transactions().of(id, shop.self());
   }
 
-  long id() {
+  /** For a run that is thrown away. It seems to get every lock. */
+static Loan ofNoLocks(Workshop shop) { Loan loan = new Loan(shop, null); loan.locks = false; return loan; }
+
+long id() {
     return owner.id();
   }
 
@@ -67,7 +72,7 @@ final class Loan {
           // A run may be thrown away, so its locks must not fail a NOWAIT or make a row be skipped.
           holder.leave();
           return new BorrowedTable(
-              new Locking(owner, writer, holder, STEP, LockMode.ROW_SHARE, Waiting.NEVER));
+              new Locking(owner, writer, holder, STEP, LockMode.ROW_SHARE, Waiting.NEVER), locks);
         });
   }
 

@@ -41,14 +41,21 @@ public final class Pieces {
     }
     Arrival piece = new Arrival(job, request, shop, false);
     long key = piece.lowestTarget();
-    Lane lane;
+    Lane lane = lanes.get(key);
+if (lane != null && lane.waitsForStorage()) { fetchRowsOf(piece); }
     do {
       lane = lanes.computeIfAbsent(key, _ -> new Lane(shop, idle -> lanes.remove(key, idle)));
     } while (!lane.offer(piece));
     return piece.reply();
   }
 
-  /** A batch's locks may pass to another writer, which asks about them as it would ask a proxy. */
+  /** A run without locks, on the piece's own thread, leaves its rows in the cache. */
+private void fetchRowsOf(Arrival piece) {
+Loan loan = Loan.ofNoLocks(shop);
+try { var _ = new BatchRuns(shop, loan).next(piece, Counterpart.UNHEARD); } finally { loan.end(); }
+}
+
+/** A batch's locks may pass to another writer, which asks about them as it would ask a proxy. */
   public EngineProtocol.StillOpen stillOpen(long[] owners) {
     long[] open = Arrays.stream(owners).filter(shop.borrowers()::contains).toArray();
     return new EngineProtocol.StillOpen(open, open, Map.of());

@@ -1,5 +1,7 @@
 package turntable.engine.write.piece;
 
+import turntable.net.EagerThreads;
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -25,7 +27,10 @@ final class Round {
    */
   private static final int MAX_TURNS = 8;
 
-  private final Services services;
+  /** Many times the work of a piece whose rows are in memory. */
+private static final long STORAGE_NANOS = 1_000_000;
+
+private final Services services;
   private final BatchRuns batch;
   private final Partner partner;
   private final List<Arrival> pieces;
@@ -33,7 +38,9 @@ final class Round {
   /** The latest run of each piece that has no reply yet. */
   private final List<PieceRun> runs = new ArrayList<>();
 
-  /** The pieces must have the loan's partner. */
+  private long waitedNanos;
+
+/** The pieces must have the loan's partner. */
   Round(Workshop shop, Loan loan, List<Arrival> pieces) {
     this.services = shop.services();
     this.batch = new BatchRuns(shop, loan);
@@ -45,14 +52,16 @@ final class Round {
   List<PieceRun> play() {
     Commits commits = new Commits(services, batch.loan());
     try {
-      runAll();
+LongSupplier work = EagerThreads.workWatch();
+long start = System.nanoTime() - work.getAsLong();
+runAll();
+waitedNanos = System.nanoTime() - work.getAsLong() - start;
       do {
         settle();
       } while (!drawAndForetell());
       List<PieceRun> answered = runs.stream().filter(PieceRun::hasAnswers).toList();
-      batch.prepareToCommit(answered);
-      commits.send(answered);
-      return runs.stream().filter(run -> !run.hasAnswers()).toList();
+      List<PieceRun> blocked = runs.stream().filter(run -> !run.hasAnswers()).toList();
+batch.prepareToCommit(answered); commits.send(answered); return blocked;
     } catch (RuntimeException | Error failure) {
       pieces.forEach(piece -> piece.reply().completeExceptionally(failure));
       return List.of();
@@ -61,7 +70,9 @@ final class Round {
     }
   }
 
-  private void runAll() {
+  boolean waitedForStorage() { return waitedNanos > STORAGE_NANOS * pieces.size(); }
+
+private void runAll() {
     runs.clear();
     batch.startOver();
     for (Arrival piece : pieces) {
