@@ -65,8 +65,7 @@ public final class Gathering {
       sent.add(new Sent(planned, call));
       return sent.size() <= OnePiece.MAX_STATEMENTS;
     }
-    complete =
-        statement instanceof Prepared.Utility utility && commits(utility.tree());
+    complete = statement instanceof Prepared.Utility utility && commits(utility.tree());
     return complete;
   }
 
@@ -100,9 +99,12 @@ public final class Gathering {
   }
 
   /** AND CHAIN fails outside a block. */
-private boolean commits(Statement tree) { return tree instanceof Statement.Commit(boolean chain) && (!chain || session.transaction().inBlock()); }
+  private boolean commits(Statement tree) {
+    return tree instanceof Statement.Commit(boolean chain)
+        && (!chain || session.transaction().inBlock());
+  }
 
-/** For a Sync or the end of a string, which commits unless a block is open. */
+  /** For a Sync or the end of a string, which commits unless a block is open. */
   public boolean endRequest() {
     complete |= !session.transaction().inBlock();
     return true;

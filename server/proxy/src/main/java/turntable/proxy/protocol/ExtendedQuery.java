@@ -86,9 +86,11 @@ final class ExtendedQuery {
     }
   }
 
-  boolean hasJustBound() { return justBound != null; }
+  boolean hasJustBound() {
+    return justBound != null;
+  }
 
-/** As {@link #startBoundQuery}, unless the message at hand runs or ends that very portal. */
+  /** As {@link #startBoundQuery}, unless the message at hand runs or ends that very portal. */
   private void startBoundQueryUnless(String portalName) {
     if (portalName.equals(justBound)) {
       justBound = null;

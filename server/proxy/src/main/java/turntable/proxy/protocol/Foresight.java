@@ -61,7 +61,8 @@ final class Foresight {
       Statements statements,
       ExtendedQuery extended) {
     if (!holdSeveral(first, connection, session.transaction().inBlock())
-        || extended.hasJustBound() || !statements.mayStartPiece()) {
+        || extended.hasJustBound()
+        || !statements.mayStartPiece()) {
       return;
     }
     Foresight foresight = new Foresight(session, named, statements, extended);

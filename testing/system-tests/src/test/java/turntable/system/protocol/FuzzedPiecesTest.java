@@ -1,14 +1,5 @@
 package turntable.system.protocol;
 
-import org.junit.jupiter.api.Test;
-import turntable.system.Postgres;
-import turntable.system.EmbeddedCluster;
-import java.nio.charset.StandardCharsets;
-import java.io.IOException;
-import java.util.List;
-import java.util.Random;
-import turntable.system.ToleratesPauses;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static turntable.system.protocol.RawClient.FLUSH;
 import static turntable.system.protocol.RawClient.SYNC;
@@ -21,9 +12,19 @@ import static turntable.system.protocol.RawClient.query;
 import static turntable.system.protocol.RawClient.run;
 import static turntable.system.protocol.RawClient.together;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
+import turntable.system.ToleratesPauses;
+
 /**
- * Makes up pipelines that hold whole transactions, with odd and failing messages among them. Reading
- * ahead must never make the replies differ from PostgreSQL's.
+ * Makes up pipelines that hold whole transactions, with odd and failing messages among them.
+ * Reading ahead must never make the replies differ from PostgreSQL's.
  */
 @ToleratesPauses
 final class FuzzedPiecesTest {
@@ -35,9 +36,18 @@ final class FuzzedPiecesTest {
           together(bind("", "add", 0, "3"), execute("", 0)),
           together(bind("", "add", 0, "-7"), execute("", 1)),
           together(bind("", "read", 1), describe('P', ""), execute("", 0)),
-          together(parse("", ADD + " RETURNING *"), describe('S', ""), bind("", "", 0, "2"), execute("", 0)),
-          // PostgreSQL hides a suspended write from the very next statement, and Turntable does not.
-together(parse("", "UPDATE t SET n = n + 1 WHERE id IN (1, 2) RETURNING 0"), bind("", "", 0), execute("", 1), run("SELECT 1")),
+          together(
+              parse("", ADD + " RETURNING *"),
+              describe('S', ""),
+              bind("", "", 0, "2"),
+              execute("", 0)),
+          // PostgreSQL hides a suspended write from the very next statement, and Turntable does
+          // not.
+          together(
+              parse("", "UPDATE t SET n = n + 1 WHERE id IN (1, 2) RETURNING 0"),
+              bind("", "", 0),
+              execute("", 1),
+              run("SELECT 1")),
           run("INSERT INTO t VALUES (2, 0) ON CONFLICT DO NOTHING"),
           run(READ + " FOR UPDATE"));
 
@@ -72,8 +82,9 @@ together(parse("", "UPDATE t SET n = n + 1 WHERE id IN (1, 2) RETURNING 0"), bin
         RawClient tested = RawClient.loggedIn(EmbeddedCluster.shared().endpoint())) {
       List<byte[]> setUp =
           List.of(
-              query("CREATE SCHEMA fuzzed_pieces; SET search_path = fuzzed_pieces;"
-                  + " CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0)); INSERT INTO t VALUES (1, 0), (2, 0)"),
+              query(
+                  "CREATE SCHEMA fuzzed_pieces; SET search_path = fuzzed_pieces;"
+                      + " CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0)); INSERT INTO t VALUES (1, 0), (2, 0)"),
               parse("add", ADD),
               parse("read", READ));
       assertThat(repliesTo(setUp, tested)).isEqualTo(repliesTo(setUp, oracle));
@@ -81,7 +92,9 @@ together(parse("", "UPDATE t SET n = n + 1 WHERE id IN (1, 2) RETURNING 0"), bin
       for (int round = 0; round < Integer.getInteger("pieces", 500); round++) {
         List<byte[]> messages = pipeline(random);
         assertThat(repliesTo(messages, tested))
-            .as(() -> new String(together(messages.toArray(byte[][]::new)), StandardCharsets.ISO_8859_1).replaceAll("\\p{Cntrl}+", "|"))
+            .as(() ->
+                new String(together(messages.toArray(byte[][]::new)), StandardCharsets.ISO_8859_1)
+                    .replaceAll("\\p{Cntrl}+", "|"))
             .isEqualTo(repliesTo(messages, oracle));
       }
     }
@@ -101,12 +114,14 @@ together(parse("", "UPDATE t SET n = n + 1 WHERE id IN (1, 2) RETURNING 0"), bin
   }
 
   /** The last request's copy of no rows marks the end. */
-  private static List<String> repliesTo(List<byte[]> messages, RawClient client) throws IOException {
+  private static List<String> repliesTo(List<byte[]> messages, RawClient client)
+      throws IOException {
     client.send(
         together(messages.toArray(byte[][]::new)),
         SYNC,
         query("ROLLBACK"),
-        query("UPDATE t SET n = n % 10 WHERE id = 1 RETURNING n; COPY (SELECT WHERE false) TO STDOUT"));
+        query(
+            "UPDATE t SET n = n % 10 WHERE id = 1 RETURNING n; COPY (SELECT WHERE false) TO STDOUT"));
     List<String> replies = new ArrayList<>(client.repliesUntil("c"));
     replies.addAll(client.repliesUntil("Z"));
     return replies;

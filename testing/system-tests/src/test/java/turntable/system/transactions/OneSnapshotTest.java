@@ -149,6 +149,15 @@ class OneSnapshotTest extends TappedCluster {
   private void awaitEarly(String proxy, int writes, Runnable work) {
     AtomicInteger sent =
         tap(proxy).count(message -> isWrite(message, write -> write instanceof KeyedWrite));
+    tap(proxy)
+        .count(message -> {
+          if (message instanceof Request request
+              && request.work() instanceof Request.RunPiece run
+              && run.piece().tables().getFirst().definition() == null) {
+            sent.addAndGet(run.piece().steps().size());
+          }
+          return false;
+        });
     for (Deadline giveUp = Deadline.after(Duration.ofSeconds(20)); sent.getAndSet(0) < writes; ) {
       assertThat(giveUp.passed()).as("its writes took read points").isFalse();
       work.run();

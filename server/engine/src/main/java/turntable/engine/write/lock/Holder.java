@@ -3,6 +3,7 @@ package turntable.engine.write.lock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,9 @@ public final class Holder {
 
   /** That of its latest wait. */
   int session;
+
+  /** The sessions of the pieces that it waits for, in their order. */
+  volatile Collection<Integer> waitsFor = List.of();
 
   private long keptBytes;
 
@@ -139,6 +143,10 @@ public final class Holder {
 
   public void noteKeptFor(long nanos) {
     activeSince = System.nanoTime() - nanos;
+  }
+
+  public void waitFor(Collection<Integer> sessions) {
+    waitsFor = sessions;
   }
 
   public boolean isLeaving() {

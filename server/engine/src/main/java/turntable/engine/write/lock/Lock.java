@@ -93,6 +93,11 @@ final class Lock {
     return first == null && waiters.isEmpty();
   }
 
+  boolean hasWaitersBehind(Holder holder) {
+    return waiters.stream().anyMatch(waiter -> waiter.holder() == holder)
+        && waiters.getLast().holder() != holder;
+  }
+
   int queueLength() {
     return waiters.size();
   }
@@ -144,8 +149,9 @@ final class Lock {
   Stream<Places.Place> places() {
     return waiters.stream()
         .filter(waiter -> !waiter.granted().isDone())
-        .map(waiter ->
-            new Places.Place(waiter.holder().session, waiter.holder(), key, waiter.mode()));
+        .flatMap(waiter ->
+            Stream.concat(Stream.of(waiter.holder().session), waiter.holder().waitsFor.stream())
+                .map(session -> new Places.Place(session, waiter.holder(), key, waiter.mode())));
   }
 
   /** Another's hold that keeps the holder from this mode, or null. */

@@ -111,6 +111,11 @@ public final class Locks {
     return lock == null ? 0 : lock.queueLength();
   }
 
+  public synchronized boolean hasWaitersBehind(Holder holder, @Nullable RowKey key) {
+    Lock lock = key == null ? table : keys.get(key);
+    return lock != null && lock.hasWaitersBehind(holder);
+  }
+
   /** See {@link Seniority}. */
   public synchronized void noteWaited(int session, @Nullable RowKey key, long since) {
     seniority.note(session, key, since);

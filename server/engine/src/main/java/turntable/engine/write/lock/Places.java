@@ -110,6 +110,35 @@ public final class Places {
     }
   }
 
+  /**
+   * For a piece, which joins no queue by itself: waits until those before the session's places have
+   * come.
+   */
+  public void awaitEarlierThan(int session) {
+    for (Place place : of(session)) {
+      for (Kept kept; (kept = ahead(session, place.key(), place.mode())) != null; ) {
+        kept.gone().join();
+      }
+    }
+  }
+
+  public void takeAll(int session) {
+    of(session).forEach(place -> take(session, place.key(), place.mode()));
+  }
+
+  private List<Place> of(int session) {
+    if (!any) {
+      return List.of();
+    }
+    synchronized (this) {
+      return byKey.values().stream()
+          .flatMap(List::stream)
+          .map(Kept::place)
+          .filter(place -> place.session() == session)
+          .toList();
+    }
+  }
+
   public void expire() {
     removeIf(kept -> requireNonNull(kept.place().until()).passed());
   }

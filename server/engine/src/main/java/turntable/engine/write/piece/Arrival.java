@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
+import turntable.engine.write.lock.Places;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
@@ -67,6 +69,13 @@ final class Arrival {
 
   boolean isHere(boolean ofPartner) {
     return ofPartner == atPartner;
+  }
+
+  /** The places that it may have had in the queues of its tables' last writers. */
+  void forEachPlaces(ObjIntConsumer<Places> action) {
+    writers
+        .values()
+        .forEach(writer -> action.accept(writer.locks().places(), job.terms().session()));
   }
 
   boolean has(long tableId) {

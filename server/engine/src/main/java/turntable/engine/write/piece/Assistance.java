@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
+import turntable.engine.write.lock.Places;
 import turntable.engine.write.rows.Version;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.EngineProtocol;
@@ -86,7 +87,9 @@ final class Assistance {
   private Arrival arrivalOf(Partnership.Entry entry) {
     Request request = entry.request();
     if (request != null) {
-      pieces.put(entry.id(), new Arrival(new Job(request), request, shop, true));
+      Arrival arrived = new Arrival(new Job(request), request, shop, true);
+      arrived.forEachPlaces(Places::takeAll);
+      pieces.put(entry.id(), arrived);
     }
     Arrival piece = pieces.get(entry.id());
     if (piece == null) {

@@ -34,7 +34,7 @@ final class BorrowedTable {
   }
 
   private final Locking locking;
-private final boolean locks;
+  private final boolean locks;
   private final Head.Sight sight;
   private final long since;
   private final Slot whole = new Slot();
@@ -43,7 +43,8 @@ private final boolean locks;
 
   private long base;
 
-  BorrowedTable(Locking locking, boolean locks) { this.locks = locks;
+  BorrowedTable(Locking locking, boolean locks) {
+    this.locks = locks;
     this.locking = locking;
     this.since = writer().head().version().position();
     this.sight = writer().head().new Sight();
@@ -159,7 +160,8 @@ private final boolean locks;
   }
 
   private static boolean isAsFound(RowKey key, Slot slot, @Nullable Row row) {
-    return ((slot.read && key.primary()) || row == null || slot.found == null) ? RowKey.stampOf(row) == RowKey.stampOf(slot.found)
+    return ((slot.read && key.primary()) || row == null || slot.found == null)
+        ? RowKey.stampOf(row) == RowKey.stampOf(slot.found)
         : row.id() == slot.found.id();
   }
 

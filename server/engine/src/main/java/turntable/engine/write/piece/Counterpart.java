@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.rows.RowKey;
+import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Account;
 import turntable.engineapi.Partnership.Influence;
-import turntable.engineapi.Partnership;
 import turntable.engineapi.Partnership.Passed;
 import turntable.engineapi.Partnership.Stop;
 import turntable.engineapi.Partnership.Told;
@@ -50,7 +50,8 @@ final class Counterpart {
   }
 
   Partnership.Key ask(int position, long tableId, int constraint, List<Object> values) {
-    asked.add(new Partnership.Key(position, tableId, constraint, Values.encode(new ArrayList<>(values))));
+    asked.add(
+        new Partnership.Key(position, tableId, constraint, Values.encode(new ArrayList<>(values))));
     return asked.getLast();
   }
 

@@ -1,8 +1,5 @@
 package turntable.engine.write.piece;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import turntable.catalog.api.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,17 +8,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Outcome;
 import turntable.engineapi.Reply;
 import turntable.net.Address;
 import turntable.net.EagerThreads;
-import turntable.net.RpcException;
 
 /**
  * Runs the pieces of some tables, one batch at a time. Its monitor guards its fields and its
  * vigils.
  */
 final class Lane {
-private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   /** Others wait for a batch's locks while it runs, which this keeps to some milliseconds. */
   private static final int MAX_BATCH = 256;
@@ -36,7 +35,7 @@ private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   private boolean running;
   private boolean closed;
-private volatile boolean waitsForStorage;
+  private volatile boolean waitsForStorage;
 
   Lane(Workshop shop, Consumer<Lane> onIdle) {
     this.shop = shop;
@@ -56,9 +55,11 @@ private volatile boolean waitsForStorage;
   }
 
   /** Whether its last batch had to fetch rows, one piece after the other. */
-boolean waitsForStorage() { return waitsForStorage; }
+  boolean waitsForStorage() {
+    return waitsForStorage;
+  }
 
-private void wake() {
+  private void wake() {
     synchronized (this) {
       if (running) {
         return;
@@ -96,13 +97,15 @@ private void wake() {
       try {
         // A batch has one owner, and would have to wait for the locks of any other.
         loans.stream().skip(1).forEach(Loan::end);
-        Round round = new Round(shop, loans.isEmpty() ? new Loan(shop, partner) : loans.getFirst(), batch);
-round.play().forEach(this::setAside);
-waitsForStorage = round.waitedForStorage();
+        Round round =
+            new Round(shop, loans.isEmpty() ? new Loan(shop, partner) : loans.getFirst(), batch);
+        round.play().forEach(this::setAside);
+        waitsForStorage = round.waitedForStorage();
       } catch (RuntimeException | Error failure) {
-LOG.warn("A batch of pieces failed", failure);
-// The lane must go on. Each proxy finds out from the catalog whether its piece committed.
-batch.forEach(piece -> piece.reply().complete(Commits.replyTo(new Outcome.Unknown()))); }
+        LOG.warn("A batch of pieces failed", failure);
+        // The lane must go on. Each proxy finds out from the catalog whether its piece committed.
+        batch.forEach(piece -> piece.reply().complete(Commits.replyTo(new Outcome.Unknown())));
+      }
     }
   }
 

@@ -27,7 +27,7 @@ final class Loan {
 
   private boolean locks = true;
 
-Loan(Workshop shop, @Nullable Address partner) {
+  Loan(Workshop shop, @Nullable Address partner) {
     this(shop, shop.services().ids().next(), partner);
   }
 
@@ -40,9 +40,13 @@ Loan(Workshop shop, @Nullable Address partner) {
   }
 
   /** For a run that is thrown away. It seems to get every lock. */
-static Loan ofNoLocks(Workshop shop) { Loan loan = new Loan(shop, null); loan.locks = false; return loan; }
+  static Loan ofNoLocks(Workshop shop) {
+    Loan loan = new Loan(shop, null);
+    loan.locks = false;
+    return loan;
+  }
 
-long id() {
+  long id() {
     return owner.id();
   }
 
@@ -62,6 +66,10 @@ long id() {
   void await(Need.Here need, Waiting waiting) {
     TableWriter writer = need.writer();
     writer.locks().acquire(owner.holderIn(writer), need.key(), need.mode(), STEP, true, waiting);
+  }
+
+  Holder holderIn(TableWriter writer) {
+    return owner.holderIn(writer);
   }
 
   BorrowedTable table(TableWriter writer) {

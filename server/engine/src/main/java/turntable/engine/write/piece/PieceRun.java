@@ -221,7 +221,13 @@ final class PieceRun implements Speculation {
   private void run() {
     try {
       arrival.job().throwIfCancelled();
-arrival.job().memory().pauseBy(() -> { arrival.job().checkCancelled(); countWork(); });
+      arrival
+          .job()
+          .memory()
+          .pauseBy(() -> {
+            arrival.job().checkCancelled();
+            countWork();
+          });
       for (advance(); position < 2 * steps.size() && other.stopAt(position) == null; advance()) {
         position++;
       }

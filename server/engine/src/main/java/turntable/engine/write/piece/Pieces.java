@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engine.run.Services;
+import turntable.engine.write.lock.Places;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.EngineProtocol;
@@ -42,20 +43,28 @@ public final class Pieces {
     Arrival piece = new Arrival(job, request, shop, false);
     long key = piece.lowestTarget();
     Lane lane = lanes.get(key);
-if (lane != null && lane.waitsForStorage()) { fetchRowsOf(piece); }
+    if (lane != null && lane.waitsForStorage()) {
+      fetchRowsOf(piece);
+    }
+    piece.forEachPlaces(Places::awaitEarlierThan);
     do {
       lane = lanes.computeIfAbsent(key, _ -> new Lane(shop, idle -> lanes.remove(key, idle)));
     } while (!lane.offer(piece));
+    piece.forEachPlaces(Places::takeAll);
     return piece.reply();
   }
 
   /** A run without locks, on the piece's own thread, leaves its rows in the cache. */
-private void fetchRowsOf(Arrival piece) {
-Loan loan = Loan.ofNoLocks(shop);
-try { var _ = new BatchRuns(shop, loan).next(piece, Counterpart.UNHEARD); } finally { loan.end(); }
-}
+  private void fetchRowsOf(Arrival piece) {
+    Loan loan = Loan.ofNoLocks(shop);
+    try {
+      var _ = new BatchRuns(shop, loan).next(piece, Counterpart.UNHEARD);
+    } finally {
+      loan.end();
+    }
+  }
 
-/** A batch's locks may pass to another writer, which asks about them as it would ask a proxy. */
+  /** A batch's locks may pass to another writer, which asks about them as it would ask a proxy. */
   public EngineProtocol.StillOpen stillOpen(long[] owners) {
     long[] open = Arrays.stream(owners).filter(shop.borrowers()::contains).toArray();
     return new EngineProtocol.StillOpen(open, open, Map.of());

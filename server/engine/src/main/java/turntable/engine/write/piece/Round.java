@@ -1,7 +1,5 @@
 package turntable.engine.write.piece;
 
-import turntable.net.EagerThreads;
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engine.run.Services;
@@ -17,6 +16,7 @@ import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.TimeLimits;
 
 /** Takes one batch of pieces from its first run until its commits are on their way. */
@@ -28,9 +28,9 @@ final class Round {
   private static final int MAX_TURNS = 8;
 
   /** Many times the work of a piece whose rows are in memory. */
-private static final long STORAGE_NANOS = 1_000_000;
+  private static final long STORAGE_NANOS = 1_000_000;
 
-private final Services services;
+  private final Services services;
   private final BatchRuns batch;
   private final Partner partner;
   private final List<Arrival> pieces;
@@ -40,7 +40,7 @@ private final Services services;
 
   private long waitedNanos;
 
-/** The pieces must have the loan's partner. */
+  /** The pieces must have the loan's partner. */
   Round(Workshop shop, Loan loan, List<Arrival> pieces) {
     this.services = shop.services();
     this.batch = new BatchRuns(shop, loan);
@@ -52,16 +52,18 @@ private final Services services;
   List<PieceRun> play() {
     Commits commits = new Commits(services, batch.loan());
     try {
-LongSupplier work = EagerThreads.workWatch();
-long start = System.nanoTime() - work.getAsLong();
-runAll();
-waitedNanos = System.nanoTime() - work.getAsLong() - start;
+      LongSupplier work = EagerThreads.workWatch();
+      long start = System.nanoTime() - work.getAsLong();
+      runAll();
+      waitedNanos = System.nanoTime() - work.getAsLong() - start;
       do {
         settle();
       } while (!drawAndForetell());
       List<PieceRun> answered = runs.stream().filter(PieceRun::hasAnswers).toList();
       List<PieceRun> blocked = runs.stream().filter(run -> !run.hasAnswers()).toList();
-batch.prepareToCommit(answered); commits.send(answered); return blocked;
+      batch.prepareToCommit(answered);
+      commits.send(answered);
+      return blocked;
     } catch (RuntimeException | Error failure) {
       pieces.forEach(piece -> piece.reply().completeExceptionally(failure));
       return List.of();
@@ -70,9 +72,11 @@ batch.prepareToCommit(answered); commits.send(answered); return blocked;
     }
   }
 
-  boolean waitedForStorage() { return waitedNanos > STORAGE_NANOS * pieces.size(); }
+  boolean waitedForStorage() {
+    return waitedNanos > STORAGE_NANOS * pieces.size();
+  }
 
-private void runAll() {
+  private void runAll() {
     runs.clear();
     batch.startOver();
     for (Arrival piece : pieces) {

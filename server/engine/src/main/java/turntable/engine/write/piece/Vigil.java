@@ -4,10 +4,14 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
+import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Waiting;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Terms;
@@ -33,6 +37,12 @@ final class Vigil {
   private final Arrival first;
   private final Map<Arrival, CompletableFuture<Void>> members = new LinkedHashMap<>();
   private boolean over;
+
+  /** Those of the members, for a flip to keep their places. */
+  private final Queue<Integer> sessions = new ConcurrentLinkedQueue<>();
+
+  private volatile BooleanSupplier isFollowed = () -> false;
+
   private Runnable giveUp = () -> {};
 
   /** The lock that is waited for now, and who is in the way. */
@@ -52,14 +62,16 @@ final class Vigil {
     return path;
   }
 
-  /** False if it is too late. */
+  /** False if it is too late, or the piece would pass others who wait. */
   synchronized boolean join(Arrival piece) {
-    if (!over) {
-      CompletableFuture<Void> dismissed = new CompletableFuture<>();
-      members.put(piece, dismissed);
-      Thread.startVirtualThread(() -> attend(piece, dismissed));
+    if (over || isFollowed.getAsBoolean()) {
+      return false;
     }
-    return !over;
+    CompletableFuture<Void> dismissed = new CompletableFuture<>();
+    members.put(piece, dismissed);
+    sessions.add(piece.job().terms().session());
+    Thread.startVirtualThread(() -> attend(piece, dismissed));
+    return true;
   }
 
   /** Null if the locks could not be had. The members have then been sent back. */
@@ -73,13 +85,7 @@ final class Vigil {
         Waiting waiting = shop.waits().unlisted(job);
         switch (need) {
           case Need.AtPartner there -> loan.partner().await(there, first.request());
-          case Need.Here here ->
-              loan.await(
-                  here,
-                  (event, inTheWay) -> {
-                    cause = inTheWay;
-                    waiting.until(event, inTheWay);
-                  });
+          case Need.Here here -> await(here, loan, waiting);
         }
       }
       return loan;
@@ -93,6 +99,18 @@ final class Vigil {
       }
       return null;
     }
+  }
+
+  private void await(Need.Here need, Loan loan, Waiting waiting) {
+    Holder holder = loan.holderIn(need.writer());
+    holder.waitFor(sessions);
+    isFollowed = () -> need.writer().locks().hasWaitersBehind(holder, need.key());
+    loan.await(
+        need,
+        (event, inTheWay) -> {
+          cause = inTheWay;
+          waiting.until(event, inTheWay);
+        });
   }
 
   private synchronized Job standInFor(Loan loan) {
@@ -151,6 +169,7 @@ final class Vigil {
     if (members.remove(piece) == null) {
       return false;
     }
+    sessions.remove(piece.job().terms().session());
     over = members.isEmpty();
     if (over) {
       giveUp.run();
