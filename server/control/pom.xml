@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
+      <artifactId>client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
       <artifactId>control-api</artifactId>
       <version>${project.version}</version>
     </dependency>

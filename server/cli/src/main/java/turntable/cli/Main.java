@@ -22,6 +22,7 @@ import turntable.net.RpcException;
       UpCommand.class,
       StatusCommand.class,
       MigrateCommand.class,
+      SubscriptionCommand.class,
       RestartCommand.class,
       NodeCommand.class,
       UpgradeCommand.class,

@@ -27,6 +27,7 @@ import turntable.control.shapes.ShapeBook;
 import turntable.control.shapes.ShapeChecks;
 import turntable.control.storage.IndexChore;
 import turntable.control.storage.StorageChores;
+import turntable.control.subscription.Subscriptions;
 import turntable.control.traffic.TrafficHistory;
 import turntable.control.traffic.TrafficWindow;
 import turntable.controlapi.ControlProtocol;
@@ -52,6 +53,7 @@ public final class ControllerNode implements AutoCloseable {
   private final RollCall rollCall;
   private final Reused<Needs> recentNeeds;
   private final StorageChores storage;
+  private final Subscriptions subscriptions;
 
   private final List<Thread> chores = new ArrayList<>();
 
@@ -59,7 +61,12 @@ public final class ControllerNode implements AutoCloseable {
   private volatile boolean closed;
 
   public ControllerNode(
-      Transport transport, Catalog catalog, BlobStore store, Member self, String firstDatabase) {
+      Transport transport,
+      Catalog catalog,
+      BlobStore store,
+      Member self,
+      String firstDatabase,
+      Subscriptions.Cluster proxies) {
 
     this.catalog = catalog;
     this.self = self;
@@ -114,6 +121,8 @@ public final class ControllerNode implements AutoCloseable {
     every(IndexChore.PAUSE, "building indexes", new IndexChore(transport, catalog, entries)::run);
     every(Duration.ofSeconds(1), "collecting needs", shapes::collectNotes);
     every(Duration.ofSeconds(30), "saving shapes", shapes::save);
+    subscriptions = new Subscriptions(transport, entries, proxies);
+    repeat(Duration.ofMillis(250), "subscriptions", () -> subscriptions.tend(isActive()));
     storage = new StorageChores(transport, catalog, store);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);
     // Any other store looks after its own copies.
@@ -124,11 +133,23 @@ public final class ControllerNode implements AutoCloseable {
     every(StorageChores.CLEAN_UP_PAUSE, "clean-up", storage::cleanUp);
   }
 
+  /** For a chore that only the active controller does. */
+  private void every(Duration pause, String name, Runnable chore) {
+    repeat(
+        pause,
+        name,
+        () -> {
+          if (isActive()) {
+            chore.run();
+          }
+        });
+  }
+
   /**
    * Repeats a chore with a pause between runs. A failed run is tried again, as the cluster may be
    * in the middle of a fault.
    */
-  private void every(Duration pause, String name, Runnable chore) {
+  private void repeat(Duration pause, String name, Runnable chore) {
     chores.add(
         Thread.ofPlatform()
             .daemon()
@@ -137,9 +158,7 @@ public final class ControllerNode implements AutoCloseable {
               try {
                 while (!closed) {
                   try {
-                    if (isActive()) {
-                      chore.run();
-                    }
+                    chore.run();
                   } catch (RpcException | BlobException | SqlException e) {
                     LOG.info("{} will be tried again: {}", name, e.getMessage());
                   } catch (RuntimeException e) {
@@ -194,5 +213,6 @@ public final class ControllerNode implements AutoCloseable {
     closed = true;
     chores.forEach(Thread::interrupt);
     storage.close();
+    subscriptions.close();
   }
 }

@@ -38,7 +38,15 @@ class StandbyControllerTest {
     catalog.join(controller(1), () -> Long.MAX_VALUE);
     try (Network network = Network.client(new byte[32]);
         ControllerNode _ =
-            new ControllerNode(network, catalog, new MemoryStore(), controller(2), "first")) {
+            new ControllerNode(
+                network,
+                catalog,
+                new MemoryStore(),
+                controller(2),
+                "first",
+                (_, _) -> {
+                  throw new AssertionError("it has no subscription");
+                })) {
       assertThat(worked.await(300, TimeUnit.MILLISECONDS)).isFalse();
       catalog.leave("controller-1");
       assertThat(worked.await(30, TimeUnit.SECONDS)).isTrue();

@@ -31,6 +31,7 @@ import turntable.proxy.admin.DriftProcedures;
 import turntable.proxy.admin.EngineEvidence;
 import turntable.proxy.admin.MigrationProcedures;
 import turntable.proxy.admin.StatementCheck;
+import turntable.proxy.admin.SubscriptionCommands;
 import turntable.proxy.ddl.upgrade.DefinitionUpgrade;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.FleetDispatcher;
@@ -112,6 +113,7 @@ public final class ProxyNode implements AutoCloseable {
     Quarantines quarantines = new Quarantines(mirror, records);
     MigrationProcedures migrations = new MigrationProcedures(catalog, records);
     ControllerClient controller = new ControllerClient(transport, catalog);
+    SubscriptionCommands subscriptions = new SubscriptionCommands(controller, records);
     EngineEvidence evidence = new EngineEvidence(catalog, controller);
     ControlViews.addTo(system, mirror, controller, evidence);
     DriftGuard guard =
@@ -135,11 +137,13 @@ public final class ProxyNode implements AutoCloseable {
             Numbers.entryIds(catalog),
             Stream.of(
                     migrations.all(),
+                    subscriptions.procedures(),
                     evidence.procedures(),
                     new StatementCheck(guard, controller).procedures(),
                     DriftProcedures.all(quarantines))
                 .flatMap(List::stream)
                 .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),
+            subscriptions,
             timer);
     catalog.join(settings.self(), dispatcher::oldestOpenPosition);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));

@@ -25,6 +25,7 @@ final class StatementParser {
       Keywords.words("select with values table ( insert update delete merge");
   private static final Set<String> UNSUPPORTED =
       Keywords.words("checkpoint cluster import listen load notify reassign reindex security");
+  private static final Set<String> DEFINING = Keywords.words("create alter drop");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
   private StatementParser() {}
@@ -40,6 +41,9 @@ final class StatementParser {
     }
     int mark = in.mark();
     in.next();
+    if (DEFINING.contains(word) && in.accept("subscription")) {
+      return SubscriptionParser.parse(in, word);
+    }
     boolean role = ROLE_WORDS.contains(in.peek().symbol()) && !in.peek(1).is("mapping");
     return switch (word) {
       case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->

@@ -17,6 +17,7 @@ public sealed interface Statement
         Statement.Vacuum,
         Statement.CallProcedure,
         Statement.Do,
+        Statement.SubscriptionChange,
         Statement.AlterSystem,
         Statement.LockTable,
         SchemaChange,
@@ -154,6 +155,26 @@ public sealed interface Statement
   /** {@code text} is all that follows the word CALL. */
   record CallProcedure(QualifiedName name, List<Expression> arguments, String text)
       implements Statement {}
+
+  /** CREATE, ALTER or DROP SUBSCRIPTION. What the action does not take is empty. */
+  record SubscriptionChange(
+      Action action,
+      String name,
+      String connection,
+      List<String> publications,
+      List<Option> options)
+      implements Statement {
+    public enum Action {
+      CREATE,
+      ENABLE,
+      DISABLE,
+      REFRESH,
+      CONNECTION,
+      GIVE_UP_SLOT,
+      DROP,
+      DROP_IF_EXISTS
+    }
+  }
 
   /** A block of PL/pgSQL. */
   record Do(String body) implements Statement {}

@@ -13,19 +13,38 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.client.Endpoint;
 import turntable.control.console.NodeHealth;
+import turntable.controlapi.Subscription;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 
-/** How the console reaches the proxies, and learns which nodes are up. */
+/** How the controller reaches the proxies, and learns which nodes are up. */
 record ConsoleAccess(
     ClusterDirectory directory, ClusterDescription cluster, CatalogClient catalog) {
   private static final Duration STATUS_WAIT = Duration.ofSeconds(1);
+
+  /** A table's copy may take any time. */
+  static final Map<String, String> FOR_SUBSCRIPTIONS =
+      Map.of(
+          "loginTimeout",
+          "10",
+          "ApplicationName",
+          Subscription.APPLICATION,
+          "assumeMinServerVersion",
+          "15",
+          "stringtype",
+          "unspecified");
 
   /** A frozen proxy still accepts connections, so each step needs a limit. */
   private static final Map<String, String> TIME_LIMITS =
       Map.of("connectTimeout", "1", "sslResponseTimeout", "1000", "socketTimeout", "5");
 
   Connection connect(String user, String password, @Nullable String database) throws SQLException {
+    return connect(user, password, database, TIME_LIMITS);
+  }
+
+  Connection connect(
+      String user, String password, @Nullable String database, Map<String, String> settings)
+      throws SQLException {
     Fleet fleet = catalog.fleet();
     List<NodeDescription> all = cluster.withRole(Member.Role.PROXY);
     List<NodeDescription> up =
@@ -38,7 +57,7 @@ record ConsoleAccess(
         .at(
             (up.isEmpty() ? all : up)
                 .stream().map(proxy -> proxy.address().host() + ":" + proxy.sqlPort()).toList())
-        .connect(TIME_LIMITS);
+        .connect(settings);
   }
 
   NodeHealth health() {

@@ -30,6 +30,7 @@ import turntable.cli.monitor.Metrics;
 import turntable.cli.monitor.Monitor;
 import turntable.control.ControllerNode;
 import turntable.control.console.Console;
+import turntable.controlapi.Subscription;
 import turntable.engine.EngineNode;
 import turntable.engine.Joining;
 import turntable.engine.run.QueryEngine;
@@ -221,9 +222,20 @@ public final class Node implements AutoCloseable {
       }
       case CONTROLLER -> {
         BlobStore store = own(directory.openStore(transport, catalog, self.zone()));
+        ConsoleAccess access = new ConsoleAccess(directory, cluster, catalog);
+        String password = Subscription.password(directory.read(ClusterDirectory.SECRET));
         duties =
             new Duties.OfController(
-                own(new ControllerNode(transport, catalog, store, member, cluster.database())));
+                own(
+                    new ControllerNode(
+                        transport,
+                        catalog,
+                        store,
+                        member,
+                        cluster.database(),
+                        (role, database) ->
+                            access.connect(
+                                role, password, database, ConsoleAccess.FOR_SUBSCRIPTIONS))));
         if (cluster.icebergPort() != null) {
           IcebergNode.Settings iceberg =
               new IcebergNode.Settings(
@@ -233,7 +245,6 @@ public final class Node implements AutoCloseable {
                   cluster.needsTls() ? directory.serverContext() : null);
           openControllersPort(() -> new IcebergNode(catalog, store, iceberg));
         }
-        ConsoleAccess access = new ConsoleAccess(directory, cluster, catalog);
         openControllersPort(
             () -> new Console(cluster.consolePort(), access::connect, access::health));
       }

@@ -18,6 +18,7 @@ record Overview(Views views, SignIns.SignIn user) {
             section("plot", "p99 as the proxies see it", true, () -> LatencyPlot.of(views)),
             section("migrations", "Migrations", true, this::migrations),
             section("traffic", "Traffic, last 5 seconds", false, this::traffic),
+            section("subscriptions", "Subscriptions", false, this::subscriptions),
             section("drift", "Drift", false, this::drift),
             section("needs", "Can engine A be turned off?", true, this::needs)));
   }
@@ -93,6 +94,13 @@ record Overview(Views views, SignIns.SignIn user) {
 
   private static Html hidden(String name, String value) {
     return Html.of("<input type=\"hidden\" name=\"%s\" value=\"%s\">", name, value);
+  }
+
+  private Html subscriptions() throws SQLException {
+    return views.table(
+        "subscriptions",
+        "No PostgreSQL server is being followed.",
+        "SELECT name, state, tables_copied || ' of ' || tables AS copied, round(lag_seconds::numeric, 1) AS \"lag, s\", error FROM turntable.subscriptions ORDER BY 1");
   }
 
   private Html traffic() throws SQLException {

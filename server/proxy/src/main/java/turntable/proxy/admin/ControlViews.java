@@ -19,6 +19,7 @@ import turntable.controlapi.EngineTraffic;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordType;
+import turntable.controlapi.Subscription;
 import turntable.controlapi.TableName;
 import turntable.controlapi.Wave;
 import turntable.metadata.Entries;
@@ -54,6 +55,10 @@ public final class ControlViews {
         "migrations",
         "id int8, engine text, tables text, undoes int8, requested_by text, started_at timestamptz, state text, moved int8, total int8, seconds_left float8, note text, updated_at timestamptz, undoable bool",
         ControlViews::migrations);
+    control.add(
+        "subscriptions",
+        "name text, database text, state text, tables_copied int8, tables int8, position text, lag_seconds float8, error text",
+        entries -> subscriptions(entries, controller));
     views.addHistory(
         "moves",
         MoveHistory.COLUMNS,
@@ -153,6 +158,37 @@ public final class ControlViews {
     if (!session.currentUser().role().administrator()) {
       throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for view " + view);
     }
+  }
+
+  private static Stream<@Nullable Object[]> subscriptions(
+      Entries entries, ControllerClient controller) {
+    return all(Subscription.TYPE, entries)
+        .map(each -> {
+          Subscription.Status now =
+              (each.enabled()
+                      ? controller.ask(Subscription.STATUS, Method.NOTHING).all().stream()
+                      : Stream.<Subscription.Status>empty())
+                  .filter(status -> status.id() == each.id())
+                  .findFirst()
+                  .orElse(
+                      new Subscription.Status(
+                          each.id(),
+                          each.enabled() ? "waiting" : "disabled",
+                          0,
+                          0,
+                          "",
+                          null,
+                          null));
+          return row(
+              each.name(),
+              each.database(),
+              now.state(),
+              (long) now.tablesCopied(),
+              (long) now.tables(),
+              now.position(),
+              now.lagSeconds(),
+              now.error());
+        });
   }
 
   /** Only the newest can be resumed. */

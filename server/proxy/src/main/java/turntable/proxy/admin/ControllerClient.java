@@ -1,6 +1,7 @@
 package turntable.proxy.admin;
 
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
@@ -35,6 +36,15 @@ public record ControllerClient(Transport transport, Catalog catalog) {
   }
 
   private <Q, R> R askOnce(Method<Q, R> method, Q request) {
+    return ask(method, request, checked -> checked);
+  }
+
+  /** For work that waits for another server. It goes on while the controller answers at all. */
+  <Q, R> R askAtAnyPace(Method<Q, R> method, Q request) {
+    return ask(method, request, _ -> System.nanoTime());
+  }
+
+  private <Q, R> R ask(Method<Q, R> method, Q request, UnaryOperator<Long> progress) {
     Member controller =
         Errand.awaitNode(
             () -> catalog.fleet().withRole(Member.Role.CONTROLLER).stream().findFirst(),
@@ -45,11 +55,13 @@ public record ControllerClient(Transport transport, Catalog catalog) {
                 catalog.fleet().members().stream()
                     .anyMatch(node -> node.address().equals(controller.address())),
             () ->
-                transport.call(
-                    controller.address(),
-                    ControlProtocol.CHECKING,
-                    Method.NOTHING,
-                    Deadline.after(TimeLimits.SILENCE)))
+                transport
+                    .call(
+                        controller.address(),
+                        ControlProtocol.CHECKING,
+                        Method.NOTHING,
+                        Deadline.after(TimeLimits.SILENCE))
+                    .thenApply(progress))
         .await(transport.call(controller.address(), method, request, Deadline.after(LONGEST_WORK)));
   }
 }

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Subscription;
 import turntable.metadata.Item;
 import turntable.metadata.Verifier;
 import turntable.net.Deadline;
@@ -30,16 +31,27 @@ public final class Authenticator {
 
   private final SecureRandom random = new SecureRandom();
   private final byte[] decoySecret;
+  private final String ofSubscriptions;
 
   /** Proxies that share the secret answer alike for a role that does not exist. */
-  public Authenticator(byte[] decoySecret) {
-    this.decoySecret = decoySecret.clone();
+  public Authenticator(String clusterSecret) {
+    decoySecret = clusterSecret.getBytes(UTF_8);
+    ofSubscriptions = Verifier.of(Subscription.password(clusterSecret)).toText();
   }
 
   /** Returns once the client has proved that it knows the role's password. */
   public void authenticate(
-      Connection connection, String user, @Nullable Item role, Deadline deadline) {
-    String stored = role == null ? null : role.role().verifier();
+      Connection connection,
+      String user,
+      @Nullable Item role,
+      @Nullable String application,
+      Deadline deadline) {
+    String stored =
+        role == null
+            ? null
+            : Subscription.APPLICATION.equals(application)
+                ? ofSubscriptions
+                : role.role().verifier();
     Verifier real = stored == null ? null : Verifier.parse(stored);
     Verifier verifier = real == null ? Verifier.decoy(user, decoySecret) : real;
 

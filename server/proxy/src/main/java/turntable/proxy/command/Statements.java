@@ -24,6 +24,7 @@ import turntable.proxy.planning.Prepared;
 import turntable.proxy.routine.Commands;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementContext;
 import turntable.proxy.session.UsableSchemas;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.TransactionState;
@@ -310,6 +311,15 @@ public final class Statements {
       case Statement.CopyTo copy ->
           Answer.done("COPY " + new CopyCommands(context, connection).unload(copy, call));
       case Statement.Explain explain -> new Explanation(context).explain(explain, types, call);
+      case Statement.SubscriptionChange change -> {
+        session.transaction().requireUntouched("a change to a subscription", call.place());
+        session.transaction().modes().requireWritable("a change to a subscription");
+        yield Answer.done(
+            session
+                .services()
+                .subscriptions()
+                .run(change, new StatementContext(session).session()));
+      }
       case Statement.Do block -> new RoutineCommands(context).run(block);
       case Statement.CallProcedure procedure when RoutineCommands.isStored(procedure) ->
           new RoutineCommands(context).run(procedure, types, call);

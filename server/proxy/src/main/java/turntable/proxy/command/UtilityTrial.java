@@ -101,6 +101,7 @@ public record UtilityTrial(Session session, Entries entries) {
       case Statement.Plannable _,
           Statement.CallProcedure _,
           Statement.Do _,
+          Statement.SubscriptionChange _,
           Statement.Explain _,
           Statement.TransactionControl _,
           Statement.SessionCommand _,

@@ -28,7 +28,7 @@ public final class KeySides {
   /** In the order in which PostgreSQL fires their triggers: as a parent first, then as a child. */
   public static List<Side> of(CachedPlan plan, Entries entries, TransactionState transaction) {
     Relation target = plan.statement().target();
-    if (target == null || !entries.hasForeignKeys(target.id())) {
+    if (target == null || !entries.hasForeignKeys(target.id()) || transaction.isReplica()) {
       return List.of();
     }
     Program.Write<Plan> write = (Program.Write<Plan>) plan.bound().program();

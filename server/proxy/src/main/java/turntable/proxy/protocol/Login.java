@@ -1,6 +1,5 @@
 package turntable.proxy.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.security.SecureRandom;
@@ -60,7 +59,7 @@ public final class Login {
     this.tally = tally;
     this.admission = new Admission(Admission.Limits.DEFAULT, services.catalog()::roundTripNanos);
     this.services = services;
-    this.authenticator = new Authenticator(services.settings().secret().getBytes(UTF_8));
+    this.authenticator = new Authenticator(services.settings().secret());
     this.sessionIds = Numbers.sessionIds(services.catalog());
     this.loggingIn =
         new Semaphore(
@@ -156,7 +155,7 @@ public final class Login {
     }
     Entries entries = RetryBudget.waitFor(services.mirror()::confirmed);
     Item role = entries.role(user);
-    authenticator.authenticate(connection, user, role, deadline);
+    authenticator.authenticate(connection, user, role, startup.get("application_name"), deadline);
     String asked = startup.remove("database");
     String database = asked == null || asked.isEmpty() ? user : asked;
     long id = DatabaseRights.idOf(database, services.settings().database(), entries);

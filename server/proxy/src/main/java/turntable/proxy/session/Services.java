@@ -7,6 +7,7 @@ import turntable.controlapi.RecordWriter;
 import turntable.kernel.Resources;
 import turntable.metadata.Mirror;
 import turntable.metadata.Numbers;
+import turntable.proxy.admin.SubscriptionCommands;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.plan.PlanCache;
@@ -34,6 +35,7 @@ public record Services(
     DatabaseUsers databases,
     Numbers entryIds,
     Map<String, Procedure> procedures,
+    SubscriptionCommands subscriptions,
     ScheduledExecutorService timer) {
   /** For the sessions of one database. */
   public Services in(long database) {
@@ -53,6 +55,7 @@ public record Services(
         databases,
         entryIds,
         procedures,
+        subscriptions,
         timer);
   }
 

@@ -473,7 +473,11 @@ public final class Session implements AdvisoryLocks.Holder {
   /** Whatever follows the word might be a secret. */
   private static String shown(String query) {
     String start = query.substring(0, Math.min(query.length(), MAX_SHOWN_QUERY_LENGTH));
-    int password = Texts.lower(start).indexOf("password");
-    return password < 0 ? start : start.substring(0, password + "password".length()) + " ...";
+    String lower = Texts.lower(start);
+    // A subscription's password may also stand in a URI.
+    String word =
+        lower.contains("subscription") && lower.contains("connection") ? "connection" : "password";
+    int secret = lower.indexOf(word);
+    return secret < 0 ? start : start.substring(0, secret + word.length()) + " ...";
   }
 }

@@ -106,6 +106,10 @@ final class Parameters {
             ISOLATION,
             "The isolation level of this transaction."),
         plain(Settings.READ_ONLY, "off", "Whether this transaction is read-only."),
+        plain(
+            Settings.REPLICATION_ROLE,
+            "origin",
+            "A replica neither checks foreign keys nor cascades."),
         plain(Settings.ENGINE, "auto", "The engine that must run this session's reads."),
         // Stops a role's runaway statements; that gain was not measured. Off, since a long job may
         // rightly run for many minutes. Set it for roles that people query with by hand. See

@@ -46,6 +46,7 @@ public final class Settings {
   static final String RESULT_CACHE = "turntable.result_cache";
   static final String BATCH = "turntable.batch";
   static final String BATCH_ROWS = "turntable.batch_rows";
+  static final String REPLICATION_ROLE = "session_replication_role";
   static final String TIME_LIMIT = "turntable.time_limit";
   static final String MEMORY_LIMIT = "turntable.memory_limit";
   static final String TRACE = "turntable.trace";

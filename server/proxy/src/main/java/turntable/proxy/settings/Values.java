@@ -107,6 +107,10 @@ public final class Values {
     return forcedEngine;
   }
 
+  public boolean isReplica() {
+    return get(Settings.REPLICATION_ROLE).equals("replica");
+  }
+
   public boolean resultCache() {
     return resultCache;
   }

@@ -82,6 +82,11 @@ public final class TransactionState {
     this.savepoints = new Savepoints(this, settings, cursors, memory);
   }
 
+  /** Whether its writes come from another server, which has enforced their foreign keys. */
+  public boolean isReplica() {
+    return settings.values().isReplica();
+  }
+
   public RelationLocks locks() {
     return locks;
   }

@@ -24,6 +24,8 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
+import turntable.proxy.admin.ControllerClient;
+import turntable.proxy.admin.SubscriptionCommands;
 import turntable.proxy.command.NamedStatements;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.FleetDispatcher;
@@ -99,6 +101,7 @@ final class LoneSession implements AutoCloseable {
             new DatabaseUsers(transport, catalog, mirror, records, self, () -> false),
             Numbers.entryIds(catalog),
             Map.of(),
+            new SubscriptionCommands(new ControllerClient(transport, catalog), records),
             Executors.newSingleThreadScheduledExecutor());
     Item role = createRole("admin", ROLE);
     createRole("owner", OWNER);

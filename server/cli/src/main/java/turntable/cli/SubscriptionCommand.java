@@ -1,0 +1,65 @@
+package turntable.cli;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import turntable.client.Endpoint;
+
+@Command(
+    name = "subscription",
+    description = "Compare with a followed PostgreSQL, or take over from it.")
+final class SubscriptionCommand {
+  @Command(name = "compare", description = "Compare every row at one moment. Fails if any differs.")
+  int compare(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException, SQLException {
+    try (Connection connection = connect(where);
+        PreparedStatement call =
+            connection.prepareStatement("CALL turntable.compare_subscription(?)")) {
+      call.setString(1, name);
+      int different = 0;
+      for (ResultSet table = call.executeQuery(); table.next(); ) {
+        boolean same = table.getBoolean("same");
+        different += same ? 0 : 1;
+        System.out.printf(
+            "%-9s %s: %,d rows on the source, %,d here%n",
+            same ? "same" : "DIFFERENT", table.getString(1), table.getLong(2), table.getLong(3));
+      }
+      return different == 0 ? 0 : 1;
+    }
+  }
+
+  @Command(
+      name = "cut-over",
+      description =
+          "Make the source read-only, end its sessions, apply its last changes, and copy its sequences.")
+  int cutOver(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--writers-stopped",
+              description = "Leave the source as it is: you have stopped its writers.")
+          boolean writersStopped,
+      @Mixin DirectoryOption where)
+      throws IOException, SQLException {
+    try (Connection connection = connect(where);
+        PreparedStatement call = connection.prepareStatement("CALL turntable.cut_over(?, ?)")) {
+      call.setString(1, name);
+      call.setBoolean(2, !writersStopped);
+      ResultSet done = call.executeQuery();
+      done.next();
+      System.out.printf(
+          "Cut over in %,d ms, with %,d sequences. Send the clients here now.%n",
+          done.getLong("pause_ms"), done.getLong("sequences"));
+      return 0;
+    }
+  }
+
+  private static Connection connect(DirectoryOption where) throws IOException, SQLException {
+    return Endpoint.fromEnvironment(where.directory().environment()).connect();
+  }
+}

@@ -1,0 +1,117 @@
+package turntable.control.subscription;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlState;
+
+/** Applies a run of whole source transactions in one of this cluster's, with their position. */
+final class Applier {
+  private final Sql target;
+  private final Progress progress;
+  private final long listedAt;
+  private final long oneByOneUntil;
+  private final Map<Integer, Output.Relation> relations = new HashMap<>();
+  private final Map<Integer, NetChanges> tables = new HashMap<>();
+  private long transaction;
+
+  /**
+   * @param listedAt every table that was published at this position has been copied
+   * @param oneByOneUntil up to this position, no change is gathered with another
+   */
+  Applier(Sql target, Progress progress, long listedAt, long oneByOneUntil) throws SQLException {
+    this.target = target;
+    this.progress = progress;
+    this.listedAt = listedAt;
+    this.oneByOneUntil = oneByOneUntil;
+    target.connection().setAutoCommit(false);
+  }
+
+  /** The position of the commit of the newest transaction that has begun. */
+  long transaction() {
+    return transaction;
+  }
+
+  boolean goesOneByOne() {
+    return transaction <= oneByOneUntil;
+  }
+
+  void take(Output message) throws SQLException {
+    switch (message) {
+      case Output.Begin begin -> transaction = begin.commitPosition();
+      case Output.Relation relation -> {
+        if (!relation.equals(relations.put(relation.id(), relation))) {
+          flush();
+          tables.remove(relation.id());
+        }
+      }
+      case Output.Change change -> {
+        NetChanges table = tableFor(change.relation());
+        if (table != null) {
+          table.add(change);
+          if (goesOneByOne()) {
+            table.flush();
+          }
+        }
+      }
+      case Output.Truncate truncate -> truncate(truncate.relations());
+      case Output.Commit _, Output.Remark _ -> {}
+    }
+  }
+
+  /** Null if this cluster has the transaction's changes to it already, or does not want them. */
+  private @Nullable NetChanges tableFor(int id) throws SQLException {
+    Output.Relation relation = requireNonNull(relations.get(id));
+    Long copiedAt = progress.copiedAt(relation.name());
+    if (copiedAt == null && transaction >= listedAt) {
+      throw Sql.refusal(
+          SqlState.SERIALIZATION_FAILURE,
+          "%s is newly published, and must be copied",
+          relation.name());
+    }
+    if (copiedAt == null || transaction < Math.max(copiedAt, progress.position())) {
+      return null;
+    }
+    if (!tables.containsKey(id)) {
+      tables.put(id, new NetChanges(new RowWriter(target, relation)));
+    }
+    return tables.get(id);
+  }
+
+  private void truncate(List<Integer> ids) throws SQLException {
+    flush();
+    List<String> names = new ArrayList<>();
+    for (int id : ids) {
+      NetChanges table = tableFor(id);
+      if (table != null) {
+        names.add(table.writer.table.name());
+      }
+    }
+    if (names.size() == ids.size()) {
+      target.run("TRUNCATE " + String.join(", ", names));
+    } else {
+      // A table that was copied later may refer to these, which forbids TRUNCATE.
+      for (String name : names) {
+        target.run("DELETE FROM " + name);
+      }
+    }
+  }
+
+  void flush() throws SQLException {
+    for (NetChanges table : tables.values()) {
+      table.flush();
+    }
+  }
+
+  /** Only between the source's transactions, when all before {@code position} have been taken. */
+  void commit(long position) throws SQLException {
+    flush();
+    progress.advance(target, position);
+    target.connection().commit();
+  }
+}

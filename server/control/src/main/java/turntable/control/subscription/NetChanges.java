@@ -1,0 +1,90 @@
+package turntable.control.subscription;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import turntable.control.subscription.RowWriter.Row;
+
+/** Gathers changes to one table, so that each row is written once however often it changed. */
+final class NetChanges {
+  final RowWriter writer;
+
+  // A key that is among both the deleted and the inserted was deleted first.
+  private final Map<List<@Nullable String>, Row> deleted = new HashMap<>();
+  private final Map<List<@Nullable String>, Row> updated = new HashMap<>();
+  private final Map<Object, Row> inserted = new LinkedHashMap<>();
+
+  NetChanges(RowWriter writer) {
+    this.writer = writer;
+  }
+
+  void add(Output.Change change) throws SQLException {
+    Map<Integer, @Nullable String> before = change.before();
+    Map<Integer, @Nullable String> after = change.after();
+    if (before == null) {
+      insert(requireNonNull(after));
+    } else if (writer.key.isEmpty()) {
+      flush();
+      writer.deleteOneOfEqual(new Row(before, before));
+      if (after != null) {
+        insert(over(before, after));
+      }
+    } else if (after == null) {
+      updated.remove(keyOf(before));
+      if (inserted.remove(keyOf(before)) == null) {
+        deleted.put(keyOf(before), new Row(before, before));
+      }
+    } else if (keyOf(before).equals(keyOf(over(before, after)))) {
+      Map<? super List<@Nullable String>, Row> rows =
+          inserted.containsKey(keyOf(before)) ? inserted : updated;
+      rows.merge(
+          keyOf(before),
+          new Row(before, after),
+          (earlier, later) -> new Row(earlier.found(), over(earlier.values(), later.values())));
+    } else {
+      flush();
+      writer.update(List.of(new Row(before, after)), true);
+    }
+  }
+
+  private void insert(Map<Integer, @Nullable String> values) throws SQLException {
+    Object key = writer.key.isEmpty() ? inserted.size() : keyOf(values);
+    // A publication without deletes can repeat a key, which must then fail.
+    if (inserted.containsKey(key)) {
+      flush();
+    }
+    inserted.put(key, new Row(values, values));
+  }
+
+  private List<@Nullable String> keyOf(Map<Integer, @Nullable String> row) {
+    return writer.key.stream().<@Nullable String>map(row::get).toList();
+  }
+
+  private static Map<Integer, @Nullable String> over(
+      Map<Integer, @Nullable String> earlier, Map<Integer, @Nullable String> later) {
+    Map<Integer, @Nullable String> merged = new TreeMap<>(earlier);
+    merged.putAll(later);
+    return merged;
+  }
+
+  void flush() throws SQLException {
+    writer.delete(List.copyOf(deleted.values()));
+    for (List<Row> alike :
+        updated.values().stream()
+            .collect(Collectors.groupingBy(row -> row.values().keySet()))
+            .values()) {
+      writer.update(alike, false);
+    }
+    writer.insert(List.copyOf(inserted.values()));
+    deleted.clear();
+    updated.clear();
+    inserted.clear();
+  }
+}

@@ -1,0 +1,205 @@
+package turntable.control.subscription;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyIn;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
+
+/**
+ * Writes the source's rows to one table, many in a statement. Columns go by the source's numbers.
+ */
+final class RowWriter {
+  /** The ids of PostgreSQL's own types are below this, and the same everywhere. */
+  private static final long FIRST_USER_ID = 16_384;
+
+  /** Lists are padded to one of few lengths, since each length is planned and checked anew. */
+  private static final int[] LENGTHS = {1, 16, 256};
+
+  private static final int MAX_PARAMETERS = 30_000;
+
+  /** {@code found} has the key that the row has now. */
+  record Row(Map<Integer, @Nullable String> found, Map<Integer, @Nullable String> values) {}
+
+  final Table table;
+
+  /** The columns that find a row. Empty if it takes all of them, and rows may repeat. */
+  final List<Integer> key;
+
+  private final Sql target;
+  private final List<Table.Column> columns = new ArrayList<>();
+
+  RowWriter(Sql target, Output.Relation relation) throws SQLException {
+    this.target = target;
+    table = Table.read(target, relation.name());
+    for (Output.Field field : relation.fields()) {
+      Table.Column column = table.column(field.name());
+      if (Math.min(field.typeId(), FIRST_USER_ID) != Math.min(column.typeId(), FIRST_USER_ID)
+          || field.modifier() != column.modifier()) {
+        throw Sql.refusal(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" of %s has another type on the source than %s",
+            field.name(),
+            table.name(),
+            column.type());
+      }
+      columns.add(column);
+    }
+    List<String> names =
+        relation.wholeRows()
+            ? table.primaryKey(target)
+            : relation.fields().stream()
+                .filter(Output.Field::identifies)
+                .map(Output.Field::name)
+                .toList();
+    List<Integer> sent = all().stream().filter(i -> names.contains(columns.get(i).name())).toList();
+    key = sent.size() == names.size() ? sent : List.of();
+  }
+
+  private List<Integer> all() {
+    return IntStream.range(0, columns.size()).boxed().toList();
+  }
+
+  void insert(List<Row> rows) throws SQLException {
+    if (rows.isEmpty()) {
+      return;
+    }
+    List<Integer> stored = all().stream().filter(i -> !columns.get(i).generated()).toList();
+    StringBuilder lines = new StringBuilder();
+    for (Row row : rows) {
+      lines.append(each(stored, "\t", i -> asCopyText(row.values().get(i)))).append('\n');
+    }
+    byte[] bytes = lines.toString().getBytes(UTF_8);
+    CopyIn copy =
+        target
+            .copy()
+            .copyIn(
+                "COPY %s (%s) FROM STDIN".formatted(table.name(), each(stored, ", ", this::name)));
+    copy.writeToCopy(bytes, 0, bytes.length);
+    copy.endCopy();
+  }
+
+  private static String asCopyText(@Nullable String value) {
+    return value == null
+        ? "\\N"
+        : value
+            .replace("\\", "\\\\")
+            .replace("\t", "\\t")
+            .replace("\n", "\\n")
+            .replace("\r", "\\r");
+  }
+
+  void delete(List<Row> rows) throws SQLException {
+    change("DELETE FROM " + table.name() + " t USING ", List.of(), "", rows);
+  }
+
+  /** All the rows have values for the same columns. */
+  void update(List<Row> rows, boolean keysChange) throws SQLException {
+    List<Integer> given =
+        rows.getFirst().values().keySet().stream()
+            .filter(i -> !columns.get(i).generated() && (keysChange || !key.contains(i)))
+            .toList();
+    // No statement may set these, so a row in which one has changed is not found.
+    List<Integer> fixed = given.stream().filter(i -> columns.get(i).alwaysIdentity()).toList();
+    List<Integer> set = given.stream().filter(i -> !fixed.contains(i)).toList();
+    change(
+        set.isEmpty()
+            ? "SELECT 1 FROM " + table.name() + " t, "
+            : "UPDATE %s t SET %s FROM "
+                .formatted(table.name(), each(set, ", ", i -> name(i) + " = v.v" + i)),
+        given,
+        each(fixed, "", i -> " AND t." + name(i) + " = v.v" + i),
+        rows);
+  }
+
+  private void change(String verb, List<Integer> given, String conditions, List<Row> rows)
+      throws SQLException {
+    int width = key.size() + given.size();
+    for (int from = 0; from < rows.size(); ) {
+      int left = rows.size() - from;
+      int fitting =
+          IntStream.of(LENGTHS).filter(n -> n >= left).min().orElse(LENGTHS[LENGTHS.length - 1]);
+      int length = Math.min(fitting, MAX_PARAMETERS / width);
+      List<Row> part = rows.subList(from, from + Math.min(left, length));
+      List<@Nullable String> parameters = new ArrayList<>();
+      for (Row row : part) {
+        key.forEach(i -> parameters.add(row.found().get(i)));
+        given.forEach(i -> parameters.add(row.values().get(i)));
+      }
+      String tuple =
+          "(" + each(key, ", ", this::parameter) + each(given, "", i -> ", " + parameter(i)) + ")";
+      String statement =
+          "%s(VALUES %s) v (%s%s) WHERE %s%s"
+              .formatted(
+                  verb,
+                  String.join(", ", Collections.nCopies(length, tuple)),
+                  each(key, ", ", i -> "k" + i),
+                  each(given, "", i -> ", v" + i),
+                  each(key, " AND ", i -> "t." + name(i) + " = v.k" + i),
+                  conditions);
+      @Nullable Object[] padded = parameters.toArray(new Object[length * width]);
+      long found =
+          verb.startsWith("SELECT")
+              ? target.texts(statement, padded).size()
+              : target.run(statement, padded);
+      if (found != part.size()) {
+        throw notFound(key, part.getFirst());
+      }
+      from += part.size();
+    }
+  }
+
+  /** Equal rows cannot be told apart, so all go, and all but one come back. */
+  void deleteOneOfEqual(Row row) throws SQLException {
+    if (!columns.stream().map(Table.Column::name).toList().containsAll(table.storedColumns())) {
+      throw Sql.refusal(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s has more columns than on the source, and so needs a primary key",
+          table.name());
+    }
+    String equal =
+        each(
+            all(),
+            " AND ",
+            i -> name(i) + "::text IS NOT DISTINCT FROM " + parameter(i) + "::text");
+    long deleted =
+        target.run(
+            "DELETE FROM " + table.name() + " WHERE " + equal,
+            all().stream().map(row.found()::get).toArray());
+    if (deleted == 0) {
+      throw notFound(all(), row);
+    }
+    insert(Collections.nCopies(Math.toIntExact(deleted - 1), new Row(row.found(), row.found())));
+  }
+
+  private SQLException notFound(List<Integer> by, Row row) {
+    return Sql.refusal(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "%s does not have exactly one row with (%s) = (%.200s), which the source has changed",
+        table.name(),
+        each(by, ", ", this::name),
+        each(by, ", ", i -> String.valueOf(row.found().get(i))));
+  }
+
+  private String name(int column) {
+    return Identifiers.quote(columns.get(column).name());
+  }
+
+  private String parameter(int column) {
+    return "?::" + columns.get(column).bareType();
+  }
+
+  private static String each(Collection<Integer> chosen, String between, IntFunction<String> text) {
+    return chosen.stream().map(text::apply).collect(joining(between));
+  }
+}

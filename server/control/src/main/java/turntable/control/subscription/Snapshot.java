@@ -1,0 +1,28 @@
+package turntable.control.subscription;
+
+import java.sql.SQLException;
+import java.util.UUID;
+import org.postgresql.replication.LogSequenceNumber;
+
+/** The source with exactly the transactions whose commits lie before {@code position}. */
+record Snapshot(Sql holder, String name, long position) implements AutoCloseable {
+  /** Only a new slot says which position a snapshot has. It goes with its connection. */
+  static Snapshot take(Servers servers) throws SQLException {
+    Sql holder = servers.replication();
+    String slot = "turntable_" + UUID.randomUUID().toString().replace("-", "");
+    return holder
+        .query(
+            row ->
+                new Snapshot(
+                    holder,
+                    row.getString("snapshot_name"),
+                    LogSequenceNumber.valueOf(row.getString("consistent_point")).asLong()),
+            "CREATE_REPLICATION_SLOT " + slot + " TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT")
+        .getFirst();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    holder.close();
+  }
+}

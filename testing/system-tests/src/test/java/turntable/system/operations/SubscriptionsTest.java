@@ -1,0 +1,228 @@
+package turntable.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.net.Deadline;
+import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
+import turntable.system.Server;
+import turntable.system.TextRows;
+import turntable.system.ToleratesPauses;
+
+/** A real PostgreSQL is copied, followed, compared and cut over. */
+@ToleratesPauses
+class SubscriptionsTest {
+  private Postgres source;
+  private EmbeddedCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path directory) {
+    source = new Postgres("-c wal_level=logical");
+    cluster = new EmbeddedCluster(directory);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+    source.close();
+  }
+
+  @Test
+  void transactionsArriveWholeThroughFlipsAndRestartsUntilTheCutover() throws Exception {
+    String pgbench = Postgres.BIN + "/pgbench";
+    source.client(pgbench, "-i", "--foreign-keys").checked();
+    cluster.client(pgbench, "-i", "-I", "tpf").checked();
+    onBoth("CREATE TABLE notes (id serial PRIMARY KEY)");
+    run(source, "INSERT INTO notes SELECT FROM generate_series(1, 7)");
+    var load =
+        CompletableFuture.runAsync(() -> source.client(pgbench, "-n", "-c2", "-R300", "-T600"));
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    assertSame();
+
+    for (String node : List.of("controller-1", "proxy-1", "proxy-2")) {
+      run(
+          cluster,
+          "ALTER TABLE pgbench_accounts SET ENGINE " + (node.equals("proxy-1") ? "a" : "b"));
+      cluster.stop(node);
+      cluster.start(node);
+      await(
+          "SELECT count(*) > %s FROM pgbench_history"
+              .formatted(ask(source, "SELECT count(*) FROM pgbench_history")),
+          "t");
+      assertThat(
+              ask(
+                  cluster,
+                  """
+                  SELECT count(DISTINCT total) FROM (SELECT sum(abalance) FROM pgbench_accounts UNION ALL
+                    SELECT sum(bbalance) FROM pgbench_branches UNION ALL SELECT sum(delta) FROM pgbench_history) t (total)
+                  """))
+          .isEqualTo("1");
+    }
+
+    run(cluster, "CALL turntable.cut_over('s', true)");
+    load.join();
+    assertSameRows(
+        "SELECT * FROM pgbench_history", "SELECT * FROM pgbench_accounts WHERE abalance <> 0");
+    assertThat(ask(cluster, "INSERT INTO notes DEFAULT VALUES RETURNING id")).isEqualTo("8");
+    assertThat(ask(cluster, "SELECT count(*) FROM turntable.blockers")).isEqualTo("0");
+    assertThatThrownBy(() -> run(source, "DELETE FROM notes")).hasMessageContaining("read-only");
+    assertThatThrownBy(() -> run(cluster, "CALL turntable.cut_over('s', true)"))
+        .hasMessageContaining("has been cut over");
+    run(cluster, "DROP SUBSCRIPTION s");
+    assertThat(ask(source, "SELECT count(*) FROM pg_replication_slots")).isEqualTo("0");
+  }
+
+  @Test
+  void everyKindOfChangeGivesTheSourcesRows() throws Exception {
+    onBoth(
+        """
+        CREATE TYPE mood AS ENUM ('a', 'b');
+        CREATE TABLE "odd ""?" (id int PRIMARY KEY, u int UNIQUE, n int GENERATED ALWAYS AS IDENTITY, big text,
+          twice int GENERATED ALWAYS AS (id * 2) STORED, m mood, a int[], j jsonb, at timestamptz, c char(3), f float8, b bytea);
+        CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES "odd ""?" ON DELETE CASCADE ON UPDATE CASCADE);
+        CREATE TABLE bag (v int, j json);
+        CREATE TABLE keys (id int PRIMARY KEY)
+        """);
+    run(source, "ALTER TABLE bag REPLICA IDENTITY FULL");
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    String odd = "\"odd \"\"?\"";
+    for (String changes :
+        List.of(
+            """
+            INSERT INTO %1$s (id, u, big, m, a, j, at, c, f, b)
+              SELECT i, i, (SELECT string_agg(md5(n::text), E'\\t\\\\é\\n') FROM generate_series(1, 400) n),
+                'b', ARRAY[i, NULL], '{"k": 1.10}', now(), 'x', 1 / 3.0, '\\x00ff' FROM generate_series(1, 300) i;
+            INSERT INTO child SELECT id, id FROM %1$s; INSERT INTO keys VALUES (1), (2);
+            INSERT INTO bag VALUES (1, '{}'), (1, '{}'), (1, '{}'), (NULL, NULL)
+            """,
+            "UPDATE %1$s SET m = 'a', c = NULL; UPDATE %1$s SET id = -1 WHERE id = 1; DELETE FROM %1$s WHERE id > 280",
+            "UPDATE %1$s SET u = 0 WHERE u = 2; UPDATE %1$s SET u = 2 WHERE u = 3; UPDATE %1$s SET u = 3 WHERE u = 0",
+            "UPDATE bag SET v = 2 WHERE ctid = '(0,1)'; DELETE FROM bag WHERE v IS NULL; UPDATE keys SET id = id",
+            "DELETE FROM keys; INSERT INTO keys VALUES (1), (3); DELETE FROM keys WHERE id = 3",
+            "TRUNCATE child; INSERT INTO child VALUES (5, 5)")) {
+      run(source, changes.formatted(odd));
+      assertSame();
+    }
+    run(cluster, "CREATE TABLE late (id int PRIMARY KEY)");
+    run(source, "CREATE TABLE late (id int PRIMARY KEY); INSERT INTO late VALUES (4)");
+    await("SELECT sum(id) FROM late", "4");
+    assertSameRows(
+        "SELECT * FROM " + odd, "SELECT * FROM child", "SELECT * FROM bag", "SELECT * FROM keys");
+  }
+
+  @Test
+  void aChangeThatCannotBeAppliedStopsItUntilTheCauseIsGone() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY, v int)");
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    run(cluster, "INSERT INTO t VALUES (2, 0)");
+    assertThat(ask(cluster, "CALL turntable.compare_subscription('s')"))
+        .isEqualTo("public.t|0|1|f");
+    for (int id = 1; id <= 3; id++) {
+      run(source, "INSERT INTO t VALUES (%d, 1), (-%1$d, 1)".formatted(id));
+    }
+    await("SELECT state, error LIKE '%duplicate key%' FROM turntable.subscriptions", "stopped|t");
+    assertThat(ask(cluster, "SELECT sum(v) FROM t")).isEqualTo("2");
+    run(cluster, "DELETE FROM t WHERE id = 2");
+    assertSame();
+
+    run(cluster, "ALTER SUBSCRIPTION s DISABLE");
+    await(source, "SELECT active FROM pg_replication_slots", "f");
+    run(source, "DELETE FROM t");
+    run(source, "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())");
+    run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+    await("SELECT state, error LIKE 'another reader%' FROM turntable.subscriptions", "stopped|t");
+  }
+
+  @Test
+  void aSourceThatWouldAnswerDifferentlyIsRefusedByName() throws Exception {
+    run(source, "CREATE TABLE t (name text COLLATE \"en-x-icu\", amount numeric(10, 4))");
+    assertThatThrownBy(() -> subscribe("")).hasMessageContaining("\"public.t\" does not exist");
+    run(cluster, "CREATE TABLE t (name text, amount numeric(10, 2))");
+    assertThatThrownBy(() -> subscribe("")).hasMessageContaining("numeric(10,4) on the source");
+    run(cluster, "ALTER TABLE t ALTER amount TYPE numeric(10, 4); CREATE ROLE clerk");
+    assertThatThrownBy(() -> subscribe("")).hasMessageContaining("collation en-x-icu");
+    assertThat(ask(source, "SELECT count(*) FROM pg_replication_slots")).isEqualTo("0");
+    subscribe(" WITH (accept_collation)");
+    for (String sql :
+        List.of(
+            "DROP SUBSCRIPTION s",
+            "TABLE turntable.subscriptions",
+            "SET session_replication_role = replica")) {
+      assertThatThrownBy(() -> run(cluster, "SET ROLE clerk", sql))
+          .hasFieldOrPropertyWithValue("SQLState", "42501");
+    }
+  }
+
+  private void subscribe(String options) throws SQLException {
+    run(source, "DROP PUBLICATION IF EXISTS p; CREATE PUBLICATION p FOR ALL TABLES");
+    run(
+        cluster,
+        "CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 user=postgres port=%s' PUBLICATION p%s"
+            .formatted(source.environment().get("PGPORT"), options));
+  }
+
+  private void assertSame() throws SQLException {
+    assertThat(rows(cluster, "CALL turntable.compare_subscription('s')"))
+        .isNotEmpty()
+        .allMatch(table -> table.getLast().equals("t"));
+  }
+
+  private void assertSameRows(String... queries) throws SQLException {
+    for (String query : queries) {
+      assertThat(rows(cluster, query))
+          .isNotEmpty()
+          .containsExactlyInAnyOrderElementsOf(rows(source, query));
+    }
+  }
+
+  private void onBoth(String sql) throws SQLException {
+    run(source, sql);
+    run(cluster, sql);
+  }
+
+  private void await(String query, String expected) throws Exception {
+    await(cluster, query, expected);
+  }
+
+  private void await(Server server, String query, String expected) throws Exception {
+    Deadline end = Deadline.after(Duration.ofSeconds(60));
+    while (!ask(server, query).equals(expected)) {
+      assertThat(end.passed()).as(query + rows(cluster, "TABLE turntable.subscriptions")).isFalse();
+      Thread.sleep(50);
+    }
+  }
+
+  private static String ask(Server server, String query) throws SQLException {
+    return String.join("|", rows(server, query).getFirst());
+  }
+
+  private static List<List<String>> rows(Server server, String query) throws SQLException {
+    try (Connection connection = server.connect()) {
+      return TextRows.of(connection, query);
+    }
+  }
+
+  private static void run(Server server, String... statements) throws SQLException {
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+  }
+}
