@@ -37,3 +37,25 @@ under load, engines limped. Each heartbeat now queues a task on every thread, an
 those were longer. The leader compares a slow heartbeat with that figure at both of its ends.
 
 A thread for heartbeats alone was the other design. It would also hide a node whose statements' threads are stuck.
+
+## Short stops and rare losses
+
+Two faults were never marked. A node stopped for 90 ms in every 100 starts each heartbeat almost on time, because the heartbeats fall into step with
+the stops. A link that loses one packet in twenty delays too few of sixteen heartbeats.
+
+| Option | Verdict |
+| --- | --- |
+| Add up how late the client's 50 ms tick is, less the longest delay | Chosen for stops. It needs no new thread or message. |
+| Excuse the process's own processor time from that sum | Wrong. With fifteen nodes on one core, a busy proxy was marked. |
+| Excuse the time that the ticking thread waited for a processor, from `/proc/thread-self/schedstat` | Chosen. A node starved by a neighbour is left to the older rule. |
+| TCP's own count of retransmissions | Not built. By reading, it includes the probes sent to a receiver that is only busy, and Netty does not expose the count that would correct for those. |
+| Count heartbeats of 190 ms or more among the last 64, less those that queues or other nodes explain | Chosen for losses. At first it compared a node only with the leader's other callers, and marked one of two engine nodes that were equally slow. The scenario "lock through waves" caught that. |
+
+On real processes at a light load, one run each:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| The leader stopped 90 ms in 100 | Never replaced | Replaced after 0.8 s |
+| The leader stopped 400 ms in 500 | Clients slow for 2.9 s | For 2.2 s. It judges itself, and each step waits for its next 100 ms. The followers could depose it sooner; that is not built. |
+| An engine node stopped 400 ms in 500 | Clients slow for 2.4 s | Marked after 0.9 s |
+| An engine node loses 5% of its packets | Clients slow for all of 10 s | Marked after 3.7 s, but by the older rule, so this run shows no gain |

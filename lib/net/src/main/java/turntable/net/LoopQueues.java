@@ -1,18 +1,18 @@
 package turntable.net;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.StreamSupport;
 
 /** The work that waits for a node's network threads. */
 public record LoopQueues(EventLoopGroup loops) {
-  private static final OperatingSystemMXBean SYSTEM =
-      (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-  private static final double OWN_CORES = Math.max(1, Cores.ofThisNode());
+  private static final Path SCHEDULING = Path.of("/proc/thread-self/schedstat");
 
   /** Completes once each thread has got past what waits for it now. */
   public CompletableFuture<?> passed() {
@@ -33,8 +33,14 @@ public record LoopQueues(EventLoopGroup loops) {
             .sum());
   }
 
-  /** The processor time that the process has used, for each core that it may count on. */
-  public long busyNanos() {
-    return (long) (SYSTEM.getProcessCpuTime() / OWN_CORES);
+  /**
+   * For how long the calling thread has waited for a processor, or 0 if Linux does not count it.
+   */
+  public long starvedNanos() {
+    try {
+      return Long.parseLong(Files.readString(SCHEDULING).split(" ", -1)[1]);
+    } catch (IOException _) {
+      return 0;
+    }
   }
 }

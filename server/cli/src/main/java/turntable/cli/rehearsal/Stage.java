@@ -2,6 +2,7 @@ package turntable.cli.rehearsal;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
@@ -54,7 +55,7 @@ final class Stage implements AutoCloseable {
     Socket socket = new Socket();
     reservations.add(socket);
     socket.setReuseAddress(true);
-    socket.bind(new InetSocketAddress(LOOPBACK, 0));
+    socket.bind(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), 0));
     return socket.getLocalPort();
   }
 

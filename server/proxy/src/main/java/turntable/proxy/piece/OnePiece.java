@@ -26,8 +26,11 @@ import turntable.proxy.transaction.TransactionState;
 
 /** Commits one session's pieces, and keeps their answers until each statement's turn comes. */
 public final class OnePiece {
-  /** A longer transaction would hold up the short ones in its batch. */
-  public static final int MAX_STATEMENTS = 64;
+  /**
+   * About as many as share one deadline, which a slow cluster would miss with a round trip for
+   * each. A longer transaction would hold up the short ones in its batch.
+   */
+  public static final int MAX_STATEMENTS = 150;
 
   /** A flip or a failure costs one or two. The ordinary path has more patience. */
   private static final int MAX_ATTEMPTS = 12;

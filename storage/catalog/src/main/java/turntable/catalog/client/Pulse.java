@@ -31,7 +31,7 @@ final class Pulse {
   // One tick at a time uses these.
   private @Nullable Deadline tickDue;
   private long pausedAtTick;
-  private long busyAtTick;
+  private long starvedAtTick;
 
   // One heartbeat at a time uses these.
   private @Nullable Address nextHop;
@@ -71,18 +71,18 @@ final class Pulse {
     }
   }
 
-  /** For each tick of the client's. Time in which the node worked or collected is only load. */
+  /** For each tick of the client's. A collection, or a wait for a processor, is only load. */
   void tick() {
     long now = scheduler.nanoTime();
     LoopQueues timed = queues;
     long paused = timed == null ? 0 : timed.pausedNanos();
-    long busy = timed == null ? 0 : timed.busyNanos();
+    long starved = timed == null ? 0 : timed.starvedNanos();
     if (tickDue != null) {
       hiccups.note(
-          now, now - tickDue.nanoTime() - Math.max(paused - pausedAtTick, busy - busyAtTick));
+          now, now - tickDue.nanoTime() - Math.max(paused - pausedAtTick, starved - starvedAtTick));
     }
     pausedAtTick = paused;
-    busyAtTick = busy;
+    starvedAtTick = starved;
     tickDue = scheduler.after(LeaderLink.TICK);
   }
 

@@ -27,9 +27,8 @@ class ColdStartTest {
 
   private static final int CLIENTS = 60;
 
-  /** On one core, which the compilers of all nodes then share, no machine is fast enough. */
+  /** On one core, which the compilers of all nodes then share. */
   @Test
-  @ExpectedToFail(value = "cold-cluster", withExceptions = AssertionError.class)
   void aNewClusterAnswersStatementsSentTogether(@TempDir Path directory) throws Exception {
     try (ProcessCluster cluster = new ProcessCluster(directory, ProcessCluster.rehearsing(4))) {
       List<Connection> clients = new ArrayList<>();

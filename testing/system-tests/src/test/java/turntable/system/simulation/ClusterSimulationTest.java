@@ -1,6 +1,7 @@
 package turntable.system.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs fixed seeds. {@code -Dsimulation.first=N -Dsimulation.count=M} runs others, or replays one.
@@ -93,13 +96,18 @@ class ClusterSimulationTest {
     }
   }
 
-  @Test
-  void oneFaultStallsClientsOnlyBriefly() throws Exception {
+  /** In three parts, which run side by side. */
+  @ParameterizedTest
+  @ValueSource(strings = {"(?=.*LINKS)", "(?=.*STUTTER)", "(?!.*(LINKS|STUTTER))"})
+  void oneFaultStallsClientsOnlyBriefly(String part) throws Exception {
+    String only = System.getProperty("simulation.only", ".*");
     List<String> report =
         simulate(
             Drills.class,
             Long.getLong("simulation.first", 0),
-            Long.getLong("simulation.drills", 1));
+            Long.getLong("simulation.drills", 1),
+            part + "(" + only + ")");
+    assumeTrue(only.equals(".*") || !report.isEmpty());
     report.forEach(System.out::println);
     assertThat(report)
         .isNotEmpty()
