@@ -1,9 +1,11 @@
 package turntable.engineapi;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -17,8 +19,7 @@ public final class Builds {
   public static long of(Class<?>... classes) {
     CRC32C checksum = new CRC32C();
     for (Class<?> each : classes) {
-      try (Stream<Path> files =
-          Files.walk(Path.of(each.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
+      try (Stream<Path> files = Files.walk(Path.of(placeOf(each)))) {
         for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
           checksum.update(Files.readAllBytes(file));
         }
@@ -27,5 +28,15 @@ public final class Builds {
       }
     }
     return checksum.getValue();
+  }
+
+  /**
+   * The archive or folder that a class comes from. Its code source will not do: from an
+   * ahead-of-time cache, that is where the archive was when the cache was made.
+   */
+  public static URI placeOf(Class<?> type) throws URISyntaxException {
+    String file = "/" + type.getName().replace('.', '/') + ".class";
+    String url = Objects.requireNonNull(type.getResource(file)).toString();
+    return new URI(url.substring(0, url.length() - file.length()).replaceAll("^jar:(.*)!$", "$1"));
   }
 }

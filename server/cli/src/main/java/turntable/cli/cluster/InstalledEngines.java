@@ -12,6 +12,7 @@ import java.util.ServiceLoader;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import turntable.engine.run.QueryEngine;
+import turntable.engineapi.Builds;
 
 /**
  * The engines that are not built in. Each is a folder of jars, {@code engines/NAME}, beside the
@@ -36,10 +37,7 @@ public final class InstalledEngines {
 
   private static String besideProduct() {
     try {
-      return Path.of(
-              InstalledEngines.class.getProtectionDomain().getCodeSource().getLocation().toURI())
-          .resolveSibling("engines")
-          .toString();
+      return Path.of(Builds.placeOf(InstalledEngines.class)).resolveSibling("engines").toString();
     } catch (URISyntaxException e) {
       throw new IllegalStateException(e);
     }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import turntable.catalog.api.Member;
 import turntable.engine.batch.SparkRoles;
+import turntable.engineapi.Builds;
 import turntable.net.Secrets;
 
 /**
@@ -123,8 +124,7 @@ record SparkSettings(SparkRoles.Host host) {
   /** It lies among Spark's own jars. */
   static Path packJar() {
     try {
-      return Path.of(
-          SparkSettings.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      return Path.of(Builds.placeOf(SparkSettings.class));
     } catch (URISyntaxException e) {
       throw new IllegalStateException(e);
     }
