@@ -10,7 +10,7 @@ The rule that everything below rests on: **a run of which the client has heard n
 
 | Option | Outcome |
 | --- | --- |
-| Turns: an increment passes its lock on once its commit is sent | Built earlier, and removed in 44a1a5c0. A transfer took 6 trips and held its row for 4. A guard, `RETURNING`, a serial or a foreign key lost even that. |
+| Turns: an increment passes its lock on once its commit is sent | Built earlier; c0b366e6 has it. A transfer took 6 trips and held its row for 4. A guard, `RETURNING`, a serial or a foreign key lost even that. |
 | The proxy stages the quiet tables' statements, and sends their sealed parts to the busiest writer | Modelled (4933f6a3 has the model), not built. A payment's entry reads the fee row and draws its serial after it, so it cannot be staged first. |
 | One writer runs whole transactions in batches | Chosen. A transfer takes 4 trips, and a queue of them holds the row for none. A lone insert with a serial and a foreign key fell from 10 trips to 6. |
 | An executor beside the writer runs the transaction statement by statement | Not built; see below. |
@@ -57,7 +57,30 @@ The partner has no chain to rest on, so such batches do not overlap.
 
 ## The roofline
 
-ROOF
+A lane runs one batch at a time. With *c* of work for each piece, and a wait *w* for the draw and the proxies, a batch of *n* takes *nc + w*. So the limit is 1/*c*, whatever the round trip,
+and at a rate *r* a batch lasts *w* / (1 − *rc*).
+
+| Measured on 32 cores of a noisy host, one run each | |
+| --- | --- |
+| The peak day's payments, offered 10,000 a second | 5,450 served, so *c* is at most 180 µs |
+| The same at 2,500 a second | Median 11 ms, p99 23 ms |
+| The same while their tables flip every 0.4 s, at first onto a cold engine | Median 42 ms, p99 681 ms; 2,130 served of 10,000 |
+| TPC-B as a pipeline, 64 clients | 3,880 a second with turns, 6,530 as pieces. PostgreSQL made 12,800 in an earlier run. |
+
+The target of 10,000 needs *c* under 80 µs. A payment looks up seven keys and writes seven rows, which at about 1 µs each gives a floor near 15 µs. The lane's profile is flat:
+
+| Share of the lane's samples | |
+| --- | --- |
+| Opening and running the statements' queries: changes, checks and `RETURNING` | 24% |
+| Finding stored rows, mostly to learn that a new key is free | 19% |
+| The rest of the runs: locks, effects and foreign keys | 25% |
+| Encoding and sending commits | 17% |
+| Sending answers and drawing | 8% |
+| Keeping and giving back locks | 5% |
+
+Encoding now overlaps the wait for the draw, and a flip's writers open side by side. Neither gain was measured by itself, as the machine was crowded.
+Two larger steps were not tried. A piece could find its rows on its own thread before it joins the lane. And a batch could be one commit, whose id travels with the answers.
+That would take most of the catalog's work away, and shorten the tail that a new writer must replay at a flip, but a table's history would no longer have a version for each transaction.
 
 ## An executor beside the writer
 

@@ -40,8 +40,8 @@ public final class Partnership {
   /** {@code request} is null if the partner has it from an earlier turn. */
   public record Entry(long id, @Nullable Request request, Influence leaders) {}
 
-  /** One for each piece of the turn, or none if they must be sent again. */
-  public record Accounts(List<Account> list, boolean ranAgain) {}
+  /** One for each piece of the turn, unless it has a refusal. */
+  public record Accounts(List<Account> list, boolean ranAgain, Reply.@Nullable Why refusal) {}
 
   /**
    * All of one writer's run of a piece that the other's run depends on.

@@ -104,6 +104,7 @@ public final class OnePiece {
   }
 
   private void deliver(List<Sent> statements) {
+    boolean resend = false;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       session.cancellation().throwIfCancelled();
       Blueprint blueprint = Blueprint.of(statements, session, planning, engines);
@@ -114,14 +115,20 @@ public final class OnePiece {
       if (blueprint == null || delivery == null) {
         return;
       }
-      if (!agree(blueprint, delivery)) {
+      ReadPoint confirmed = delivery.confirmed();
+      if (confirmed != null
+          && transaction.view().entriesAt(confirmed).definitionsAt()
+              != blueprint.entries().definitionsAt()) {
+        blueprint = Blueprint.of(statements, session, planning, engines);
+      }
+      if (blueprint == null || !delivery.mayHave(blueprint.tableIds(), blueprint.entries())) {
         continue;
       }
       Premises premises = blueprint.premises();
       if (premises == null) {
         return;
       }
-      switch (new Attempt(blueprint, premises, delivery, engines, attempt > 0).make()) {
+      switch (new Attempt(blueprint, premises, delivery, engines, resend).make()) {
         case Delivery.Answered answered -> {
           courier.noteSuited(blueprint.shape(), true);
           keep(answered, statements, blueprint, delivery);
@@ -134,25 +141,14 @@ public final class OnePiece {
         case Delivery.Returned(Reply.Why why) when why == Reply.Why.WOULD_WAIT -> {
           return;
         }
-        case Delivery.Returned _ -> {
+        case Delivery.Returned(Reply.Why why) -> {
+          resend |= why == Reply.Why.NOT_CACHED;
           try (RetryBudget budget = RetryBudget.resume()) {
             budget.backOff("the tables' writer could not commit in time");
           }
         }
       }
     }
-  }
-
-  /**
-   * Whether the plans have the tables as the routes do. If not, a read point brings both up to
-   * date.
-   */
-  private boolean agree(Blueprint blueprint, Delivery delivery) {
-    ReadPoint confirmed = delivery.confirmed();
-    if (confirmed != null) {
-      var _ = transaction.view().entriesAt(confirmed);
-    }
-    return delivery.mayHaveAsIn(blueprint.entries());
   }
 
   private void keep(

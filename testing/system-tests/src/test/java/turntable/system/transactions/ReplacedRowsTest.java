@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Request;
@@ -15,25 +16,28 @@ class ReplacedRowsTest extends TappedCluster {
   private static final String REPLACE =
       "BEGIN; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 0)";
 
+  /** Ends a transaction that cannot run as a piece. */
+  private static final String ONE_BY_ONE = "SHOW search_path; COMMIT";
+
   private void sendEarly(String write) {
     AtomicInteger early =
         tap("proxy-1")
             .count(message ->
                 message instanceof Request request
-                    && request.work() instanceof Request.Write sent
-                    && sent instanceof KeyedWrite);
+                    && (request.work() instanceof KeyedWrite
+                        || request.work() instanceof Request.RunPiece));
     while (early.get() < 10) {
       one.must(write);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"v + 1", "5"})
-  void norDoesOneBehindAnIncrementOfABusyRow(String value) throws SQLException {
+  @CsvSource({"v + 1, COMMIT", "5, COMMIT", "v + 1," + ONE_BY_ONE, "5," + ONE_BY_ONE})
+  void norDoesOneBehindAnIncrementOfABusyRow(String value, String end) throws SQLException {
     one.must("CREATE TABLE busy (id int PRIMARY KEY, v int)", "INSERT INTO busy VALUES (1, 0)");
     String write =
-        "BEGIN; UPDATE busy SET v = v + 1 WHERE id = 1; UPDATE t SET v = %s WHERE id = 1; COMMIT"
-            .formatted(value);
+        "BEGIN; UPDATE busy SET v = v + 1 WHERE id = 1; UPDATE t SET v = %s WHERE id = 1; %s"
+            .formatted(value, end);
     sendEarly(write);
     try (Client third = new Client(cluster.connect("proxy-2"), schema)) {
       two.must(REPLACE);
@@ -56,7 +60,7 @@ class ReplacedRowsTest extends TappedCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  @ValueSource(strings = {"%s", "BEGIN; %s; " + ONE_BY_ONE})
   void norDoesOneWhoseReadPointIsLate(String form) {
     String write = form.formatted("UPDATE t SET v = 1 WHERE id = 1");
     sendEarly(write);

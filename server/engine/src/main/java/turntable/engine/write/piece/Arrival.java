@@ -41,6 +41,10 @@ final class Arrival {
     this.request = request;
     this.work = (Request.RunPiece) request.work();
     this.atPartner = atPartner;
+    piece().tables().stream()
+        .filter(table -> isHere(table.atPartner()))
+        .skip(1)
+        .forEach(shop::startOpening);
     for (Piece.Step step : piece().steps()) {
       steps.add(isHere(step.atPartner()) ? new Execution(shop.services(), job, step.call()) : null);
     }

@@ -81,7 +81,8 @@ final class Assistance {
         runs.values().stream()
             .map(run -> run.account(seals && run.hasAnswers() ? seal(run) : null))
             .toList(),
-        runsAgain);
+        runsAgain,
+        null);
   }
 
   private Arrival arrivalOf(Partnership.Entry entry) {

@@ -22,12 +22,11 @@ public final class Assistant {
     this.shop = shop;
   }
 
-  /** No accounts say that the pieces must be sent again. */
   public Partnership.Accounts run(Partnership.Turn turn) {
     try {
       return open(turn.batch()).take(turn);
-    } catch (AgainException _) {
-      return new Partnership.Accounts(List.of(), true);
+    } catch (AgainException again) {
+      return new Partnership.Accounts(List.of(), true, again.why());
     } finally {
       rest(turn.batch());
     }

@@ -84,8 +84,8 @@ final class Partner {
     }
     Partnership.Accounts answer =
         call(Partnership.RUN, new Partnership.Turn(batch, entries, draws), TimeLimits.SILENCE);
-    if (answer.list().isEmpty()) {
-      throw AgainException.overtaken();
+    if (answer.refusal() != null) {
+      throw new AgainException(answer.refusal());
     }
     told.clear();
     for (int i = 0; i < runs.size(); i++) {

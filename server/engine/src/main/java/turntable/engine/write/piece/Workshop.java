@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import turntable.catalog.api.SequenceState;
 import turntable.engine.run.Services;
@@ -46,6 +47,16 @@ record Workshop(
     return table.definition() == null
         ? transactions.writers().ifOpen(table.target())
         : transactions.writers().of(table.target(), table.definition());
+  }
+
+  /**
+   * After a flip, each table's writer must fetch its locks and its rows. They can do so side by
+   * side.
+   */
+  void startOpening(Piece.Table table) {
+    if (table.definition() != null && !transactions.writers().has(table.target().head())) {
+      var _ = CompletableFuture.runAsync(() -> writerOf(table), Thread::startVirtualThread);
+    }
   }
 
   Assistance.GuestChain takeGuestChain(TableWriter writer) {

@@ -111,6 +111,12 @@ public final class TableWriters {
     return writer;
   }
 
+  /** Whether its writer is open, or is being opened. */
+  public boolean has(TableHead table) {
+    TableWriter writer = current.get(table.id());
+    return writer != null && writer.serves(table);
+  }
+
   /** Null unless the table's writer is open and ready. */
   @Nullable TableWriter serving(TableHead table) {
     TableWriter writer = current.get(table.id());

@@ -3,6 +3,7 @@ package turntable.proxy.dispatch.piece;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,14 +101,16 @@ public final class Delivery {
   }
 
   /** The commit's conditions settle it, but rows must never be read under the wrong definition. */
-  public boolean mayHaveAsIn(Entries entries) {
-    return targets.stream()
-        .allMatch(target -> {
-          Item table = entries.byId(target.head().id());
-          return table != null
-              && target.head().definedAt() <= table.entry().definedAt()
-              && table.entry().definedAt() <= target.position();
-        });
+  public boolean mayHave(long[] tableIds, Entries entries) {
+    return Arrays.equals(
+            tableIds, targets.stream().mapToLong(target -> target.head().id()).toArray())
+        && targets.stream()
+            .allMatch(target -> {
+              Item table = entries.byId(target.head().id());
+              return table != null
+                  && target.head().definedAt() <= table.entry().definedAt()
+                  && table.entry().definedAt() <= target.position();
+            });
   }
 
   private long position() {
