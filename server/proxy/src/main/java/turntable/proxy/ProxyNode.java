@@ -200,6 +200,7 @@ public final class ProxyNode implements AutoCloseable {
   /** Gives every session to the process that has taken over its ports, and leaves the fleet. */
   public void giveWay(Consumer<String> waitingFor) {
     Leave leave = new Leave(services.catalog(), services.settings().self());
+    services.sessions().stopAdopting();
     listener.stopAccepting();
     leave.standAside();
     evacuation.toSuccessor(waitingFor);
@@ -211,6 +212,7 @@ public final class ProxyNode implements AutoCloseable {
    * For a stop with no successor. Other proxies on this machine get the sessions that can go there.
    */
   public void leave(Consumer<String> waitingFor) {
+    services.sessions().stopAdopting();
     listener.stopAccepting();
     services.catalog().askForShare(0);
     evacuation.toNeighbours(MAX_DRAIN_WAIT, waitingFor);

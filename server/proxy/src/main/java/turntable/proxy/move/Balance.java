@@ -68,9 +68,9 @@ public final class Balance {
 
   private boolean isAlone(Fleet fleet) {
     return fleet.members().stream()
-            .filter(node -> node.name().equals(services.settings().self().name()))
-            .count()
-        == 1;
+        .filter(node -> node.name().equals(services.settings().self().name()))
+        .toList()
+        .equals(List.of(services.settings().self()));
   }
 
   private Method.Nothing hear(Load other) {

@@ -33,7 +33,7 @@ public record Evacuation(Services services, Listener listener, Departures depart
                 .filter(proxy -> proxy.name().equals(services.settings().self().name()))
                 .findAny();
     askInTurn(departures.residents(), successor);
-    while (listener.served() > 0) {
+    while (listener.served() > 0 || services.sessions().count() > 0) {
       waitingFor.accept(describeRest());
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
       departures.residents().forEach(resident -> departures.ask(resident, successor));

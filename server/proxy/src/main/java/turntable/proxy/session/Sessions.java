@@ -62,6 +62,9 @@ public final class Sessions {
   /** Guarded by this. */
   private boolean stopping;
 
+  /** Guarded by this. */
+  private boolean leaving;
+
   public Sessions(Transport transport, Catalog catalog, ProxySettings settings) {
     this.transport = transport;
     this.catalog = catalog;
@@ -109,9 +112,15 @@ public final class Sessions {
     enter(session, role);
   }
 
+  /** Takes no more sessions from other proxies, which may not have heard yet that it is leaving. */
+  public synchronized void stopAdopting() {
+    leaving = true;
+  }
+
   /** For a session that another proxy has admitted. */
   public synchronized void adopt(Session session, Item role) {
     if (stopping
+        || leaving
         || byProcessId.containsKey(session.processId())
         || byProcessId.size() >= settings.maxConnections() + RESERVED_CONNECTIONS) {
       throw new IllegalStateException("this proxy cannot take the session now");

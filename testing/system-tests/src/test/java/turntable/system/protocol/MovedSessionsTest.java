@@ -152,6 +152,23 @@ class MovedSessionsTest {
     }
   }
 
+  @Test
+  void aProxyThatIsLeavingTakesNoSession() throws Exception {
+    List<Proxy> proxies = List.of(start("one", null, null), start("two", null, null));
+    ProxyNode leaving = proxies.getFirst().node();
+    leaving.leave(_ -> {});
+    try (Connection client = endpoint.connect(Map.of("options", "-c app.n=0"))) {
+      // As the other proxy would hear just before it learns of the leaving.
+      until(() -> {
+        invite(proxies.getFirst(), proxies.getLast());
+        return offers.get() > 0;
+      });
+      assertThat(TextRows.of(client, COUNT)).containsExactly(List.of("1"));
+      leaving.close();
+      assertThat(TextRows.of(client, COUNT)).containsExactly(List.of("2"));
+    }
+  }
+
   private static void until(BooleanSupplier done) {
     for (Deadline patience = Deadline.after(Duration.ofMinutes(1)); !done.getAsBoolean(); ) {
       assertThat(patience.passed()).isFalse();
@@ -161,14 +178,14 @@ class MovedSessionsTest {
 
   /** Tells each proxy that the other is far emptier. */
   private static void swap(List<Proxy> two) {
-    for (int i = 0; i < 2; i++) {
-      two.get(i)
-          .network()
-          .send(
-              two.get(1 - i).self().address(),
-              Balance.TELL,
-              new Balance.Load(two.get(i).self(), -100));
-    }
+    invite(two.getFirst(), two.getLast());
+    invite(two.getLast(), two.getFirst());
+  }
+
+  private static void invite(Proxy emptier, Proxy fuller) {
+    emptier
+        .network()
+        .send(fuller.self().address(), Balance.TELL, new Balance.Load(emptier.self(), -100));
   }
 
   private Proxy start(String name, ProxySettings.Tls tls, Proxy predecessor) {
