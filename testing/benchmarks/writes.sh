@@ -87,7 +87,7 @@ explain() {
 
 # PostgreSQL's sessions take their processor time with them, so it is read while they run.
 measure() {
-  local clients=${2#*:} from until explained= mode=(-M prepared)
+  local clients=${2#*:} from until explained="" mode=(-M prepared)
   case $2 in
     literal:*) mode=(-M simple) ;;
     connect:*) mode=(-M simple -C) ;;

@@ -80,10 +80,15 @@ final class Follower {
         followOrSlowDown(stream, applier, until);
       }
     } catch (SQLException e) {
-      throw failure = e;
+      throw noted(e);
     } catch (RuntimeException e) {
-      throw failure = new SQLException(e.toString(), SqlState.INTERNAL_ERROR.code(), e);
+      throw noted(new SQLException(e.toString(), SqlState.INTERNAL_ERROR.code(), e));
     }
+  }
+
+  private SQLException noted(SQLException error) {
+    failure = error;
+    return error;
   }
 
   private long copyNewTables(Servers servers, Sql target, Progress progress) throws SQLException {

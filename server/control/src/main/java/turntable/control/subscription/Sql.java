@@ -1,5 +1,6 @@
 package turntable.control.subscription;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,6 +21,7 @@ record Sql(Connection connection) implements AutoCloseable {
     T read(ResultSet row) throws SQLException;
   }
 
+  @FormatMethod
   static SQLException refusal(SqlState state, String format, Object... arguments) {
     return new SQLException(format.formatted(arguments), state.code());
   }
