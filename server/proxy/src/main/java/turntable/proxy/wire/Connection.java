@@ -467,7 +467,10 @@ public final class Connection {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      seat.wake(server);
+      Thread waiting = server;
+      if (waiting != null) {
+        seat.wake(waiting);
+      }
     }
 
     @Override
