@@ -7,9 +7,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * TLS for clients. A handshake's arithmetic takes milliseconds, so it has threads of its own. On
- * the network thread, the clients of a failed proxy would hold up this one's statements and health
- * checks, and the load balancer would drop it too.
+ * TLS for clients. A handshake's arithmetic takes milliseconds where BoringSSL does not load, so it
+ * has threads of its own. On the network thread, the clients of a failed proxy would hold up this
+ * one's statements and health checks, and the load balancer would drop it too.
  */
 final class Encryption implements AutoCloseable {
   /** The other cores are for statements. */
