@@ -12,7 +12,7 @@ and 14 in large batches. A proxy spread its clients over six loops, each with it
 | **Only at the proxy, and only clients that rest for 10 ms between transactions** | Chosen. Such a client's rate hardly depends on its wait. |
 
 The first version also kept a transaction in the rounds while it held locks, which adds about four rounds to its hold on a busy row. It now moves to an unpaced loop after its
-first write. That costs two moves of a socket, about 30 µs, and the transaction loses the batch.
+first write. That costs two moves of a socket, and the transaction loses the batch.
 
 ## How to use few loops
 
@@ -44,9 +44,11 @@ and 5 to 15% for all rounds: a loop that waits for its processor makes batches a
 A round now lasts 1 ms for each loop in use, up to 4 ms, and the sockets are read twice in it. Only new transactions wait for its start. Rounds of 10 ms would leave too little of a p99 of 25 ms.
 On 32 cores at 25,000/s, the first version took the proxies' loops from 6.3 cores to 5.5, in one run each on a host that withheld time.
 
+The numbers of nodes and loops that `up` starts were left as they were. An unused loop sleeps, and no other layout was timed on 32 cores.
+
 ## What went wrong
 
-- **A loop's processor time does not show that it is full.** On a crowded machine the kernel put each client that the loop woke on the loop's own processor. The loop got 32% of it,
+- **A loop's processor time does not show that it is full.** On a crowded machine it got 32% of a processor, probably because each client that it woke ran in its place. It
   served 2,000/s and let statements wait for a second. A loop in rounds is now also timed by the clock.
 - **The first rule followed every pause.** One full window of 50 ms doubled the loops, a second later they were halved, and each time most sockets moved. Moves were 2% of the proxy's time,
   and it was in rounds for about half of a run. A change now needs 120 ms, or 3 s to narrow, and moves only the sockets that the new loop takes.

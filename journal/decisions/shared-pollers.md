@@ -1,5 +1,7 @@
 # Pollers that serve every loop
 
+Polling has [since been removed](rounds.md#polling-is-gone).
+
 **Problem.** A loop that polled took a whole core, so polling nodes had 3, 1 and 1 loops (proxy, engine, catalog), which could not hold 25,000/s.
 Sleeping nodes had 6, 5 and 2, and nearly twice the p99 at 2,500/s. The operator had to choose, and the default kept 15.6 cores busy.
 
