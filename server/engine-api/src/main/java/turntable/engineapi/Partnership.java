@@ -33,9 +33,9 @@ public final class Partnership {
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
 
   /**
-   * With {@code draws}, the batch has settled, and the partner draws the values that it guessed.
+   * With {@code draws}, the batch has settled, and the partner draws the values that it guessed. {@code drawn} says that either writer draws now, or has drawn.
    */
-  public record Turn(long batch, List<Entry> pieces, boolean draws) {}
+  public record Turn(long batch, List<Entry> pieces, boolean draws, boolean drawn) {}
 
   /** {@code request} is null if the partner has it from an earlier turn. */
   public record Entry(long id, @Nullable Request request, Influence leaders) {}

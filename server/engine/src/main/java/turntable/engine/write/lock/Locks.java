@@ -116,7 +116,16 @@ public final class Locks {
     return lock != null && lock.hasWaitersBehind(holder);
   }
 
-  /** See {@link Seniority}. */
+  /** Whether the holder could lock the key at once. */
+public boolean isFree(Holder holder, RowKey key, LockMode mode) {
+if (claims.over(key, mode, holder, 0) != null) { return false; }
+synchronized (this) {
+Lock lock = keys.get(key);
+return lock == null || lock.obstacle(holder, mode) == null;
+}
+}
+
+/** See {@link Seniority}. */
   public synchronized void noteWaited(int session, @Nullable RowKey key, long since) {
     seniority.note(session, key, since);
   }

@@ -1,5 +1,9 @@
 package turntable.engine.write.piece;
 
+import java.util.Set;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import turntable.catalog.api.EntryChange;
 import java.util.List;
 import turntable.engine.run.Services;
 import turntable.engineapi.Partnership;
@@ -57,4 +61,13 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     runs.forEach(run -> run.tables().forEach(PieceTable::keepUnwrittenLocks));
     loan.tables().forEach(table -> table.prepareToCommit(services.ids()::next));
   }
+
+/** A piece whose plan or rights are out of date must draw nothing. */
+static List<EntryChange> premisesOfDraws(Collection<PieceRun> runs) {
+Set<EntryChange> all = new LinkedHashSet<>();
+for (PieceRun run : runs) {
+if (run.hasAnswers() && !run.requirements().isEmpty()) { all.addAll(run.arrival().piece().premises()); }
+}
+return List.copyOf(all);
+}
 }

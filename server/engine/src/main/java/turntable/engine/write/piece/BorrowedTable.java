@@ -1,5 +1,6 @@
 package turntable.engine.write.piece;
 
+import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -23,7 +24,10 @@ final class BorrowedTable {
     /** The modes that its locks on the key keep off. */
     int blocked;
 
-    boolean looked;
+    /** Whether another had it when the batch asked. */
+boolean refused;
+
+boolean looked;
 
     /** Whether a lock keeps what was found as it is. */
     boolean read;
@@ -34,7 +38,7 @@ final class BorrowedTable {
   }
 
   private final Locking locking;
-  private final boolean locks;
+  private final Supplier<Loan.Reach> reach;
   private final Head.Sight sight;
   private final long since;
   private final Slot whole = new Slot();
@@ -43,8 +47,7 @@ final class BorrowedTable {
 
   private long base;
 
-  BorrowedTable(Locking locking, boolean locks) {
-    this.locks = locks;
+  BorrowedTable(Locking locking, Supplier<Loan.Reach> reach) { this.reach = reach;
     this.locking = locking;
     this.since = writer().head().version().position();
     this.sight = writer().head().new Sight();
@@ -59,19 +62,23 @@ final class BorrowedTable {
     return tryLock(key, key == null ? whole : slotOf(key), mode);
   }
 
-  private Slot slotOf(RowKey key) {
+  /** Whether no other transaction has the key in a mode that keeps this one off. */
+boolean isFree(RowKey key, LockMode mode) { return writer().locks().isFree(locking.holder(), key, mode); }
+
+private Slot slotOf(RowKey key) {
     return slots.computeIfAbsent(key, _ -> new Slot());
   }
 
   private boolean tryLock(@Nullable RowKey key, Slot slot, LockMode mode) {
-    if (!locks || (mode.blocked() & ~slot.blocked) == 0) {
+    if (reach.get() == Loan.Reach.PRETENDED || (mode.blocked() & ~slot.blocked) == 0) {
       return true;
     }
-    try {
+    if (reach.get() == Loan.Reach.NEW_KEYS && mode != LockMode.GLANCE && (slot.refused || (slot.found != null && mode.blocks(LockMode.CHANGE)))) { return false; }
+try {
       writer().locks().acquire(locking.holder(), key, mode, locking.step(), true, Waiting.NEVER);
     } catch (AgainException _) {
       // This throws if the cause was not another's lock, but the end of this writer.
-      var _ = tenure();
+      var _ = tenure(); slot.refused = true;
       return false;
     }
     slot.blocked |= mode.blocked();

@@ -18,14 +18,21 @@ import turntable.net.Address;
 
 /** Locks that are held for pieces, under an owner of this node's own. */
 final class Loan {
-  private static final int STEP = 1;
+  /** Which further locks a batch gets. */
+enum Reach { ALL,
+/** Values have been drawn. A stored row's last holder may have drawn later ones. */
+NEW_KEYS,
+/** It seems to get every lock, and takes none. */
+PRETENDED }
+
+private static final int STEP = 1;
 
   private final Workshop shop;
   private final OpenTransaction owner;
   private final Partner partner;
   private final Map<TableWriter, BorrowedTable> tables = new HashMap<>(4);
 
-  private boolean locks = true;
+  private Reach reach = Reach.ALL;
 
   Loan(Workshop shop, @Nullable Address partner) {
     this(shop, shop.services().ids().next(), partner);
@@ -39,14 +46,19 @@ final class Loan {
     this.owner = shop.transactions().of(id, shop.self());
   }
 
-  /** For a run that is thrown away. It seems to get every lock. */
+  /** For a run that is thrown away. */
   static Loan ofNoLocks(Workshop shop) {
     Loan loan = new Loan(shop, null);
-    loan.locks = false;
+    loan.reach = Reach.PRETENDED;
     return loan;
   }
 
-  long id() {
+  /** Call it before either writer draws for the batch. */
+void noteDraw() { reach = Reach.NEW_KEYS; }
+
+boolean hasDrawn() { return reach == Reach.NEW_KEYS; }
+
+long id() {
     return owner.id();
   }
 
@@ -80,7 +92,7 @@ final class Loan {
           // A run may be thrown away, so its locks must not fail a NOWAIT or make a row be skipped.
           holder.leave();
           return new BorrowedTable(
-              new Locking(owner, writer, holder, STEP, LockMode.ROW_SHARE, Waiting.NEVER), locks);
+              new Locking(owner, writer, holder, STEP, LockMode.ROW_SHARE, Waiting.NEVER), () -> reach);
         });
   }
 

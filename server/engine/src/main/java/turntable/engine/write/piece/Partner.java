@@ -74,7 +74,7 @@ final class Partner {
   }
 
   /** Returns whether the partner has run the batch again. */
-  boolean takeTurn(List<PieceRun> runs, boolean draws) {
+  boolean takeTurn(List<PieceRun> runs, boolean draws, boolean drawn) {
     List<Partnership.Entry> entries = new ArrayList<>(runs.size());
     for (PieceRun run : runs) {
       Request request = run.arrival().request();
@@ -83,7 +83,7 @@ final class Partner {
               request.id(), told.containsKey(run.arrival()) ? null : request, run.influence()));
     }
     Partnership.Accounts answer =
-        call(Partnership.RUN, new Partnership.Turn(batch, entries, draws), TimeLimits.SILENCE);
+        call(Partnership.RUN, new Partnership.Turn(batch, entries, draws, drawn), TimeLimits.SILENCE);
     if (answer.refusal() != null) {
       throw new AgainException(answer.refusal());
     }
@@ -95,13 +95,10 @@ final class Partner {
     return answer.ranAgain();
   }
 
-  /** Has it draw any values that it has guessed. Returns whether its runs still stand. */
-  boolean draw(List<PieceRun> runs) {
-    return !exists()
-        || runs.stream()
-            .noneMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null)
-        || !takeTurn(runs, true);
-  }
+  /** Whether any of its runs rests on guessed values. */
+boolean hasGuessed(List<PieceRun> runs) {
+return exists() && runs.stream().anyMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null);
+}
 
   void await(Need.AtPartner need, Request waiter) {
     Partnership.Lock lock =

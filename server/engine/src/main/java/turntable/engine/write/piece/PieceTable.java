@@ -87,9 +87,7 @@ final class PieceTable {
     return inDoubt;
   }
 
-  void doubt() {
-    inDoubt = true;
-  }
+  void doubtUnlessFree(RowKey key, LockMode mode) { inDoubt |= !table.isFree(key, mode); }
 
   boolean tryLock(@Nullable RowKey key, LockMode mode) {
     if (key != null) {

@@ -98,7 +98,7 @@ final class Round {
             .forEach(run -> run.arrival().sendBack(Reply.Why.STEP_BY_STEP));
         turns = 0;
       } else if (changed != null || partner.hasOthersThan(runs)) {
-        partner.takeTurn(runs, false);
+        partner.takeTurn(runs, false, batch.loan().hasDrawn());
         turns++;
       } else if (!sendBackRefused()) {
         return;
@@ -111,7 +111,7 @@ final class Round {
     boolean changes = false;
     for (Iterator<PieceRun> each = runs.iterator(); each.hasNext(); ) {
       PieceRun run = each.next();
-      boolean doubted = run.hasAnswers() && run.isInDoubt();
+      boolean doubted = run.hasAnswers() && (run.isInDoubt() || drawsAtBoth(run));
       Throwable reason = doubted ? new AgainException(Reply.Why.WOULD_WAIT) : run.refused();
       if (reason != null) {
         run.arrival().reply().completeExceptionally(reason);
@@ -122,13 +122,20 @@ final class Round {
     return changes;
   }
 
-  /** False if the batch has had to run again. */
+  /** Two writers' values of one sequence would not follow the order of the statements. */
+private boolean drawsAtBoth(PieceRun run) {
+return partner.exists() && run.theirs().outputs().stream().flatMap(output -> output.drawn().stream()).anyMatch(last -> batch.serials().uses(last.sequenceId()));
+}
+
+/** False if the batch has had to run again. */
   private boolean drawAndForetell() {
-    BooleanSupplier guessedRight = batch.serials().drawGuessed();
+    boolean partnerDraws = partner.hasGuessed(runs);
+if (partnerDraws || batch.serials().hasGuessed()) { batch.loan().noteDraw(); }
+BooleanSupplier guessedRight = batch.serials().drawGuessed(BatchRuns.premisesOfDraws(runs));
     BooleanSupplier heard = foretell();
     runs.forEach(
         run -> run.tables().stream().filter(PieceTable::isWritten).forEach(PieceTable::sealer));
-    boolean partnerRight = partner.draw(runs);
+    boolean partnerRight = !partnerDraws || !partner.takeTurn(runs, true, true);
     boolean ownRight = guessedRight.getAsBoolean();
     if (heard.getAsBoolean() && ownRight && partnerRight) {
       return true;

@@ -70,7 +70,7 @@ final class Serials {
     Supply supply = new Supply(sequence);
     supply.state = shop.sequences().getIfPresent(sequence.id());
     if (supply.state == null) {
-      takeIn(supply, Transport.await(ask(supply, 0)));
+      takeIn(supply, Transport.await(ask(supply, 0, List.of())));
     }
     return supply;
   }
@@ -128,7 +128,9 @@ final class Serials {
             });
   }
 
-  boolean hasGuessed() {
+  boolean uses(long sequenceId) { return supplies.containsKey(sequenceId); }
+
+boolean hasGuessed() {
     return supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount);
   }
 
@@ -152,15 +154,15 @@ final class Serials {
   /** Learns where the sequences stand, and draws nothing. */
   void catchUp() {
     knownWrong = true;
-    supplies.values().forEach(supply -> takeIn(supply, Transport.await(ask(supply, 0))));
+    supplies.values().forEach(supply -> takeIn(supply, Transport.await(ask(supply, 0, List.of()))));
   }
 
   /** Starts to draw the values that were guessed. The result waits, and tells if all were right. */
-  BooleanSupplier drawGuessed() {
+  BooleanSupplier drawGuessed(List<EntryChange> premises) {
     Map<Supply, CompletableFuture<SequenceReply>> asked = new HashMap<>(2);
     for (Supply supply : supplies.values()) {
       if (supply.used > supply.drawnCount && supply.state != null) {
-        asked.put(supply, ask(supply, supply.used - supply.drawnCount));
+        asked.put(supply, ask(supply, supply.used - supply.drawnCount, premises));
       }
     }
     return () -> {
@@ -175,15 +177,13 @@ final class Serials {
     };
   }
 
-  private CompletableFuture<SequenceReply> ask(Supply supply, int count) {
-    return shop.services()
+  private CompletableFuture<SequenceReply> ask(Supply supply, int count, List<EntryChange> premises) { return shop.services()
         .catalog()
         .useSequence(
-            SequenceClient.request(supply.sequence, 0, false, new SequenceRequest.Draw(count)),
-            Services.catalogDeadline());
+            SequenceClient.request(supply.sequence, 0, false, new SequenceRequest.Draw(count)), premises, Services.catalogDeadline());
   }
 
-  private void takeIn(Supply supply, SequenceReply reply) {
+  private void takeIn(Supply supply, SequenceReply reply) { if (reply instanceof SequenceReply.Moved) { throw AgainException.overtaken(); }
     supply.state = null;
     if (reply instanceof SequenceReply.Done done) {
       if (supply.drawnCount == 0) {

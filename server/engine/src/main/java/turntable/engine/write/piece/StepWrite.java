@@ -77,10 +77,7 @@ record StepWrite(
             write.count(), returned, rows.effect(), run.operation(), log.reports());
       } catch (SqlException error) {
         // PostgreSQL might have waited for one of these rows, and then found no error.
-        if (!rows.taken().entrySet().stream()
-            .allMatch(key -> table.tryLock(key.getKey(), key.getValue()))) {
-          table.doubt();
-        }
+        rows.taken().forEach(table::doubtUnlessFree);
         throw error;
       }
     }
