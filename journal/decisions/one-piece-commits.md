@@ -53,6 +53,7 @@ It skips that trip if each statement changed one row and returned none, which th
 Falling back to single statements at the first lock is simple, but feeds itself: each piece that falls back becomes a holder that sends the next ones back.
 So waiting pieces hold nothing and share one place in the queue. Up to four of them fall back after 50 ms, since a test with two sessions expects PostgreSQL's deadlocks and `NOWAIT` failures.
 That first lost them their place to later arrivals, which five scenarios of the simulation caught. The writer now remembers since when they have waited.
+A whole crowd also fell back in about three tries of ten, once its holder had kept the row for a second. The guesses were a slow partner and too few retries. The cause was an overflow: the shared place had a patience of `Long.MAX_VALUE`, to which excused time was added.
 
 ## Tables with different writers
 

@@ -33,7 +33,8 @@ public final class Partnership {
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
 
   /**
-   * With {@code draws}, the batch has settled, and the partner draws the values that it guessed. {@code drawn} says that either writer draws now, or has drawn.
+   * With {@code draws}, the batch has settled, and the partner draws the values that it guessed.
+   * {@code drawn} says that either writer draws now, or has drawn.
    */
   public record Turn(long batch, List<Entry> pieces, boolean draws, boolean drawn) {}
 

@@ -76,50 +76,68 @@ class PieceLocksTest extends TappedCluster {
   }
 
   /** Holds back the next answers that a writer sends ahead. */
-private List<Tap.Trap> holdAnswers() {
-return ENGINE_A.stream().map(node -> tap(node).holdRequest(Piece.Foretold.class::isInstance)).toList();
-}
+  private List<Tap.Trap> holdAnswers() {
+    return ENGINE_A.stream()
+        .map(node -> tap(node).holdRequest(Piece.Foretold.class::isInstance))
+        .toList();
+  }
 
-private static void awaitAny(List<Tap.Trap> traps, CompletableFuture<String> unless) {
-CompletableFuture.anyOf(traps.getFirst().sprung(), traps.getLast().sprung(), unless).join();
-}
+  private static void awaitAny(List<Tap.Trap> traps, CompletableFuture<String> unless) {
+    CompletableFuture.anyOf(traps.getFirst().sprung(), traps.getLast().sprung(), unless).join();
+  }
 
-@Test void aRowThatIsFreedDuringItsBatchsDrawGivesItNoEarlierValue() throws SQLException {
-String pay = "UPDATE own SET v = v + 1 WHERE id = %1$d; INSERT INTO own (v) SELECT v FROM own WHERE id = %1$d";
-one.must("CREATE TABLE own (id serial PRIMARY KEY, v int)", "INSERT INTO own VALUES (-1, -100), (-2, 0)", pay.formatted(-1));
-try (Client blocked = new Client(cluster.connect("proxy-1"), schema); Client other = new Client(cluster.connect("proxy-1"), schema)) {
-two.must("BEGIN", "UPDATE own SET v = 1 WHERE id = -2");
-List<Tap.Trap> firstBatch = holdAnswers();
-awaitAny(firstBatch, one.start(pay.formatted(-1)));
-CompletableFuture<String> late = blocked.start(pay.formatted(-2));
-// The draw makes the next batch guess wrong, and so run again.
-two.must("SELECT pg_sleep(0.1)", "SELECT nextval('own_id_seq')");
-CompletableFuture<String> beside = other.start(pay.formatted(-1));
-two.must("SELECT pg_sleep(0.1)");
-List<Tap.Trap> secondBatch = holdAnswers();
-firstBatch.forEach(Tap.Trap::open);
-awaitAny(secondBatch, beside);
-two.must("SELECT pg_sleep(0.05)", "INSERT INTO own (v) VALUES (1)", "COMMIT", "SELECT pg_sleep(0.05)");
-secondBatch.forEach(Tap.Trap::open);
-assertThat(List.of(late.join(), beside.join())).containsOnly("1 rows");
-assertThat(two.must("SELECT v FROM own WHERE id > 0 AND v > 0 ORDER BY id")).isEqualTo("1, 2");
-}
-}
+  @Test
+  void aRowThatIsFreedDuringItsBatchsDrawGivesItNoEarlierValue() throws SQLException {
+    String pay =
+        "UPDATE own SET v = v + 1 WHERE id = %1$d; INSERT INTO own (v) SELECT v FROM own WHERE id = %1$d";
+    one.must(
+        "CREATE TABLE own (id serial PRIMARY KEY, v int)",
+        "INSERT INTO own VALUES (-1, -100), (-2, 0)",
+        pay.formatted(-1));
+    try (Client blocked = new Client(cluster.connect("proxy-1"), schema);
+        Client other = new Client(cluster.connect("proxy-1"), schema)) {
+      two.must("BEGIN", "UPDATE own SET v = 1 WHERE id = -2");
+      List<Tap.Trap> firstBatch = holdAnswers();
+      awaitAny(firstBatch, one.start(pay.formatted(-1)));
+      CompletableFuture<String> late = blocked.start(pay.formatted(-2));
+      // The draw makes the next batch guess wrong, and so run again.
+      two.must("SELECT pg_sleep(0.1)", "SELECT nextval('own_id_seq')");
+      CompletableFuture<String> beside = other.start(pay.formatted(-1));
+      two.must("SELECT pg_sleep(0.1)");
+      List<Tap.Trap> secondBatch = holdAnswers();
+      firstBatch.forEach(Tap.Trap::open);
+      awaitAny(secondBatch, beside);
+      two.must(
+          "SELECT pg_sleep(0.05)",
+          "INSERT INTO own (v) VALUES (1)",
+          "COMMIT",
+          "SELECT pg_sleep(0.05)");
+      secondBatch.forEach(Tap.Trap::open);
+      assertThat(List.of(late.join(), beside.join())).containsOnly("1 rows");
+      assertThat(two.must("SELECT v FROM own WHERE id > 0 AND v > 0 ORDER BY id"))
+          .isEqualTo("1, 2");
+    }
+  }
 
-@Test void twoWritersDoNotShareASequence() {
-one.must("CREATE TABLE x (id serial, v int)", "CREATE TABLE y (id int DEFAULT nextval('x_id_seq'), v int)", "ALTER TABLE y SET ENGINE b",
-"INSERT INTO x (v) VALUES (1); INSERT INTO y (v) VALUES (2); INSERT INTO x (v) VALUES (3)");
-assertThat(one.must("TABLE x UNION TABLE y ORDER BY 1")).isEqualTo("1|1, 2|2, 3|3");
-}
+  @Test
+  void twoWritersDoNotShareASequence() {
+    one.must(
+        "CREATE TABLE x (id serial, v int)",
+        "CREATE TABLE y (id int DEFAULT nextval('x_id_seq'), v int)",
+        "ALTER TABLE y SET ENGINE b",
+        "INSERT INTO x (v) VALUES (1); INSERT INTO y (v) VALUES (2); INSERT INTO x (v) VALUES (3)");
+    assertThat(one.must("TABLE x UNION TABLE y ORDER BY 1")).isEqualTo("1|1, 2|2, 3|3");
+  }
 
-@Test void anOutdatedPlanDrawsNothing() {
-one.must(PAY);
-two.must("ALTER SEQUENCE log_id_seq RESTART 500");
-one.must(PAY);
-assertThat(one.must("SELECT id FROM log ORDER BY id")).isEqualTo("1, 500");
-}
+  @Test
+  void anOutdatedPlanDrawsNothing() {
+    one.must(PAY);
+    two.must("ALTER SEQUENCE log_id_seq RESTART 500");
+    one.must(PAY);
+    assertThat(one.must("SELECT id FROM log ORDER BY id")).isEqualTo("1, 500");
+  }
 
-@Test
+  @Test
   void itsReadDoesNotWaitForAnOpenChange() {
     one.must("BEGIN", ADD);
     assertThat(two.must("SELECT v FROM t WHERE id = 1; UPDATE t SET v = 5 WHERE id = 2"))

@@ -117,15 +117,17 @@ public final class Locks {
   }
 
   /** Whether the holder could lock the key at once. */
-public boolean isFree(Holder holder, RowKey key, LockMode mode) {
-if (claims.over(key, mode, holder, 0) != null) { return false; }
-synchronized (this) {
-Lock lock = keys.get(key);
-return lock == null || lock.obstacle(holder, mode) == null;
-}
-}
+  public boolean isFree(Holder holder, RowKey key, LockMode mode) {
+    if (claims.over(key, mode, holder, 0) != null) {
+      return false;
+    }
+    synchronized (this) {
+      Lock lock = keys.get(key);
+      return lock == null || lock.obstacle(holder, mode) == null;
+    }
+  }
 
-/** See {@link Seniority}. */
+  /** See {@link Seniority}. */
   public synchronized void noteWaited(int session, @Nullable RowKey key, long since) {
     seniority.note(session, key, since);
   }

@@ -65,8 +65,15 @@ final class Assistance {
     if (over || (turn.draws() && runs.isEmpty())) {
       throw AgainException.overtaken();
     }
-    if (turn.drawn()) { batch.loan().noteDraw(); }
-boolean runsAgain = !turn.draws() || !batch.serials().drawGuessed(BatchRuns.premisesOfDraws(runs.values())).getAsBoolean();
+    if (turn.drawn()) {
+      batch.loan().noteDraw();
+    }
+    boolean runsAgain =
+        !turn.draws()
+            || !batch
+                .serials()
+                .drawGuessed(BatchRuns.premisesOfDraws(runs.values()))
+                .getAsBoolean();
     if (runsAgain) {
       runs.clear();
       batch.startOver();

@@ -1,10 +1,10 @@
 package turntable.engine.write.piece;
 
-import java.util.Set;
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import turntable.catalog.api.EntryChange;
 import java.util.List;
+import java.util.Set;
+import turntable.catalog.api.EntryChange;
 import turntable.engine.run.Services;
 import turntable.engineapi.Partnership;
 import turntable.engineapi.Reply;
@@ -62,12 +62,14 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     loan.tables().forEach(table -> table.prepareToCommit(services.ids()::next));
   }
 
-/** A piece whose plan or rights are out of date must draw nothing. */
-static List<EntryChange> premisesOfDraws(Collection<PieceRun> runs) {
-Set<EntryChange> all = new LinkedHashSet<>();
-for (PieceRun run : runs) {
-if (run.hasAnswers() && !run.requirements().isEmpty()) { all.addAll(run.arrival().piece().premises()); }
-}
-return List.copyOf(all);
-}
+  /** A piece whose plan or rights are out of date must draw nothing. */
+  static List<EntryChange> premisesOfDraws(Collection<PieceRun> runs) {
+    Set<EntryChange> all = new LinkedHashSet<>();
+    for (PieceRun run : runs) {
+      if (run.hasAnswers() && !run.requirements().isEmpty()) {
+        all.addAll(run.arrival().piece().premises());
+      }
+    }
+    return List.copyOf(all);
+  }
 }

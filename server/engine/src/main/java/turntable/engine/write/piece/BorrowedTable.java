@@ -1,9 +1,9 @@
 package turntable.engine.write.piece;
 
-import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.chain.Head;
@@ -25,9 +25,9 @@ final class BorrowedTable {
     int blocked;
 
     /** Whether another had it when the batch asked. */
-boolean refused;
+    boolean refused;
 
-boolean looked;
+    boolean looked;
 
     /** Whether a lock keeps what was found as it is. */
     boolean read;
@@ -47,7 +47,8 @@ boolean looked;
 
   private long base;
 
-  BorrowedTable(Locking locking, Supplier<Loan.Reach> reach) { this.reach = reach;
+  BorrowedTable(Locking locking, Supplier<Loan.Reach> reach) {
+    this.reach = reach;
     this.locking = locking;
     this.since = writer().head().version().position();
     this.sight = writer().head().new Sight();
@@ -63,9 +64,11 @@ boolean looked;
   }
 
   /** Whether no other transaction has the key in a mode that keeps this one off. */
-boolean isFree(RowKey key, LockMode mode) { return writer().locks().isFree(locking.holder(), key, mode); }
+  boolean isFree(RowKey key, LockMode mode) {
+    return writer().locks().isFree(locking.holder(), key, mode);
+  }
 
-private Slot slotOf(RowKey key) {
+  private Slot slotOf(RowKey key) {
     return slots.computeIfAbsent(key, _ -> new Slot());
   }
 
@@ -73,12 +76,17 @@ private Slot slotOf(RowKey key) {
     if (reach.get() == Loan.Reach.PRETENDED || (mode.blocked() & ~slot.blocked) == 0) {
       return true;
     }
-    if (reach.get() == Loan.Reach.NEW_KEYS && mode != LockMode.GLANCE && (slot.refused || (slot.found != null && mode.blocks(LockMode.CHANGE)))) { return false; }
-try {
+    if (reach.get() == Loan.Reach.NEW_KEYS
+        && mode != LockMode.GLANCE
+        && (slot.refused || (slot.found != null && mode.blocks(LockMode.CHANGE)))) {
+      return false;
+    }
+    try {
       writer().locks().acquire(locking.holder(), key, mode, locking.step(), true, Waiting.NEVER);
     } catch (AgainException _) {
       // This throws if the cause was not another's lock, but the end of this writer.
-      var _ = tenure(); slot.refused = true;
+      var _ = tenure();
+      slot.refused = true;
       return false;
     }
     slot.blocked |= mode.blocked();

@@ -19,13 +19,18 @@ import turntable.net.Address;
 /** Locks that are held for pieces, under an owner of this node's own. */
 final class Loan {
   /** Which further locks a batch gets. */
-enum Reach { ALL,
-/** Values have been drawn. A stored row's last holder may have drawn later ones. */
-NEW_KEYS,
-/** It seems to get every lock, and takes none. */
-PRETENDED }
+  enum Reach {
+    ALL,
+    /** Values have been drawn. A stored row's last holder may have drawn later ones. */
+    NEW_KEYS,
+    /** It seems to get every lock, and takes none. */
+    PRETENDED
+  }
 
-private static final int STEP = 1;
+  private static final int STEP = 1;
+
+  /** It leaves room for the time that is excused. */
+  private static final long ENDLESS_NANOS = Long.MAX_VALUE / 2;
 
   private final Workshop shop;
   private final OpenTransaction owner;
@@ -54,11 +59,15 @@ private static final int STEP = 1;
   }
 
   /** Call it before either writer draws for the batch. */
-void noteDraw() { reach = Reach.NEW_KEYS; }
+  void noteDraw() {
+    reach = Reach.NEW_KEYS;
+  }
 
-boolean hasDrawn() { return reach == Reach.NEW_KEYS; }
+  boolean hasDrawn() {
+    return reach == Reach.NEW_KEYS;
+  }
 
-long id() {
+  long id() {
     return owner.id();
   }
 
@@ -71,7 +80,7 @@ long id() {
    * own.
    */
   Job standIn(Request piece, Terms terms) {
-    return new Job(new Request(id(), id(), shop.self(), piece.work(), terms, Long.MAX_VALUE));
+    return new Job(new Request(id(), id(), shop.self(), piece.work(), terms, ENDLESS_NANOS));
   }
 
   /** Stands in the lock's queue, as a client's transaction would. */
@@ -92,7 +101,8 @@ long id() {
           // A run may be thrown away, so its locks must not fail a NOWAIT or make a row be skipped.
           holder.leave();
           return new BorrowedTable(
-              new Locking(owner, writer, holder, STEP, LockMode.ROW_SHARE, Waiting.NEVER), () -> reach);
+              new Locking(owner, writer, holder, STEP, LockMode.ROW_SHARE, Waiting.NEVER),
+              () -> reach);
         });
   }
 

@@ -83,7 +83,10 @@ final class Partner {
               request.id(), told.containsKey(run.arrival()) ? null : request, run.influence()));
     }
     Partnership.Accounts answer =
-        call(Partnership.RUN, new Partnership.Turn(batch, entries, draws, drawn), TimeLimits.SILENCE);
+        call(
+            Partnership.RUN,
+            new Partnership.Turn(batch, entries, draws, drawn),
+            TimeLimits.SILENCE);
     if (answer.refusal() != null) {
       throw new AgainException(answer.refusal());
     }
@@ -96,9 +99,11 @@ final class Partner {
   }
 
   /** Whether any of its runs rests on guessed values. */
-boolean hasGuessed(List<PieceRun> runs) {
-return exists() && runs.stream().anyMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null);
-}
+  boolean hasGuessed(List<PieceRun> runs) {
+    return exists()
+        && runs.stream()
+            .anyMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null);
+  }
 
   void await(Need.AtPartner need, Request waiter) {
     Partnership.Lock lock =

@@ -87,7 +87,9 @@ final class PieceTable {
     return inDoubt;
   }
 
-  void doubtUnlessFree(RowKey key, LockMode mode) { inDoubt |= !table.isFree(key, mode); }
+  void doubtUnlessFree(RowKey key, LockMode mode) {
+    inDoubt |= !table.isFree(key, mode);
+  }
 
   boolean tryLock(@Nullable RowKey key, LockMode mode) {
     if (key != null) {

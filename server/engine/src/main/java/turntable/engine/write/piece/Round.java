@@ -123,15 +123,20 @@ final class Round {
   }
 
   /** Two writers' values of one sequence would not follow the order of the statements. */
-private boolean drawsAtBoth(PieceRun run) {
-return partner.exists() && run.theirs().outputs().stream().flatMap(output -> output.drawn().stream()).anyMatch(last -> batch.serials().uses(last.sequenceId()));
-}
+  private boolean drawsAtBoth(PieceRun run) {
+    return partner.exists()
+        && run.theirs().outputs().stream()
+            .flatMap(output -> output.drawn().stream())
+            .anyMatch(last -> batch.serials().uses(last.sequenceId()));
+  }
 
-/** False if the batch has had to run again. */
+  /** False if the batch has had to run again. */
   private boolean drawAndForetell() {
     boolean partnerDraws = partner.hasGuessed(runs);
-if (partnerDraws || batch.serials().hasGuessed()) { batch.loan().noteDraw(); }
-BooleanSupplier guessedRight = batch.serials().drawGuessed(BatchRuns.premisesOfDraws(runs));
+    if (partnerDraws || batch.serials().hasGuessed()) {
+      batch.loan().noteDraw();
+    }
+    BooleanSupplier guessedRight = batch.serials().drawGuessed(BatchRuns.premisesOfDraws(runs));
     BooleanSupplier heard = foretell();
     runs.forEach(
         run -> run.tables().stream().filter(PieceTable::isWritten).forEach(PieceTable::sealer));

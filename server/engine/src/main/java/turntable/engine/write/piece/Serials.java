@@ -128,9 +128,11 @@ final class Serials {
             });
   }
 
-  boolean uses(long sequenceId) { return supplies.containsKey(sequenceId); }
+  boolean uses(long sequenceId) {
+    return supplies.containsKey(sequenceId);
+  }
 
-boolean hasGuessed() {
+  boolean hasGuessed() {
     return supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount);
   }
 
@@ -177,13 +179,20 @@ boolean hasGuessed() {
     };
   }
 
-  private CompletableFuture<SequenceReply> ask(Supply supply, int count, List<EntryChange> premises) { return shop.services()
+  private CompletableFuture<SequenceReply> ask(
+      Supply supply, int count, List<EntryChange> premises) {
+    return shop.services()
         .catalog()
         .useSequence(
-            SequenceClient.request(supply.sequence, 0, false, new SequenceRequest.Draw(count)), premises, Services.catalogDeadline());
+            SequenceClient.request(supply.sequence, 0, false, new SequenceRequest.Draw(count)),
+            premises,
+            Services.catalogDeadline());
   }
 
-  private void takeIn(Supply supply, SequenceReply reply) { if (reply instanceof SequenceReply.Moved) { throw AgainException.overtaken(); }
+  private void takeIn(Supply supply, SequenceReply reply) {
+    if (reply instanceof SequenceReply.Moved) {
+      throw AgainException.overtaken();
+    }
     supply.state = null;
     if (reply instanceof SequenceReply.Done done) {
       if (supply.drawnCount == 0) {
