@@ -17,6 +17,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
@@ -167,6 +168,11 @@ final class CommonTables {
     }
     hasWrite = true;
     write = Binder.write(modification, scope());
+    if (RoutineCall.anyVolatileIn(write.returning())) {
+      // The query around it would compute only the values that it needs.
+      throw SqlException.unsupported(
+          "a volatile stored function in the RETURNING of a query's only write");
+    }
     return write.returning() != null ? write.returning() : FromBinder.ONE_ROW;
   }
 

@@ -21,6 +21,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanCutter;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Namespace;
@@ -61,6 +62,14 @@ public record Pieces(
             node ->
                 node instanceof Expr.Call call
                     && call.function().body() instanceof ScalarFunction.ProxyBody);
+  }
+
+  /** A volatile function in RETURNING sees only the rows that have been written so far. */
+  public static boolean returnsRowByRow(Program.Write<Plan> write) {
+    return !write.enclosed()
+        && !write.command().locksOnly()
+        && write.subqueryLock() == null
+        && RoutineCall.anyVolatileIn(write.returning());
   }
 
   private static boolean any(List<? extends @Nullable Plan> queries, Predicate<Expr> test) {
@@ -182,7 +191,7 @@ public record Pieces(
             "calling a stored or session function in DO UPDATE, in a statement with stored functions,");
       }
       boolean checks = needProxy(write.violations());
-      boolean computes = checks || needProxy(write.changes());
+      boolean computes = checks || returnsRowByRow(write) || needProxy(write.changes());
       if (computes && write.subqueryLock() != null) {
         throw SqlException.unsupported(
             "calling a stored function in a write that has a locking subquery");

@@ -54,6 +54,16 @@ public record RoutineCall(
     return calls;
   }
 
+  public static boolean anyVolatileIn(@Nullable Plan query) {
+    return query != null
+        && Plans.anyExpression(
+            query,
+            node ->
+                node instanceof Expr.Call call
+                    && call.function().body() instanceof RoutineCall stored
+                    && stored.routine.isVolatile());
+  }
+
   public List<SqlType> inputTypes() {
     return IntStream.range(0, types.size())
         .filter(i -> routine.parameters().get(i).mode().isInput())

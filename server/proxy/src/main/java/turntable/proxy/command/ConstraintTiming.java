@@ -20,7 +20,7 @@ record ConstraintTiming(CommandContext context) {
   Answer setConstraints(Statement.SetConstraints set) {
     Session session = context.session();
     TransactionState transaction = session.transaction();
-    if (!transaction.inAnyBlock()) {
+    if (!transaction.inAnyBlock() && !session.nesting().isInside()) {
       session.warn(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "SET CONSTRAINTS can only be used in transaction blocks");

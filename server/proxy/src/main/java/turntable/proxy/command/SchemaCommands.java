@@ -87,7 +87,7 @@ public final class SchemaCommands {
   }
 
   Answer lock(Statement.LockTable lock, Call call) {
-    if (!transaction.inAnyBlock()) {
+    if (!transaction.inAnyBlock() && !context.routines().isInside()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }

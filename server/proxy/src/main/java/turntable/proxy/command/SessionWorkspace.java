@@ -310,7 +310,7 @@ public final class SessionWorkspace implements Workspace {
 
   @Override
   public void requireNoCursorOn(Item table, String command) {
-    if (context.portals().anyReads(table.id()) || session.nesting().isWriting(table.id())) {
+    if (context.portals().anyReads(table.id()) || session.nesting().isUsing(table.id())) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE,
           "cannot "

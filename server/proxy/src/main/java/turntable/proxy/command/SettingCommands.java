@@ -37,7 +37,7 @@ public final class SettingCommands {
   }
 
   Answer set(Statement.SetSetting set) {
-    if (set.local() && !transaction.inAnyBlock()) {
+    if (set.local() && !transaction.inAnyBlock() && !session.nesting().isInside()) {
       session.warn(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
     }

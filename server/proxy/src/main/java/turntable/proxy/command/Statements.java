@@ -68,7 +68,7 @@ public final class Statements {
     this.early = new EarlyReads(session);
     this.executor = new Executor(session, planning, early, new ForeignKeys(session, planning));
     RoutineRunner routines = new RoutineRunner(session, planning, executor, new ForRoutines());
-    session.nesting().runRoutinesWith(routines);
+    session.nesting().runRoutinesWith(routines, routines::isInside);
     this.context =
         new CommandContext(
             session, planning, executor, named.statements(), named.portals(), routines);

@@ -56,7 +56,7 @@ final class TransactionCommands {
               Settings.DEFAULT_READ_ONLY,
               Settings.DEFAULT_DEFERRABLE);
         } else {
-          if (!transaction.inAnyBlock()) {
+          if (!transaction.inAnyBlock() && !session.nesting().isInside()) {
             session.warn(
                 SqlState.NO_ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION can only be used in transaction blocks");

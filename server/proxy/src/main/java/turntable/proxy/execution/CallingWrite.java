@@ -70,6 +70,7 @@ final class CallingWrite {
   private final List<@Nullable Object[]> returned = new ArrayList<>();
   private final Set<@Nullable Object> changedRows = new HashSet<>();
   private final long statementsBefore;
+  private final boolean rowByRow;
   private long unsentBytes;
   private long heldBytes;
   private long count;
@@ -91,6 +92,7 @@ final class CallingWrite {
     this.here = plan.bound().here();
     this.program = (Program.Write<Plan>) confirmed.plan().bound().program();
     this.target = confirmed.plan().bound().sources().get(program.target());
+    this.rowByRow = Pieces.returnsRowByRow(program);
     this.statementsBefore = session.nesting().statements();
   }
 
@@ -160,7 +162,7 @@ final class CallingWrite {
     }
     unsent.add(change);
     unsentBytes += ValueSizes.of(Arrays.asList(change));
-    if (unsent.size() >= LOT_ROWS || unsentBytes >= LOT_BYTES) {
+    if (rowByRow || unsent.size() >= LOT_ROWS || unsentBytes >= LOT_BYTES) {
       flush();
     }
   }
@@ -284,8 +286,13 @@ final class CallingWrite {
         requireFirstUpsertOf(row);
       }
       if (program.returning() != null) {
-        returned.add(row);
-        hold(ValueSizes.of(Arrays.asList(row)));
+        @Nullable Object[] kept =
+            rowByRow
+                ? overChanged(requireNonNull(here.returning()), Collections.singletonList(row))
+                    .getFirst()
+                : row;
+        returned.add(kept);
+        hold(ValueSizes.of(Arrays.asList(kept)));
       }
     }
     count += result.count();
@@ -347,7 +354,7 @@ final class CallingWrite {
 
   private List<@Nullable Object[]> answer() {
     Plan returning = here.returning();
-    return returning == null ? returned : overChanged(returning, returned);
+    return returning == null || rowByRow ? returned : overChanged(returning, returned);
   }
 
   private List<@Nullable Object[]> overChanged(Plan query, List<@Nullable Object[]> rows) {

@@ -110,14 +110,27 @@ final class PieceRun implements AutoCloseable {
   ValueRows open(Plan query, Map<Source.Role, DataSource> given) {
     Map<Integer, DataSource> opened = new HashMap<>();
     IntFunction<DataSource> data = slot -> opened.computeIfAbsent(slot, _ -> source(slot, given));
+    long[] tables = confirmed.plan().statement().tableIds();
     ValueRows rows =
-        ValueRows.of(
-            plan.prepared(
-                    query, session.services().kernel(), slot -> data.apply(slot).estimatedRows())
-                .open(data, arguments, environment));
+        session
+            .nesting()
+            .whileUsing(
+                tables,
+                () ->
+                    ValueRows.of(
+                        plan.prepared(
+                                query,
+                                session.services().kernel(),
+                                slot -> data.apply(slot).estimatedRows())
+                            .open(data, arguments, environment)));
     // A session is for one thread.
     return new ValueRows(
-        () -> Resources.withoutHelpers(() -> Optional.ofNullable(rows.lots().get())).orElse(null),
+        () ->
+            Resources.withoutHelpers(() ->
+                    session
+                        .nesting()
+                        .whileUsing(tables, () -> Optional.ofNullable(rows.lots().get())))
+                .orElse(null),
         rows::close);
   }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.result.HeldResult;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.plan.CachedPlan;
@@ -76,11 +77,26 @@ public final class StepRunner {
       throw SqlException.unsupported("reading a system view in a write");
     }
     confirmed.plan().steps().forEach(step -> step.plan().constantErrors().raise(parameters));
+    try (CallerSnapshot snapshot = new CallerSnapshot(session.transaction())) {
+      Confirmed whole =
+          new Confirmed(
+              confirmed.plan(),
+              session.transaction().work(),
+              confirmed.point(),
+              confirmed.entries());
+      boolean calls =
+          confirmed.plan().steps().stream().anyMatch(step -> step.plan().callsRoutines());
+      return runSteps((calls ? snapshot.applyTo(whole) : whole).runner(), queue, binary);
+    }
+  }
+
+  /** Stable functions read through {@code before}, so that they see no step's changes. */
+  private Result runSteps(Runner before, AfterWrites.Queue queue, List<Boolean> binary) {
     Result answer = null;
     for (CachedPlan.Step step : confirmed.plan().steps()) {
       boolean main = step.step().feeds() < 0;
       boolean asItIs = main && step.step().touches() < 0;
-      try (Result result = dispatch(step.plan(), queue, asItIs ? binary : List.of(true))) {
+      try (Result result = dispatch(step.plan(), before, queue, asItIs ? binary : List.of(true))) {
         List<Result.Chunk> chunks = new ArrayList<>();
         for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
           charge(chunk);
@@ -95,9 +111,14 @@ public final class StepRunner {
     return requireNonNull(answer);
   }
 
-  private Result dispatch(CachedPlan plan, AfterWrites.Queue queue, List<Boolean> binary) {
+  private Result dispatch(
+      CachedPlan plan, Runner before, AfterWrites.Queue queue, List<Boolean> binary) {
     Confirmed step =
-        new Confirmed(plan, session.transaction().work(), confirmed.point(), confirmed.entries());
+        new Confirmed(
+            plan,
+            plan.callsRoutines() ? before : session.transaction().work(),
+            confirmed.point(),
+            confirmed.entries());
     List<@Nullable Object> arguments =
         plan.sessionValues().calls().isEmpty()
             ? new ArrayList<>(parameters)

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.type.Environment;
@@ -15,12 +18,20 @@ public final class Nesting implements RoutineCall.Runner {
   private record OpenWrite(long tableId, Consumer<Boolean> flush) {}
 
   private final List<OpenWrite> writes = new ArrayList<>(0);
+  private final List<long[]> used = new ArrayList<>(0);
   private RoutineCall.@Nullable Runner runner;
+  private BooleanSupplier inside = () -> false;
   private long calls;
   private long statements;
 
-  public void runRoutinesWith(RoutineCall.Runner routines) {
+  public void runRoutinesWith(RoutineCall.Runner routines, BooleanSupplier running) {
     runner = routines;
+    inside = running;
+  }
+
+  /** A routine's statement may do what otherwise takes a transaction block. */
+  public boolean isInside() {
+    return inside.getAsBoolean();
   }
 
   @Override
@@ -52,8 +63,18 @@ public final class Nesting implements RoutineCall.Runner {
     }
   }
 
-  public boolean isWriting(long tableId) {
-    return writes.stream().anyMatch(write -> write.tableId() == tableId);
+  /** Meanwhile no routine may empty, alter or drop these tables. */
+  public <T> T whileUsing(long[] tableIds, Supplier<T> work) {
+    used.add(tableIds);
+    try {
+      return work.get();
+    } finally {
+      used.removeLast();
+    }
+  }
+
+  public boolean isUsing(long tableId) {
+    return used.stream().flatMapToLong(LongStream::of).anyMatch(id -> id == tableId);
   }
 
   /** A volatile routine sees the rows that the statements around it have written so far. */
