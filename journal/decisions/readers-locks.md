@@ -50,3 +50,7 @@ A schema change pays two more commits and a message to each proxy. A drop marks 
 - The locker's own commit dropped its mark, to save a commit. The scenarios and 300 generated interleavings passed. Spin found that a reader could then keep a lock while the writer
   still had the locker's. A second locker's attempt to pass that reader's lock on was refused, and the lock was lost.
 - A kept lock outlasted a forced flip, which frees all others. It now notes its epoch.
+- A lock counted as passed on when its table had no writer to take it. The locker waited for the next writer, which knew of no reader. The proxy now answers that it has not
+  passed the lock on, and is asked again.
+- In a proxy's first 1.5 seconds, before all lockers know of it, a reader's lock was only at the writer, and died with it. It is now kept in the proxy too.
+  One failure of `LostLocksTest` led to both of these; `ReaderScenarios` repeats each.

@@ -229,7 +229,9 @@ class ClusterSimulationTest {
             "a dead reader: done",
             "a dead locker: 0 in time, no mark is left",
             "a frozen locker: 0 in time, no mark is left, 40001",
-            "a forced flip: 40001");
+            "a forced flip: 40001",
+            "no writer to pass it to: 55P03",
+            "a new proxy and a crash: 55P03");
   }
 
   @Test

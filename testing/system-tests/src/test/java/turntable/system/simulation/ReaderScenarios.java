@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import turntable.catalog.api.Member.Role;
 
 /** Readers keep their table locks in their proxies, and another wants the table to itself. */
@@ -42,6 +43,8 @@ public final class ReaderScenarios {
     play(arguments, "a dead locker", it -> it.passLocker(Box::kill));
     play(arguments, "a frozen locker", ReaderScenarios::passFrozenLocker);
     play(arguments, "a forced flip", ReaderScenarios::commitAfterForce);
+    play(arguments, "no writer to pass it to", ReaderScenarios::lockDuringOutage);
+    play(arguments, "a new proxy and a crash", ReaderScenarios::crashAfterReadAtNewProxy);
   }
 
   private static void play(
@@ -174,5 +177,33 @@ public final class ReaderScenarios {
     reader.run("UPDATE u SET n = 1");
     locker.run("ALTER TABLE t SET ENGINE b FORCE");
     return start(reader, "COMMIT").join();
+  }
+
+  private Stream<Box> engineA() {
+    return bed.cluster().boxes.stream().filter(box -> box.role == Role.ENGINE_A);
+  }
+
+  private String lockDuringOutage() {
+    beginReading();
+    engineA().forEach(Box::kill);
+    bed.pause(3_000);
+    CompletableFuture<String> lock = start(locker, "BEGIN; LOCK t NOWAIT");
+    bed.pause(300);
+    engineA().forEach(Box::startIfDown);
+    return lock.join();
+  }
+
+  private String crashAfterReadAtNewProxy() {
+    Box box = boxOf(reader);
+    box.kill();
+    box.startIfDown();
+    bed.pause(300);
+    Client late = new Client(bed.cluster().proxies.getLast());
+    late.run("BEGIN");
+    late.run(READ);
+    engineA().forEach(Box::kill);
+    engineA().forEach(Box::startIfDown);
+    bed.pause(3_000);
+    return start(locker, "BEGIN; LOCK t NOWAIT").join();
   }
 }

@@ -134,8 +134,12 @@ final class KeptLocks {
       if (table != null && head != null && epoch >= head.route().trustedSince()) {
         Lockable what =
             new Lockable(entries.asRelation(table), table.entry().definedAt(), relationId, "");
-        new LockRequest(links, this, what, table.table(), LockMode.READ, true, true)
-            .send(point, new Cancellation(), budget);
+        LockRequest request =
+            new LockRequest(links, this, what, table.table(), LockMode.READ, true, true);
+        if (request.send(point, new Cancellation(), budget) == null) {
+          // The locker must ask again, or the next writer would know nothing of this lock.
+          throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the table has no writer");
+        }
       }
     }
 

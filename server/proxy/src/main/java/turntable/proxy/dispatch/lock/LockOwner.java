@@ -117,7 +117,8 @@ public final class LockOwner implements LockRequest.Sender {
       readers = among;
       among.add(kept);
     }
-    return kept.keep(relationId, epoch, nextStep(), among::mayKeep);
+    // A new proxy keeps it as well as asking, so that it outlasts that writer.
+    return kept.keep(relationId, epoch, nextStep(), among::mayKeep) && among.isKnown();
   }
 
   /** The relations on which it has ACCESS SHARE without any writer knowing. */

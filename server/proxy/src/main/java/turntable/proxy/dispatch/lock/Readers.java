@@ -131,14 +131,15 @@ public final class Readers {
     open.remove(locks);
   }
 
-  /** Whether any who wants the relation to itself has yet to ask this proxy, and will. */
+  /** Whether any who wants the relation to itself has yet to ask this proxy. */
   boolean mayKeep(long relationId) {
     long marked = markedThrough.get();
     Entries entries = links.mirror().current();
-    return entries.definitionsAt() >= marked && !entries.isMarked(relationId) && isKnown();
+    return entries.definitionsAt() >= marked && !entries.isMarked(relationId);
   }
 
-  private boolean isKnown() {
+  /** Whether all lockers know of this proxy, and so will ask it. */
+  boolean isKnown() {
     Fleet fleet = links.catalog().fleet();
     Standing last = standing;
     Deadline from = last.knownFrom();
