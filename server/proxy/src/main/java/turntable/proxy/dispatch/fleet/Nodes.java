@@ -152,14 +152,14 @@ public final class Nodes {
    * starting lacks it for a moment, and a blocker must not be refused for good because of that.
    */
   public boolean hasEngineA() {
-    while (all(Engine.A).isEmpty()) {
-      Deadline end =
-          takenForOff.updateAndGet(
-              known -> known != null ? known : Deadline.after(WAIT_FOR_ENGINE_A));
-      if (requireNonNull(end).passed()) {
-        return false;
-      }
-      try (RetryBudget budget = RetryBudget.resume()) {
+    try (RetryBudget budget = RetryBudget.resume()) {
+      while (all(Engine.A).isEmpty()) {
+        Deadline end =
+            takenForOff.updateAndGet(
+                known -> known != null ? known : Deadline.after(WAIT_FOR_ENGINE_A));
+        if (requireNonNull(end).passed()) {
+          return false;
+        }
         budget.backOff("no node of engine A is available");
       }
     }
