@@ -43,6 +43,8 @@ and 5 to 15% for all rounds: a loop that waits for its processor makes batches a
 
 A round now lasts 1 ms for each loop in use, up to 4 ms, and the sockets are read twice in it. Only new transactions wait for its start. Rounds of 10 ms would leave too little of a p99 of 25 ms.
 On 32 cores at 25,000/s, the first version took the proxies' loops from 6.3 cores to 5.5, in one run each on a host that withheld time.
+At 17ef014a, still with rounds of 1 ms, all nodes took 15.2 cores against c0b366e6's 15.4. Both runs fell behind in their cold start, and a proxy that is behind gathers no one.
+**So no gain has yet been shown on 32 cores,** and the aim of halving the cost is missed.
 
 The numbers of nodes and loops that `up` starts were left as they were. An unused loop sleeps, and no other layout was timed on 32 cores.
 
