@@ -105,7 +105,7 @@ final class StatusCommand implements Callable<Integer> {
               node.name(),
               node.address(),
               node.up() ? "up" : node.pid() == null ? "down" : "wait",
-              detail(node)));
+              detail(node) + leaving(node)));
       if (where.directory().machine().isPresent()) {
         catalog
             .members()
@@ -140,14 +140,16 @@ final class StatusCommand implements Callable<Integer> {
             + node.pid()
             + (Boolean.TRUE.equals(node.leader()) ? ", leader" : "")
             + (node.health() == null || node.health().equals("up") ? "" : ", " + node.health())
-            + (node.sqlPort() == null ? "" : ", SQL port " + node.sqlPort())
-            + node.leaving().stream()
-                .map(run ->
-                    "; process "
-                        + run.pid()
-                        + (run.waitsFor().isEmpty()
-                            ? " is ending"
-                            : " waits for " + run.waitsFor()))
-                .collect(Collectors.joining());
+            + (node.sqlPort() == null ? "" : ", SQL port " + node.sqlPort());
+  }
+
+  private static String leaving(NodeStatus node) {
+    return node.leaving().stream()
+        .map(run ->
+            " (old process "
+                + run.pid()
+                + (run.waitsFor().isEmpty() ? " is ending" : " waits for " + run.waitsFor())
+                + ")")
+        .collect(Collectors.joining());
   }
 }

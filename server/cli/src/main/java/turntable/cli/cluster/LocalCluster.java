@@ -35,7 +35,6 @@ public final class LocalCluster {
   /** A proxy with thousands of clients takes 35 s to hand them over. */
   private static final Duration STOP_WAIT = Duration.ofSeconds(45);
 
-  private static final Duration CUT_WAIT = Duration.ofSeconds(10);
   private static final Duration SHORT_REFILL = Duration.ofSeconds(10);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(3);
   private static final Duration STATUS_WAIT = Duration.ofSeconds(15);
@@ -288,7 +287,7 @@ public final class LocalCluster {
 
   /** Ends the processes of a node that have been replaced and still have work. */
   public void cutShort(NodeDescription node) throws IOException {
-    stop(List.of(node), ProcessNote.Run::isOnItsWayOut, CUT_WAIT, _ -> {});
+    stop(List.of(node), ProcessNote.Run::isOnItsWayOut, STOP_WAIT, _ -> {});
   }
 
   /** {@code report} is told every few seconds what the chosen processes wait for. */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -23,6 +24,7 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.net.Versions;
+import turntable.sql.memory.Futures;
 
 /**
  * The life of a node's process: how it takes the place of the last one, and how it gives that place
@@ -42,10 +44,18 @@ public final class NodeProcess {
   private static final Duration CALL_WAIT = Duration.ofSeconds(10);
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
 
+  /** Lets a session whose first offer failed, or that was in a short transaction, still move. */
+  private static final Duration SECOND_TRIES = Duration.ofSeconds(3);
+
+  private static final Duration MAX_HAND_OVER = Duration.ofSeconds(30);
+
   private final ClusterDirectory directory;
   private final NodeDescription self;
   private final ProcessNote note;
   private final AtomicBoolean leaving = new AtomicBoolean();
+
+  /** Completes once a replaced process has handed over all that can go without waiting. */
+  private final CompletableFuture<Method.Nothing> handedOver = new CompletableFuture<>();
 
   /** Kept until the process ends, or gives way. */
   private volatile @Nullable NodeLock lock;
@@ -190,7 +200,14 @@ public final class NodeProcess {
 
   private void retire(Node node) {
     LOG.info("process {} gives way to its successor", ProcessHandle.current().pid());
-    node.duties().giveWay(what -> note.say(Stage.LEAVING, what));
+    node.duties()
+        .giveWay(what -> {
+          note.say(Stage.LEAVING, what);
+          var _ =
+              handedOver.completeOnTimeout(
+                  Method.NOTHING, SECOND_TRIES.toMillis(), TimeUnit.MILLISECONDS);
+        });
+    handedOver.complete(Method.NOTHING);
     LongSupplier relayed = node.duties()::relayed;
     if (relayed.getAsLong() > 0) {
       node.keepOnlyRelays();
@@ -205,12 +222,14 @@ public final class NodeProcess {
     node.close();
   }
 
-  /** At SIGTERM. One that has been replaced is cut short. */
+  /** At SIGTERM. One that has been replaced gives up the work that it is only waiting for. */
   private void stop(Node node) {
     try (node) {
       if (leaving.compareAndSet(false, true)) {
         note.say(Stage.LEAVING, "");
         node.leave(what -> note.say(Stage.LEAVING, what));
+      } else {
+        Futures.awaitFor(handedOver, MAX_HAND_OVER.toNanos());
       }
     }
   }

@@ -40,6 +40,7 @@ public final class Restart {
    */
   public record Settings(int atOnce, Duration patience, boolean cut) {}
 
+  private static final Duration MAX_HAND_OVER = Duration.ofSeconds(30);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
   private final LocalCluster cluster;
@@ -160,8 +161,12 @@ public final class Restart {
 
   private void awaitPredecessors(NodeDescription node) throws IOException {
     Deadline patience = Deadline.after(settings.patience());
-    while (!patience.passed()
-        && cluster.runs(node).stream().anyMatch(run -> run.stage() == ProcessNote.Stage.LEAVING)) {
+    // Until it says what it waits for, it is still handing over.
+    Deadline handOver = Deadline.after(MAX_HAND_OVER);
+    while (cluster.runs(node).stream()
+        .anyMatch(run ->
+            run.stage() == ProcessNote.Stage.LEAVING
+                && (!patience.passed() || (run.waitsFor().isEmpty() && !handOver.passed())))) {
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
     for (ProcessNote.Run run : cluster.runs(node)) {

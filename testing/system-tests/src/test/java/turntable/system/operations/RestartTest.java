@@ -125,6 +125,13 @@ class RestartTest {
         assertThat(patience.passed()).as("the old processes end").isFalse();
       }
       assertThat(TextRows.of(open, "SELECT pg_try_advisory_lock(1)")).containsExactly(List.of("f"));
+
+      execute(open, "BEGIN; UPDATE counts SET n = 9 WHERE id = 3");
+      assertThat(cluster.turntable("restart", "proxy-1", "--wait", "0", "--cut").checked())
+          .contains("Cutting it short");
+      assertThatThrownBy(() -> execute(open, "COMMIT")).isInstanceOf(SQLException.class);
+      assertThat(TextRows.of(other, "SELECT n, pg_try_advisory_lock(1) FROM counts WHERE id = 3"))
+          .containsExactly(List.of("0", "f"));
       assertThat(TextRows.of(settled, "TABLE notes")).containsExactly(List.of("7"));
     }
   }
