@@ -1,0 +1,33 @@
+# Replacing a node while it serves
+
+Stopping an engine node cost its locks and its running statements, and a stopped proxy's peers had to take its clients.
+
+| Option | Outcome |
+| --- | --- |
+| Give the work to peers, stop, and start | Kept for `node stop`. Every table moves twice, and the only node of a role has no peer. |
+| Both processes share one port and one identity | Rejected. Engines ask a proxy about its transactions, and only the right process knows. |
+| Pause every session between transactions, then switch | Rejected. The stall is as long as the longest transaction. |
+| The successor takes another name | Rejected. Tables are dealt out by name, so other nodes' tables would move too. |
+| The successor has the same name, on a spare port | Chosen. The fleet tells members apart by name and address. |
+
+Namesakes tie for each table, and the one that is still taking its share wins. So the waves of a joining node needed no change, and if the successor dies halfway, the old process simply has its tables again.
+
+A new writer asks for a table's locks at its first request. An idle transaction sends none, so a leaving node has each new writer ask. That transaction's proxy
+knows only the old node. When it frees a lock and finds that node gone from the fleet, it tells every engine node.
+
+`restart` does not wait for old processes. Otherwise one forgotten transaction would hold up an upgrade, or an operator would have to end it.
+
+Nodes were first replaced two at a time. Each pair then needed rehearsals of its own, and under the fault workload on four busy cores a restart was not done after 240 s.
+A whole zone now starts together and shares one; the same workload's restart took 147 s.
+
+## Plans that differ between builds
+
+Engine A binds each statement again, and refused one whose plan hash was not the proxy's. So no release could change a plan's records.
+
+Dropping the check is wrong. Two texts may have one hash in the old build and differ in the new one, and the engine would run one's plan for the other. Keeping every plan by
+its text during an upgrade is right, but would bind each shape again for each of 40,000 tables. So only a plan that does differ is kept for its text alone, and only if its slots, parameters and
+results agree. Within one build a difference is still refused, since there it is a bug.
+
+## Not reached
+
+The stall of a restart has not been measured on a quiet machine.
