@@ -39,6 +39,8 @@ makes it stale with no new mechanism.
 ## Results
 
 - pgledger's schema restores whole, and its dump from here equals PostgreSQL's but for the owner of `public`.
+- For 60 s, pgledger's transfers ran through 154 flips and 4 kills of an engine or the catalog. None of 720 was lost or doubled, and 205 audits through stable functions balanced.
+- `bench --payments function` passed its audit through 19 moves. It served only 55 payments a second, on three shared cores with a cold cluster. It has not been profiled, or timed on a quiet machine.
 - Pagila and Formance still need triggers, aggregates, `NOTIFY` and composite columns.
 
 ## Wrong guesses
@@ -47,3 +49,4 @@ makes it stale with no new mechanism.
   format and were read as values, which ended a proxy.
 - A routine names its types by id, so that no change to them need touch it. But `ATTACH PARTITION` gives a table a new id. The random schemas found that in their first 16 seeds, and
   also a dump that put a procedure before the table whose array type it takes.
+- The steps of a statement with several writes each took a view of their own, so a stable function saw the earlier ones. They now share one.
