@@ -1,5 +1,7 @@
 # Merging increments
 
+Turns have been replaced by [commits in one piece](one-piece-commits.md). Commit c0b366e6 has their code and their model.
+
 The sharing described here was [removed](../bugs/transactions/merged-increments.md). Turns still use the fourth option.
 
 **Problem.** A transaction holds a row from its update until its commit is durable, so a busy row takes one over that time however many

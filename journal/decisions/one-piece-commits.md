@@ -76,6 +76,8 @@ and at a rate *r* a batch lasts *w* / (1 − *rc*).
 | The same while their tables flip every 0.4 s, at first onto a cold engine | Median 42 ms, p99 681 ms; 2,130 served of 10,000 |
 | TPC-B as a pipeline, 64 clients | 3,880 a second with turns, 6,530 as pieces. PostgreSQL made 12,800 in an earlier run. |
 
+Overload no longer feeds itself. On four crowded cores, 200 clients worked off a backlog at about 1,650 and 2,300 payments a second in two runs. With 1,500 clients offering 20,000 a second it was about 2,200, and none was refused.
+
 The target of 10,000 needs *c* under 80 µs. A payment looks up seven keys and writes seven rows, which at about 1 µs each gives a floor near 15 µs. The lane's profile is flat:
 
 | Share of the lane's samples | |
