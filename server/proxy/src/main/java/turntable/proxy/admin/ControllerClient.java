@@ -20,15 +20,15 @@ public record ControllerClient(Transport transport, Catalog catalog) {
 
   /** Every question can be asked twice, so one that meets a restart goes to the next controller. */
   <Q, R> R ask(Method<Q, R> method, Q request) {
-    while (true) {
-      try {
-        return askOnce(method, request);
-      } catch (RpcException failure) {
-        if (failure.reason() != RpcException.Reason.NOT_SENT
-            && failure.reason() != RpcException.Reason.DISCONNECTED) {
-          throw failure;
-        }
-        try (RetryBudget budget = RetryBudget.resume()) {
+    try (RetryBudget budget = RetryBudget.resume()) {
+      while (true) {
+        try {
+          return askOnce(method, request);
+        } catch (RpcException failure) {
+          if (failure.reason() != RpcException.Reason.NOT_SENT
+              && failure.reason() != RpcException.Reason.DISCONNECTED) {
+            throw failure;
+          }
           budget.backOff("no controller is running");
         }
       }

@@ -157,6 +157,7 @@ class ClusterSimulationTest {
   void shortWaitsAddUpScriptsFinishAndWavesKeepLocks() throws Exception {
     assertThat(simulate(Waits.class, 0, 1))
         .containsExactly(
+            "100 writes as a piece, slow link: done in time, n = 100",
             "100 writes, slow link: 40001 in time, n = 0",
             "100 reads, slow link: 40001 in time, n = 0",
             "140 reads of one snapshot, slow link: 40001 in time, n = 0",

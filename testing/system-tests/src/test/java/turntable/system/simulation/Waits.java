@@ -20,7 +20,13 @@ public final class Waits {
   private Waits() {}
 
   public static void main(String[] arguments) {
-    Scenarios.play(arguments, "100 writes, slow link", bed -> send(bed, "", INCREMENT, 100, 95));
+    Scenarios.play(
+        arguments, "100 writes as a piece, slow link", bed -> send(bed, "", INCREMENT, 100, 95));
+    // SHOW takes no round trip, and keeps the writes from running as a piece.
+    Scenarios.play(
+        arguments,
+        "100 writes, slow link",
+        bed -> send(bed, "", "SHOW search_path;" + INCREMENT, 100, 95));
     Scenarios.play(arguments, "100 reads, slow link", bed -> send(bed, "", READ, 100, 95));
     Scenarios.play(
         arguments,
