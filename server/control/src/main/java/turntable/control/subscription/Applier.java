@@ -12,6 +12,7 @@ import turntable.sql.SqlState;
 
 /** Applies a run of whole source transactions in one of this cluster's, with their position. */
 final class Applier {
+  private final Source source;
   private final Sql target;
   private final Progress progress;
   private final long listedAt;
@@ -24,7 +25,9 @@ final class Applier {
    * @param listedAt every table that was published at this position has been copied
    * @param oneByOneUntil up to this position, no change is gathered with another
    */
-  Applier(Sql target, Progress progress, long listedAt, long oneByOneUntil) throws SQLException {
+  Applier(Source source, Sql target, Progress progress, long listedAt, long oneByOneUntil)
+      throws SQLException {
+    this.source = source;
     this.target = target;
     this.progress = progress;
     this.listedAt = listedAt;
@@ -37,6 +40,10 @@ final class Applier {
     return transaction;
   }
 
+  boolean isOfOneMoment() {
+    return progress.isOfOneMoment();
+  }
+
   boolean goesOneByOne() {
     return transaction <= oneByOneUntil;
   }
@@ -45,6 +52,7 @@ final class Applier {
     switch (message) {
       case Output.Begin begin -> transaction = begin.commitPosition();
       case Output.Relation relation -> {
+        requireCopied(relation.name());
         if (!relation.equals(relations.put(relation.id(), relation))) {
           flush();
           tables.remove(relation.id());
@@ -64,16 +72,24 @@ final class Applier {
     }
   }
 
+  /** The source describes a table before its first change, and again once it is published anew. */
+  private void requireCopied(String table) throws SQLException {
+    if (transaction < listedAt) {
+      return;
+    }
+    List<String> memberships = source.memberships(table);
+    if (memberships.isEmpty()
+        ? progress.copiedAt(table) == null
+        : !progress.follows(table, memberships)) {
+      throw Sql.refusal(
+          SqlState.SERIALIZATION_FAILURE, "%s is newly published, and must be copied", table);
+    }
+  }
+
   /** Null if this cluster has the transaction's changes to it already, or does not want them. */
   private @Nullable NetChanges tableFor(int id) throws SQLException {
     Output.Relation relation = requireNonNull(relations.get(id));
     Long copiedAt = progress.copiedAt(relation.name());
-    if (copiedAt == null && transaction >= listedAt) {
-      throw Sql.refusal(
-          SqlState.SERIALIZATION_FAILURE,
-          "%s is newly published, and must be copied",
-          relation.name());
-    }
     if (copiedAt == null || transaction < Math.max(copiedAt, progress.position())) {
       return null;
     }

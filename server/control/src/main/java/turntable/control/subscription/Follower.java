@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -31,10 +32,14 @@ final class Follower {
   /** How long the source must keep log that has nothing for us. */
   private static final Duration IDLE_ADVANCE = Duration.ofSeconds(2);
 
+  /** How often a silent source is asked whether it is still there. */
+  private static final Duration PING = Duration.ofMillis(500);
+
   private final Subscription subscription;
   private final AtomicInteger copied = new AtomicInteger();
   private volatile int tables;
   private volatile long applied;
+  private volatile boolean ofOneMoment;
   private volatile @Nullable Instant currentAsOf;
   private volatile @Nullable SQLException failure;
   private long oneByOneUntil;
@@ -49,7 +54,7 @@ final class Follower {
     String state =
         error != null
             ? (isPassing(error) ? "retrying" : "stopped")
-            : asOf == null || copied.get() < tables ? "copying" : "following";
+            : asOf == null || !ofOneMoment ? "copying" : "following";
     return new Subscription.Status(
         subscription.id(),
         state,
@@ -69,15 +74,17 @@ final class Follower {
 
   /** Returns once exactly the transactions whose commits lie before {@code until} are applied. */
   void attempt(Servers servers, long until) throws SQLException {
-    try (Sql target = servers.target()) {
+    try (Sql target = servers.target();
+        Sql asked = servers.source()) {
+      Source source = new Source(asked, subscription);
       Progress progress = new Progress(target, subscription);
       applied = progress.position();
-      long listedAt = copyNewTables(servers, target, progress);
+      long listedAt = copyNewTables(servers, source, target, progress);
       try (Sql replication = servers.replication()) {
-        Applier applier = new Applier(target, progress, listedAt, oneByOneUntil);
+        Applier applier = new Applier(source, target, progress, listedAt, oneByOneUntil);
         PGReplicationStream stream = open(replication);
-        requireNoGap(servers);
-        followOrSlowDown(stream, applier, until);
+        requireNoGap(source);
+        followOrSlowDown(source, stream, applier, until);
       }
     } catch (SQLException e) {
       throw noted(e);
@@ -91,24 +98,24 @@ final class Follower {
     return error;
   }
 
-  private long copyNewTables(Servers servers, Sql target, Progress progress) throws SQLException {
-    long listedAt;
-    List<Table> published;
-    try (Sql source = servers.source()) {
-      listedAt =
-          LogSequenceNumber.valueOf(source.texts("SELECT pg_current_wal_lsn()").getFirst())
-              .asLong();
-      published =
-          new Source(source, subscription)
-              .tablesFitting(target, name -> progress.copiedAt(name) == null);
-    }
-    copied.set(progress.tables());
-    tables = copied.get() + published.size();
-    if (!subscription.copiesData()) {
-      for (Table table : published) {
-        progress.noteCopy(target, table.name(), 0);
-        copied.incrementAndGet();
+  private long copyNewTables(Servers servers, Source source, Sql target, Progress progress)
+      throws SQLException {
+    long listedAt =
+        LogSequenceNumber.valueOf(source.sql().texts("SELECT pg_current_wal_lsn()").getFirst())
+            .asLong();
+    Map<String, List<String>> uncopied = source.uncopiedTables(progress);
+    List<Table> published = source.tablesFitting(target, uncopied.keySet());
+    ofOneMoment = published.isEmpty() && progress.isOfOneMoment();
+    tables = source.publishedTables().size();
+    copied.set(tables - published.size());
+    // As in PostgreSQL, copy_data speaks only of the tables that the subscription starts with.
+    if (!subscription.copiesData() && progress.hasNoTables() && applied == subscription.start()) {
+      target.connection().setAutoCommit(false);
+      for (Map.Entry<String, List<String>> table : uncopied.entrySet()) {
+        progress.noteCopy(target, table.getKey(), 0, table.getValue());
       }
+      target.connection().commit();
+      copied.set(tables);
     } else if (!published.isEmpty()) {
       for (Table table : published) {
         requireEmpty(target, table);
@@ -118,7 +125,14 @@ final class Follower {
         servers.forEach(
             published,
             snapshot,
-            (source, table) -> copy(source, table, servers, progress, snapshot));
+            (reader, table) ->
+                copy(
+                    reader,
+                    table,
+                    requireNonNull(uncopied.get(table.name())),
+                    servers,
+                    progress,
+                    snapshot));
       }
     }
     return listedAt;
@@ -131,7 +145,13 @@ final class Follower {
     }
   }
 
-  private void copy(Sql source, Table table, Servers servers, Progress progress, Snapshot snapshot)
+  private void copy(
+      Sql source,
+      Table table,
+      List<String> memberships,
+      Servers servers,
+      Progress progress,
+      Snapshot snapshot)
       throws SQLException, IOException {
     String columns = Sql.list(table.storedColumns());
     try (Sql target = servers.target()) {
@@ -143,7 +163,7 @@ final class Follower {
           .copy()
           .copyOut("COPY (SELECT %s FROM %s) TO STDOUT".formatted(columns, table.ownRows()), rows);
       rows.endCopy();
-      progress.noteCopy(target, table.name(), snapshot.position());
+      progress.noteCopy(target, table.name(), snapshot.position(), memberships);
       target.connection().commit();
     }
     copied.incrementAndGet();
@@ -166,21 +186,19 @@ final class Follower {
   }
 
   /** The source would skip ahead without a word. Asked while we hold the slot. */
-  private void requireNoGap(Servers servers) throws SQLException {
-    try (Sql source = servers.source()) {
-      if (new Source(source, subscription).slotPosition() > applied) {
-        throw Sql.refusal(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "another reader has taken changes from the slot, or it was made anew; empty the tables and subscribe again");
-      }
+  private void requireNoGap(Source source) throws SQLException {
+    if (source.slotPosition() > applied) {
+      throw Sql.refusal(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "another reader has taken changes from the slot, or it was made anew; empty the tables and subscribe again");
     }
   }
 
   /** Gathered changes can break a unique key where the source's order does not. */
-  private void followOrSlowDown(PGReplicationStream stream, Applier applier, long until)
-      throws SQLException {
+  private void followOrSlowDown(
+      Source source, PGReplicationStream stream, Applier applier, long until) throws SQLException {
     try {
-      follow(stream, applier, until);
+      follow(source, stream, applier, until);
     } catch (SQLException e) {
       if (isPassing(e) || applier.goesOneByOne()) {
         throw e;
@@ -190,12 +208,14 @@ final class Follower {
     }
   }
 
-  private void follow(PGReplicationStream stream, Applier applier, long until) throws SQLException {
+  private void follow(Source source, PGReplicationStream stream, Applier applier, long until)
+      throws SQLException {
     long taken = applied;
     int gathered = 0;
     Output.Begin open = null;
     Instant newest = null;
     Deadline idleAdvance = Deadline.after(Duration.ZERO);
+    Deadline ping = Deadline.after(PING);
     while (applied < until) {
       ByteBuffer bytes = stream.readPending();
       if (bytes != null) {
@@ -222,7 +242,13 @@ final class Follower {
           commit(stream, applier, taken);
           idleAdvance = Deadline.after(IDLE_ADVANCE);
         }
+        if (newest == null && ping.passed()) {
+          // Silence means that nothing has changed only as long as the source answers.
+          source.sql().run("SELECT");
+          ping = Deadline.after(PING);
+        }
         if (applied > oneByOneUntil) {
+          ofOneMoment = ofOneMoment || applier.isOfOneMoment();
           failure = null;
           currentAsOf = requireNonNullElse(newest, Instant.now());
         }

@@ -93,6 +93,7 @@ final class Servers implements AutoCloseable {
             source.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
             source.run("SET TRANSACTION SNAPSHOT " + Identifiers.literal(snapshot.name()));
             for (Table table; failures.isEmpty() && (table = left.poll()) != null; ) {
+              table.requireSameFiles(source);
               task.run(source, table);
             }
           } catch (SQLException e) {

@@ -3,9 +3,11 @@ package turntable.control.subscription;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import org.postgresql.replication.LogSequenceNumber;
 import turntable.controlapi.Subscription;
 import turntable.sql.SqlState;
@@ -16,9 +18,9 @@ record Source(Sql sql, Subscription subscription) {
   private static final Duration POLL = Duration.ofMillis(10);
 
   /** Refuses a table that this cluster would store, compare or sort in another way. */
-  List<Table> tablesFitting(Sql target, Predicate<String> wanted) throws SQLException {
+  List<Table> tablesFitting(Sql target, Collection<String> names) throws SQLException {
     List<Table> tables = new ArrayList<>();
-    for (String name : publishedTables().stream().filter(wanted).toList()) {
+    for (String name : names) {
       Table theirs = Table.read(sql, name);
       Table ours = Table.read(target, name);
       for (Table.Column column : theirs.columns().values()) {
@@ -45,7 +47,43 @@ record Source(Sql sql, Subscription subscription) {
     return (column.generated() ? "a generated " : "") + column.type();
   }
 
-  private List<String> publishedTables() throws SQLException {
+  /**
+   * Each way in which the table is published, by the ids of the table and of the catalog's row that
+   * says so. One that ends never comes back, so while one lasts, no change has been left out.
+   */
+  List<String> memberships(String table) throws SQLException {
+    String bySchema =
+        "UNION SELECT n.oid FROM pg_publication_namespace n WHERE pnpubid = p.oid AND pnnspid = a.relnamespace";
+    return sql.texts(
+        """
+        SELECT t::oid || '/' || m.id FROM to_regclass(?) t, pg_class a, pg_publication p,
+          LATERAL (SELECT p.oid WHERE puballtables
+            UNION SELECT r.oid FROM pg_publication_rel r WHERE prpubid = p.oid AND prrelid = a.oid %s) m (id)
+        WHERE a.oid = ANY (t::oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(t))) AND pubname = ANY (?)
+        """
+            .formatted(
+                sql.connection().getMetaData().getDatabaseMajorVersion() < 15 ? "" : bySchema),
+        table,
+        publications());
+  }
+
+  /** The published tables that need a copy, largest first, with their memberships. */
+  Map<String, List<String>> uncopiedTables(Progress progress) throws SQLException {
+    Map<String, List<String>> uncopied = new LinkedHashMap<>();
+    for (String name : publishedTables()) {
+      List<String> memberships = memberships(name);
+      if (!progress.follows(name, memberships)) {
+        uncopied.put(name, memberships);
+      }
+    }
+    return uncopied;
+  }
+
+  private Object publications() {
+    return subscription.publications().toArray(String[]::new);
+  }
+
+  List<String> publishedTables() throws SQLException {
     List<String> existing = sql.texts("SELECT pubname FROM pg_publication");
     for (String publication : subscription.publications()) {
       if (!existing.contains(publication)) {
@@ -55,7 +93,6 @@ record Source(Sql sql, Subscription subscription) {
             publication);
       }
     }
-    Object publications = subscription.publications().toArray(String[]::new);
     // Before PostgreSQL 15 these columns do not exist.
     List<String> filtered =
         sql.texts(
@@ -63,7 +100,7 @@ record Source(Sql sql, Subscription subscription) {
             SELECT prrelid::regclass FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
             WHERE pubname = ANY (?) AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL
             """,
-            publications);
+            publications());
     if (!filtered.isEmpty()) {
       throw Sql.refusal(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -80,7 +117,7 @@ record Source(Sql sql, Subscription subscription) {
           (SELECT FROM pg_partition_ancestors(t.id) a WHERE a.relid <> t.id AND a.relid IN (SELECT id FROM t))
         ORDER BY pg_relation_size(id) DESC
         """,
-        publications);
+        publications());
   }
 
   private void requireCollationC(String table) throws SQLException {
@@ -134,13 +171,36 @@ record Source(Sql sql, Subscription subscription) {
     sql.run("SELECT pg_drop_replication_slot(slot_name)" + slot, subscription.slot());
   }
 
-  void requireAllTablesPublished() throws SQLException {
+  /** Refuses a cutover that would leave rows, changes or writers behind. */
+  void requireFitToFreeze() throws SQLException {
+    requireAllTablesPublished();
+    List<String> obstacles =
+        sql.texts(
+            """
+            SELECT format('publication "%s" leaves out some kinds of change', pubname) FROM pg_publication
+            WHERE pubname = ANY (?) AND NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate)
+            UNION ALL
+            SELECT format('role %s has its own default_transaction_read_only', setrole::regrole)
+            FROM pg_db_role_setting, pg_options_to_table(setconfig), pg_database d
+            WHERE setrole <> 0 AND datname = current_database() AND setdatabase IN (0, d.oid)
+              AND CASE option_name WHEN 'default_transaction_read_only' THEN NOT option_value::bool END
+            """,
+            publications());
+    if (!obstacles.isEmpty()) {
+      throw Sql.refusal(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a cutover could lose writes, since the source's %s; stop the writers yourself, and compare",
+          obstacles.getFirst());
+    }
+  }
+
+  private void requireAllTablesPublished() throws SQLException {
     List<String> others =
         sql.query(
             row -> Table.nameOf(row.getString(1), row.getString(2)),
             """
             SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-            WHERE relkind = 'r' AND relpersistence = 'p' AND c.oid >= 16384 AND NOT EXISTS
+            WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384 AND NOT EXISTS
               (SELECT FROM (SELECT c.oid UNION SELECT relid FROM pg_partition_ancestors(c.oid)) a (id)
                WHERE id IN (SELECT unnest(?)::regclass))
             """,
@@ -175,7 +235,10 @@ record Source(Sql sql, Subscription subscription) {
     }
   }
 
-  /** Gives this cluster's sequences the states of their namesakes, and returns how many. */
+  /**
+   * Gives this cluster's sequences the states of their namesakes, and returns how many. Only one
+   * that cycles may go back, since a frozen controller may get here after clients have moved.
+   */
   int copySequences(Sql target) throws SQLException {
     String all = "SELECT schemaname, sequencename FROM pg_sequences";
     Sql.Reader<String> name = row -> Table.nameOf(row.getString(1), row.getString(2));
@@ -184,10 +247,17 @@ record Source(Sql sql, Subscription subscription) {
     for (String sequence : shared) {
       Object[] state =
           sql.query(
-                  row -> new Object[] {sequence, row.getLong(1), row.getBoolean(2)},
+                  row -> new Object[] {row.getLong(1), row.getBoolean(2), sequence},
                   "SELECT last_value, is_called FROM " + sequence)
               .getFirst();
-      target.run("SELECT setval(?::regclass, ?, ?)", state);
+      target.run(
+          """
+          SELECT setval(seqrelid::regclass, theirs, called)
+          FROM %s, (VALUES (?::int8, ?::bool)) v (theirs, called), pg_sequence WHERE seqrelid = ?::regclass
+            AND (seqcycle OR CASE theirs WHEN last_value THEN called ELSE (theirs > last_value) = (seqincrement > 0) END)
+          """
+              .formatted(sequence),
+          state);
     }
     return shared.size();
   }

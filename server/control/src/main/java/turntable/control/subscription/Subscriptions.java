@@ -100,7 +100,7 @@ public final class Subscriptions implements AutoCloseable {
   private static List<List<String>> prepare(Servers servers, boolean createsSlot)
       throws SQLException {
     Source source = new Source(servers.source(), servers.subscription);
-    source.tablesFitting(servers.target(), _ -> true);
+    source.tablesFitting(servers.target(), source.publishedTables());
     if (createsSlot) {
       source.createSlot();
     }
@@ -133,7 +133,7 @@ public final class Subscriptions implements AutoCloseable {
     Sql target = servers.target();
     copiedTables(source, target);
     if (freezes) {
-      source.requireAllTablesPublished();
+      source.requireFitToFreeze();
     }
     // Both are done once before the pause, so that it is short and nothing fails in it.
     source.copySequences(target);
@@ -156,15 +156,15 @@ public final class Subscriptions implements AutoCloseable {
   }
 
   private static List<Table> copiedTables(Source source, Sql target) throws SQLException {
-    Progress progress = new Progress(target, source.subscription());
-    List<Table> tables = source.tablesFitting(target, _ -> true);
-    for (Table table : tables) {
-      if (progress.copiedAt(table.name()) == null) {
-        throw Sql.refusal(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "%s has not been copied yet", table.name());
-      }
+    Set<String> uncopied =
+        source.uncopiedTables(new Progress(target, source.subscription())).keySet();
+    if (!uncopied.isEmpty()) {
+      throw Sql.refusal(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s has not been copied yet",
+          uncopied.iterator().next());
     }
-    return tables;
+    return source.tablesFitting(target, source.publishedTables());
   }
 
   /** Brings this cluster to exactly the state that the source has now. */

@@ -71,6 +71,23 @@ record Table(String name, boolean partitioned, Map<String, Column> columns) {
         name);
   }
 
+  /** PostgreSQL shows a table as empty to a snapshot from before it was rewritten or truncated. */
+  void requireSameFiles(Sql snapshot) throws SQLException {
+    snapshot.run("LOCK " + ownRows() + " IN ACCESS SHARE MODE");
+    // pg_class is read at the snapshot, while the functions tell of the present.
+    String changed =
+        """
+        SELECT id FROM (SELECT ?::regclass UNION SELECT relid FROM pg_partition_tree(?::regclass)) t (id)
+        WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id AND relfilenode = coalesce(pg_relation_filenode(id), 0))
+        """;
+    if (!snapshot.texts(changed, name, name).isEmpty()) {
+      throw Sql.refusal(
+          SqlState.SERIALIZATION_FAILURE,
+          "%s was rewritten on the source before it could be read",
+          name);
+    }
+  }
+
   Column column(String wanted) throws SQLException {
     Column column = columns.get(wanted);
     if (column == null) {

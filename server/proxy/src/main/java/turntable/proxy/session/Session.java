@@ -473,11 +473,13 @@ public final class Session implements AdvisoryLocks.Holder {
   /** Whatever follows the word might be a secret. */
   private static String shown(String query) {
     String start = query.substring(0, Math.min(query.length(), MAX_SHOWN_QUERY_LENGTH));
-    String lower = Texts.lower(start);
+    String shown = upTo("password", start);
     // A subscription's password may also stand in a URI.
-    String word =
-        lower.contains("subscription") && lower.contains("connection") ? "connection" : "password";
-    int secret = lower.indexOf(word);
-    return secret < 0 ? start : start.substring(0, secret + word.length()) + " ...";
+    return Texts.lower(shown).contains("subscription") ? upTo("connection", shown) : shown;
+  }
+
+  private static String upTo(String word, String query) {
+    int at = Texts.lower(query).indexOf(word);
+    return at < 0 ? query : query.substring(0, at + word.length()) + " ...";
   }
 }

@@ -173,6 +173,8 @@ final class Parameters {
             Map.entry("default_table_access_method", "heap"),
             Map.entry("password_encryption", "scram-sha-256"),
             Map.entry("backslash_quote", "safe_encoding"),
+            // Dumps of PostgreSQL 17 and later begin with it.
+            Map.entry("transaction_timeout", "0"),
             Map.entry("default_with_oids", "off"))
         .entrySet()
         .stream()

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +19,7 @@ import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.Server;
+import turntable.system.Shell;
 import turntable.system.TextRows;
 import turntable.system.ToleratesPauses;
 
@@ -168,8 +170,141 @@ class SubscriptionsTest {
     }
   }
 
+  /** To an older snapshot, a table that ALTER TABLE has rewritten looks empty. */
+  @Test
+  void aTableRewrittenWhileItWaitsForItsCopyArrivesWhole() throws Exception {
+    for (String large : List.of("a", "b", "c", "d")) {
+      onBoth("CREATE TABLE " + large + " (id int PRIMARY KEY)");
+      run(source, "INSERT INTO " + large + " SELECT generate_series(1, 1000)");
+    }
+    onBoth("CREATE TABLE t (id int PRIMARY KEY, v int)");
+    run(source, "INSERT INTO t VALUES (1, 1)");
+    try (Connection _ = locking("a, b, c, d")) {
+      subscribe("");
+      await("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'", "4");
+      run(source, "ALTER TABLE t ALTER v TYPE int USING v + 0");
+    }
+    await("SELECT state FROM turntable.subscriptions", "following");
+    assertSameRows("TABLE t");
+  }
+
+  @Test
+  void aTableWhoseChangesWereNotAllPublishedIsCopiedAgain() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (0)");
+    subscribe("TABLE t", " WITH (copy_data = false)");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    for (String gap :
+        List.of(
+            "ALTER PUBLICATION p DROP TABLE t; INSERT INTO t VALUES (1)",
+            "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2)")) {
+      run(source, gap, "ALTER PUBLICATION p ADD TABLE t", "INSERT INTO t VALUES (3)");
+      await("SELECT state, error LIKE '%must be empty%' FROM turntable.subscriptions", "stopped|t");
+      assertCutOverRefused("has not been copied");
+      run(cluster, "TRUNCATE t");
+      await("SELECT state FROM turntable.subscriptions", "following");
+      assertSameRows("TABLE t");
+    }
+  }
+
+  @Test
+  void itIsNotFollowingWhileACopyIsAheadOfTheOtherTables() throws Exception {
+    onBoth("CREATE TABLE wide (v text); CREATE TABLE t (id int); CREATE TABLE late (id int)");
+    subscribe("TABLE wide, t", "");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    run(cluster, "ALTER SUBSCRIPTION s DISABLE");
+    await(source, "SELECT active FROM pg_replication_slots", "f");
+    run(
+        source,
+        // Large enough to be committed by itself.
+        "INSERT INTO wide SELECT repeat('x', 1000) FROM generate_series(1, 3000)",
+        "INSERT INTO t VALUES (1); INSERT INTO late VALUES (1)",
+        "ALTER PUBLICATION p ADD TABLE late");
+    try (Connection _ = locking("t")) {
+      run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+      await("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'", "1");
+      assertThat(ask(cluster, "SELECT state FROM turntable.subscriptions")).isEqualTo("copying");
+    }
+    await("SELECT state FROM turntable.subscriptions", "following");
+    assertSameRows("TABLE t", "TABLE late");
+  }
+
+  @Test
+  void aCutoverThatWouldLeaveWritesBehindIsRefused() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY)");
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    run(source, "CREATE UNLOGGED TABLE u (id int)");
+    assertCutOverRefused("public.u");
+    run(source, "DROP TABLE u; ALTER PUBLICATION p SET (publish = 'insert')");
+    assertCutOverRefused("publication \"p\"");
+    run(
+        source,
+        "ALTER PUBLICATION p SET (publish = 'insert, update, delete, truncate')",
+        "CREATE ROLE app; ALTER ROLE app SET default_transaction_read_only = off");
+    assertCutOverRefused("role app");
+  }
+
+  /** A frozen controller may finish its cutover long after another has. */
+  @Test
+  void aCutoverPutsNoSequenceBack() throws Exception {
+    onBoth("CREATE SEQUENCE up; CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE once");
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    String next = "SELECT nextval('up'), nextval('down')";
+    onBoth(next);
+    run(cluster, next + ", nextval('once')", "CALL turntable.cut_over('s', true)");
+    assertThat(ask(cluster, next + ", nextval('once')")).isEqualTo("3|-3|2");
+  }
+
+  @Test
+  void theLagGrowsWhileTheSourceIsSilent() throws Exception {
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    String pids =
+        ask(
+            source,
+            "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE client_port > 0 AND pid <> pg_backend_pid()");
+    try {
+      Shell.run(Map.of(), List.of(("kill -STOP " + pids).split(" ")));
+      await("SELECT lag_seconds > 1 FROM turntable.subscriptions", "t");
+    } finally {
+      Shell.run(Map.of(), List.of(("kill -CONT " + pids).split(" ")));
+    }
+  }
+
+  @Test
+  void aNewerDumpsSettingIsTakenAndNoPasswordShows() throws Exception {
+    run(cluster, "SET transaction_timeout = 0");
+    assertThatThrownBy(() -> run(cluster, "SET transaction_timeout = 5"))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+    for (String statement :
+        List.of(
+            "CREATE ROLE subscriptions PASSWORD 'secret' CONNECTION LIMIT 5",
+            "ALTER SUBSCRIPTION s CONNECTION 'postgres://u:secret@h/password'")) {
+      String own = "SELECT query FROM pg_stat_activity WHERE pid = pg_backend_pid() -- ";
+      assertThat(ask(cluster, own + statement)).endsWith("...").doesNotContain("secret");
+    }
+  }
+
+  private void assertCutOverRefused(String cause) {
+    assertThatThrownBy(() -> run(cluster, "CALL turntable.cut_over('s', true)"))
+        .hasMessageContaining(cause);
+  }
+
+  /** Keeps the subscription from writing those tables until it is closed. */
+  private Connection locking(String tables) throws SQLException {
+    Connection holder = cluster.connect();
+    holder.setAutoCommit(false);
+    holder.createStatement().execute("LOCK " + tables + " IN SHARE MODE");
+    return holder;
+  }
+
   private void subscribe(String options) throws SQLException {
-    run(source, "DROP PUBLICATION IF EXISTS p; CREATE PUBLICATION p FOR ALL TABLES");
+    subscribe("ALL TABLES", options);
+  }
+
+  private void subscribe(String tables, String options) throws SQLException {
+    run(source, "DROP PUBLICATION IF EXISTS p; CREATE PUBLICATION p FOR " + tables);
     run(
         cluster,
         "CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 user=postgres port=%s' PUBLICATION p%s"
