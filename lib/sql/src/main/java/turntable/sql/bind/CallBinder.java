@@ -17,7 +17,6 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.RoutineForms;
 import turntable.sql.plan.Expr;
 import turntable.sql.schema.Namespace;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.Expression.Literal;
@@ -137,7 +136,8 @@ final class CallBinder {
     if (name.equals("format_type")
         && !arguments.isEmpty()
         && arguments.getFirst() instanceof Expr.Constant(Long oid, var _)
-        && oid >= ObjectIds.FIRST_STORED) {
+        && oid != 0
+        && Types.ofOid(oid.intValue()) == null) {
       arguments =
           Stream.concat(Stream.of(typeId(oid.toString(), binding)), arguments.stream().skip(1))
               .toList();
