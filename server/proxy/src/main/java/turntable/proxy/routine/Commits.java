@@ -19,6 +19,11 @@ final class Commits {
   /** Whether the statement in hand has saved anything. */
   private boolean saved;
 
+  /**
+   * Whether the transaction has begun inside the statement, and may not have seen the catalog yet.
+   */
+  private boolean behind;
+
   Commits(Session session, Commands commands) {
 
     this.transaction = session.transaction();
@@ -47,7 +52,21 @@ final class Commits {
         Effect.notePossible();
       }
       throw failure;
+    } finally {
+      behind = false;
     }
+  }
+
+  /** A call that reads no table gets no read point of its own. Returns whether one was needed. */
+  boolean catchUp() {
+    if (!behind) {
+      return false;
+    }
+    behind = false;
+    transaction.work();
+    transaction.view().pinNow();
+    transaction.view().confirmedEntries();
+    return true;
   }
 
   void end(boolean commit, boolean chain) {
@@ -66,6 +85,7 @@ final class Commits {
     }
     transaction.touch(Session.now());
     transaction.countStatement();
+    behind = true;
     if (chain) {
       modes.setIsolation(isolation);
       modes.setReadOnly(readOnly);

@@ -68,6 +68,9 @@ final class SqlRunner {
 
   Ready prepare(Procedural.Sql sql) {
     Meaning meaning = meanings.of(sql);
+    if (meaning.plan() != null && meaning.plan().callsRoutines() && routines.commits.catchUp()) {
+      meaning = meanings.of(sql);
+    }
     VariableUses.Rewritten rewritten = meaning.rewritten();
     List<@Nullable Object> arguments = new ArrayList<>(rewritten.parameters().size());
     rewritten.parameters().forEach(name -> arguments.add(frame.valueOf(name)));
@@ -91,6 +94,9 @@ final class SqlRunner {
     return routines.commands.parse(script).stream()
         .<Supplier<Ready>>map(each ->
             () -> {
+              if (!(each.tree() instanceof Statement.SetTransaction)) {
+                var _ = routines.commits.catchUp();
+              }
               String text = Meanings.asQuery(each.tree(), each.text());
               CachedPlan plan =
                   each.tree() instanceof Statement.Plannable tree

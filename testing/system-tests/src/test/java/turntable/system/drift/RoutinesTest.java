@@ -69,6 +69,24 @@ class RoutinesTest {
   }
 
   @Test
+  void aProcedureSeesANewBodyAfterItsCommit() throws Exception {
+    sql.run("CREATE FUNCTION finished() RETURNS boolean RETURN false; CREATE SEQUENCE rounds");
+    try (ExecutorService threads = Executors.newCachedThreadPool();
+        Sql looping = new Sql(cluster.connect())) {
+      looping.run("SET statement_timeout = '20s'");
+      Future<?> ended =
+          threads.submit(() -> {
+            looping.run(
+                "DO $$BEGIN PERFORM finished(), nextval('rounds'); WHILE NOT finished() LOOP COMMIT; END LOOP; END$$");
+            return true;
+          });
+      sql.await("SELECT is_called::text FROM rounds", "true", "SELECT 1");
+      sql.run("CREATE OR REPLACE FUNCTION finished() RETURNS boolean RETURN true");
+      ended.get();
+    }
+  }
+
+  @Test
   void eachCallHappensOnceWhileItsTablesMove() throws Exception {
     sql.run(
         """
