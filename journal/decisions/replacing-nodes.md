@@ -28,6 +28,14 @@ Dropping the check is wrong. Two texts may have one hash in the old build and di
 its text during an upgrade is right, but would bind each shape again for each of 40,000 tables. So only a plan that does differ is kept for its text alone, and only if its slots, parameters and
 results agree. Within one build a difference is still refused, since there it is a bug.
 
-## Not reached
+## Runs
 
-The stall of a restart has not been measured on a quiet machine.
+All were on four cores of a crowded machine, with the default 13 nodes.
+
+| Run | Result |
+| --- | --- |
+| Upgrade from e2f03efa to bcc476e6 and back, from their archives. One message differs. 60 connections sent 300 statements a second while all 41 tables moved 183 times. | 103 s and 112 s. Of 72,815 checked statements none was wrong, failed or refused. The longest wait was 1.28 s, against 0.30 s before the restart. |
+| `turntable faults --faults replace:all --count 1 --clients 6`, at aa190ed6 | No connection ended in 25,594 operations. One reader lost its table lock, with no node stopping within 10 s of it; the cause is not known. The workload fills the cores, and its longest stall was 9.7 s, against 2.1 s before. |
+| 150 seeds of `ReplacementSeeds` | 175 engine nodes replaced and 81 stopped, with no promise broken |
+
+So a stall under a second has not been shown, and none has been measured on a quiet machine.
