@@ -34,13 +34,14 @@ They must follow the fee row's order, rise across proxies, and have no gap that 
 The first version left gaps, which the comparison with PostgreSQL found at its twentieth transaction. A stale guess collided with a stored row, the run ended with a false duplicate,
 and so drew too few values, or drew for a piece that was then sent back. Now a run that meets a taken key is repeated with values far ahead.
 
-Attacks on a running cluster found three more mistakes, none of which the model or the simulation had met:
+Attacks on a running cluster found four more mistakes, none of which the model or the simulation had met:
 
 | Mistake | Effect | Cure |
 | --- | --- | --- |
 | A batch that ran again could get a lock that had been freed since its draw | A serial lower than that of the row's last holder | After a draw, a batch locks only new keys |
 | Both writers drew from one sequence | Four inserts got 1, 3, 2, 4 | Such a piece goes statement by statement |
 | The draw did not carry the plan's conditions | A role that had lost its rights advanced the sequence, and `RESTART 500` gave 501 | It does now |
+| A far guess was remembered after its piece had dropped out | The empty batch ran again for ever, and its lane hung | It is forgotten, and reruns have a limit |
 
 ## Lost answers
 

@@ -122,11 +122,17 @@ class PieceLocksTest extends TappedCluster {
   @Test
   void twoWritersDoNotShareASequence() {
     one.must(
-        "CREATE TABLE x (id serial, v int)",
+        "CREATE TABLE x (id serial PRIMARY KEY, v int)",
         "CREATE TABLE y (id int DEFAULT nextval('x_id_seq'), v int)",
-        "ALTER TABLE y SET ENGINE b",
-        "INSERT INTO x (v) VALUES (1); INSERT INTO y (v) VALUES (2); INSERT INTO x (v) VALUES (3)");
-    assertThat(one.must("TABLE x UNION TABLE y ORDER BY 1")).isEqualTo("1|1, 2|2, 3|3");
+        "ALTER TABLE y SET ENGINE b");
+    // The later rounds start from guesses that are out of date.
+    for (int v = 1; v < 15; v += 3) {
+      one.must(
+          "INSERT INTO x (v) VALUES (%d); INSERT INTO y (v) VALUES (%d); INSERT INTO x (v) VALUES (%d)"
+              .formatted(v, v + 1, v + 2));
+    }
+    assertThat(one.must("SELECT count(*) FROM (TABLE x UNION TABLE y) u WHERE id = v"))
+        .isEqualTo("15");
   }
 
   @Test

@@ -27,6 +27,9 @@ final class Round {
    */
   private static final int MAX_TURNS = 8;
 
+  /** A wrong guess or a silent proxy takes one more. No batch may keep its lane for ever. */
+  private static final int MAX_DRAWS = 8;
+
   /** Many times the work of a piece whose rows are in memory. */
   private static final long STORAGE_NANOS = 1_000_000;
 
@@ -56,7 +59,11 @@ final class Round {
       long start = System.nanoTime() - work.getAsLong();
       runAll();
       waitedNanos = System.nanoTime() - work.getAsLong() - start;
+      int draws = 0;
       do {
+        if (++draws > MAX_DRAWS) {
+          throw new AgainException(Reply.Why.WOULD_WAIT);
+        }
         settle();
       } while (!drawAndForetell());
       List<PieceRun> answered = runs.stream().filter(PieceRun::hasAnswers).toList();

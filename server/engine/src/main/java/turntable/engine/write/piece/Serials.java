@@ -103,6 +103,7 @@ final class Serials {
 
   /** Before each run of the whole batch. */
   void rewind() {
+    guessesFar = false;
     knownWrong = false;
     supplies.values().forEach(supply -> supply.used = 0);
   }
