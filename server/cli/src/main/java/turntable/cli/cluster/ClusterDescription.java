@@ -8,7 +8,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
@@ -188,6 +190,15 @@ public record ClusterDescription(
     relays.remove(own);
     Collections.shuffle(relays, new SplittableRandom(place));
     return Stream.concat(Stream.of(own), relays.stream()).limit(RELAYS_PER_NODE).toList();
+  }
+
+  /** The cluster's common ports, and those that are described for these nodes. */
+  public Set<Integer> portsWith(List<NodeDescription> some) {
+    return Stream.concat(
+            Stream.of(endpointPort, consolePort, icebergPort),
+            some.stream().flatMap(node -> Stream.of(node.port(), node.sqlPort(), node.httpPort())))
+        .filter(port -> port != null && port != 0)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Whether the node runs, on its own port or a spare one. */

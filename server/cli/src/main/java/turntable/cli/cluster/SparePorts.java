@@ -1,13 +1,11 @@
 package turntable.cli.cluster;
 
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 
 /**
@@ -15,7 +13,7 @@ import turntable.catalog.api.Member;
  * that it replaces cannot have that one's port, so it has spare ones. Each node has its own, or a
  * late request for one could reach another.
  */
-final class SparePorts {
+public final class SparePorts {
   /** Bounds how many replaced processes of a node can still be finishing their work. */
   private static final int EACH = 4;
 
@@ -39,8 +37,7 @@ final class SparePorts {
     if (!allowOverlap(node)) {
       return List.of(node);
     }
-    List<NodeDescription> here =
-        cluster.nodes().stream().filter(each -> each.machine().equals(node.machine())).toList();
+    List<NodeDescription> here = onMachineOf(node, cluster);
     List<NodeDescription> sharers = here.stream().filter(SparePorts::allowOverlap).toList();
     IntSummaryStatistics ports = here.stream().mapToInt(NodeDescription::port).summaryStatistics();
     int last =
@@ -48,10 +45,7 @@ final class SparePorts {
             65_535,
             Math.max(
                 ports.getMin() + LAST_AFTER_FIRST, ports.getMax() + GAP + EACH * sharers.size()));
-    Set<@Nullable Integer> taken =
-        new HashSet<@Nullable Integer>(
-            Arrays.asList(cluster.endpointPort(), cluster.consolePort(), cluster.icebergPort()));
-    here.forEach(each -> taken.addAll(Arrays.asList(each.port(), each.sqlPort(), each.httpPort())));
+    Set<Integer> taken = cluster.portsWith(here);
     int first = last + 1 - EACH * (sharers.indexOf(node) + 1);
     return Stream.concat(
             Stream.of(node),
@@ -59,5 +53,26 @@ final class SparePorts {
                 .filter(port -> !taken.contains(port))
                 .mapToObj(node::onPort))
         .toList();
+  }
+
+  /** Those of the hundred ports of this node's machine that no node will want. */
+  public static List<Integer> leftOver(NodeDescription node, ClusterDescription cluster) {
+    List<NodeDescription> here = onMachineOf(node, cluster);
+    IntSummaryStatistics ports = here.stream().mapToInt(NodeDescription::port).summaryStatistics();
+    // Nodes with different addresses may still share a machine.
+    Set<Integer> taken = new HashSet<>(cluster.portsWith(cluster.nodes()));
+    Stream.concat(
+            cluster.nodes().stream(), here.stream().flatMap(each -> of(each, cluster).stream()))
+        .forEach(each -> taken.add(each.address().port()));
+    return IntStream.rangeClosed(
+            ports.getMax() + GAP + 1, Math.min(65_535, ports.getMin() + LAST_AFTER_FIRST))
+        .filter(port -> !taken.contains(port))
+        .boxed()
+        .toList();
+  }
+
+  private static List<NodeDescription> onMachineOf(
+      NodeDescription node, ClusterDescription cluster) {
+    return cluster.nodes().stream().filter(each -> each.machine().equals(node.machine())).toList();
   }
 }

@@ -48,6 +48,7 @@ public final class Director {
       LockSupport.parkNanos(POLL.toNanos());
     }
     List<NodeDescription> cast = stage.takeCast();
+    stage.ports().loadPreferred();
     List<NodeDescription> understudies = new ArrayList<>();
     for (Role role : ROLES) {
       long present = cast.stream().filter(node -> node.memberRole() == role).count();
@@ -59,11 +60,14 @@ public final class Director {
     }
     ClusterDescription cluster =
         ClusterDescription.local(
-            stage.freePort(),
-            stage.freePort(),
+            stage.ports().take(),
+            stage.ports().take(),
             Stream.concat(cast.stream(), understudies.stream()).toList());
     stage.scratch().create(cluster);
-    LOG.info("rehearsing with {}", cast.stream().map(NodeDescription::role).sorted().toList());
+    LOG.info(
+        "rehearsing with {} on the ports {}",
+        cast.stream().map(NodeDescription::role).sorted().toList(),
+        cluster.portsWith(cluster.nodes()));
     var _ =
         new NodesInProcess(
             stage.scratch(),

@@ -21,6 +21,7 @@ import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.Node;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.NodeLauncher;
+import turntable.cli.cluster.SparePorts;
 import turntable.net.Deadline;
 
 /**
@@ -70,6 +71,7 @@ public final class Rehearsal {
     this.real = real;
     this.stage = stage;
     this.seconds = seconds;
+    stage.ports().prefer(SparePorts.leftOver(self, real.description()));
     part = stage.part(self.memberRole(), self.memoryMb());
     log = stage.root().resolve("log");
   }
@@ -152,6 +154,7 @@ public final class Rehearsal {
     stage.clear();
     stage.scratch().borrowTls(real);
     stage.expect(company);
+    stage.ports().savePreferred();
     Files.write(log, new byte[0]);
     director =
         new ProcessBuilder(NodeLauncher.director(stage.root(), seconds))

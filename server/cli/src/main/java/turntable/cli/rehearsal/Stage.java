@@ -2,9 +2,6 @@ package turntable.cli.rehearsal;
 
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,13 +18,13 @@ import turntable.cli.cluster.NodeDescription;
 /** The folder in which the nodes that start together on one machine meet to rehearse. */
 final class Stage implements AutoCloseable {
   private static final String EXPECTED = "expected";
-  private static final String LOOPBACK = "127.0.0.1";
 
   private final Path root;
-  private final List<Socket> reservations = new ArrayList<>();
+  private final ScratchPorts ports;
 
   Stage(Path root) {
     this.root = root;
+    ports = new ScratchPorts(root);
   }
 
   Path root() {
@@ -40,23 +37,18 @@ final class Stage implements AutoCloseable {
     return new NodeDescription(
         roleName + "-" + UUID.randomUUID(),
         roleName,
-        LOOPBACK,
-        freePort(),
+        ScratchPorts.LOOPBACK,
+        ports.take(),
         null,
         null,
-        role == Role.PROXY ? freePort() : 0,
+        role == Role.PROXY ? ports.take() : 0,
         null,
         memoryMb,
         null);
   }
 
-  /** A socket that is only bound keeps outgoing connections off its port, but not a listener. */
-  int freePort() throws IOException {
-    Socket socket = new Socket();
-    reservations.add(socket);
-    socket.setReuseAddress(true);
-    socket.bind(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), 0));
-    return socket.getLocalPort();
+  ScratchPorts ports() {
+    return ports;
   }
 
   ClusterDirectory scratch() {
@@ -79,9 +71,7 @@ final class Stage implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (Socket reservation : reservations) {
-      reservation.close();
-    }
+    ports.close();
     Files.deleteIfExists(ownEntry());
   }
 

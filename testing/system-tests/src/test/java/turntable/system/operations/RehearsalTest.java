@@ -10,8 +10,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.cli.cluster.ClusterDirectory;
 import turntable.system.ProcessCluster;
 
 class RehearsalTest {
@@ -26,6 +29,10 @@ class RehearsalTest {
         assertThat(log(node)).as(node).contains("rehearsed, after");
       }
       assertThat(directory.resolve("run/rehearsal/log")).content().containsPattern("played [1-9]");
+      int first = new ClusterDirectory(directory).description().endpointPort();
+      assertThat(scratchPorts())
+          .hasSizeGreaterThan(5)
+          .allMatch(port -> port >= first && port <= first + 99);
       assertThat(count(cluster, "SELECT count(*) FROM turntable.routes")).isZero();
       assertThat(count(cluster, "SELECT sum(statements) FROM turntable.engines")).isZero();
       assertThat(count(cluster, "SELECT count(*) FROM turntable.commits")).isZero();
@@ -41,6 +48,15 @@ class RehearsalTest {
       assertThat(log("proxy-1")).contains("could not rehearse");
       assertThat(count(cluster, "SELECT 7")).isEqualTo(7);
     }
+  }
+
+  private List<Integer> scratchPorts() throws IOException {
+    return Pattern.compile("on the ports \\[(.*)]")
+        .matcher(Files.readString(directory.resolve("run/rehearsal/log")))
+        .results()
+        .flatMap(found -> Stream.of(found.group(1).split(", ", -1)))
+        .map(Integer::valueOf)
+        .toList();
   }
 
   private String log(String node) throws IOException {
