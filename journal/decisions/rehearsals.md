@@ -31,6 +31,7 @@ That seed then had no refusal, and its longest string took 3.9 s. The limit's ga
 
 - Nodes that waited for the rehearsing catalog dialled it so often that each used 2 s of processor time. They now wait quietly for a member's port.
 - A port that was free when chosen was taken by an outgoing connection before its node listened. A bound socket now reserves it.
+- The scratch cluster took ports that the system picked, though a local cluster promises to stay within its hundred. It now takes unused ones of those, and its processes claim them with file locks.
 - One node of a new cluster once left without having rehearsed, probably because it signed up too late. The director now waits up to 5 s for the whole cast.
 - Nodes from the release archive could not start once the checkout that made it was gone. A cached class gives the library's old place as its code source, or none. Its resource gives the right one.
 - The names of time zones were read once, so a rehearsal would have fixed the JDK's in place of the cluster's. They are read again when rules are installed.

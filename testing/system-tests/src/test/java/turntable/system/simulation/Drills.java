@@ -39,8 +39,14 @@ public final class Drills {
     ENGINE_B,
     PROXY,
     RELAY,
-    /** The leader's whole zone, which later comes back at once. */
-    ZONE
+    /** The leader's whole zone, which later comes back at once. Its proxy does not limp. */
+    ZONE,
+    /** The same, and its proxy limps too. */
+    ZONE_AND_PROXY;
+
+    boolean isZone() {
+      return compareTo(ZONE) >= 0;
+    }
   }
 
   private static final Duration SETTLING = Duration.ofMillis(1_600);
@@ -78,9 +84,12 @@ public final class Drills {
   }
 
   private static boolean applies(Fault fault, Victim victim) {
+    if (victim == Victim.ZONE_AND_PROXY) {
+      return fault == Fault.SLOW_LINKS;
+    }
     return switch (fault) {
       case KILL, FREEZE, ISOLATE -> true;
-      case CUT_FROM_LEADER, CUT_FROM_FOLLOWERS -> victim != Victim.LEADER && victim != Victim.ZONE;
+      case CUT_FROM_LEADER, CUT_FROM_FOLLOWERS -> victim != Victim.LEADER;
       case CUT_FROM_ENGINE -> victim == Victim.PROXY;
       case SLOW_LINKS, LOSSY_LINKS, STUTTER, QUICK_STUTTER -> victim != Victim.PROXY;
       case SLOW_DISK -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
@@ -96,18 +105,20 @@ public final class Drills {
             cluster.boxes.stream()
                 .filter(
                     switch (which) {
-                      case LEADER, ZONE -> leads;
+                      case LEADER, ZONE, ZONE_AND_PROXY -> leads;
                       case FOLLOWER -> follows;
                       case ENGINE_A, ENGINE_B, PROXY, RELAY ->
                           box -> box.role == Role.valueOf(which.name());
                     })
                 .toList());
     List<Box> victims =
-        which == Victim.ZONE
+        which.isZone()
             ? cluster.boxes.stream()
                 .filter(box ->
                     box.zone.equals(victim.zone)
-                        && (box.role != Role.PROXY || applies(fault, Victim.PROXY)))
+                        && (box.role != Role.PROXY
+                            || which == Victim.ZONE_AND_PROXY
+                            || applies(fault, Victim.PROXY)))
                 .toList()
             : List.of(victim);
     List<Box> others = cluster.boxes.stream().filter(box -> !victims.contains(box)).toList();
@@ -138,12 +149,12 @@ public final class Drills {
         case STUTTER -> stutter(world, each, fault, 280, 300);
         case QUICK_STUTTER -> stutter(world, each, fault, 90, 100);
       }
-      if (fault.compareTo(Fault.ISOLATE) <= 0) {
+      if (fault.compareTo(Fault.ISOLATE) <= 0 || which == Victim.ZONE_AND_PROXY) {
         each.process().excuse();
       }
     }
     world.runFor(fault.adaptation().plus(ADAPTED));
-    if (which == Victim.ZONE) {
+    if (which.isZone()) {
       cluster.mend();
       victims.forEach(Box::startIfDown);
       world.runFor(RETURN);
