@@ -40,5 +40,7 @@ That seed then had no refusal, and its longest string took 3.9 s. The limit's ga
 
 The statements are a fixed script, and not the cluster's own shapes. Those would need the real tables' definitions and made-up parameters in the scratch cluster. pgbench's shapes are not in the script, and gained as above.
 
+Strings that cannot be pieces are not mended. With one `SET LOCAL` before the hundred updates, 49 of sixty failed at the deadline on one shared core. Without it none did, in one run each.
+
 A wholly cold cluster is not at its full speed after four seconds. With the generator on the same four cores, it was offered 2,000 statements a second at once. It served about 700, 1,800 and 2,600 a second in its first three spells of ten seconds,
 and the longest wait, with the generator's queue, was 18.9 s.

@@ -47,6 +47,6 @@ A starved node still takes up to 1.2 s from the deadline to its refusal.
 
 Every string of the first round was refused each time, and a restart would keep clients out three times as long. `WarmUp` does not reach sessions, sockets, the catalog's log or blob nodes. With no warm-up, all 60 strings finished in the fifth round.
 
-**What followed.** [Rehearsals and caches](../../decisions/rehearsals.md) mended the statements sent together. A wholly cold cluster at most of its warm rate is still open.
+**What followed.** [Rehearsals and caches](../../decisions/rehearsals.md) mended the statements sent together, if they can run in one piece. Other long strings, and a wholly cold cluster at most of its warm rate, are still open.
 
 Found by: a developer, on many machines.
