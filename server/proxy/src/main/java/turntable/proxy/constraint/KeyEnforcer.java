@@ -481,11 +481,13 @@ final class KeyEnforcer implements AfterWrites.Queue {
             transaction::entries,
             keys.change().keyId(),
             link -> statement.apply(new KeyQueries(link, values)));
-    return executor.count(
+    Execution execution =
         new Execution(
             source,
             new Call(source.arguments(), null, Place.FOLLOWED),
             snapshot,
-            new Execution.Inner(this)));
+            new Execution.Inner(this));
+    // It locks rows, which the Spark cluster cannot do.
+    return session.cancellation().withoutBatch(() -> executor.count(execution));
   }
 }

@@ -197,6 +197,17 @@ class SparkClusterTest {
   }
 
   @Test
+  void largeWritesKeepTheirForeignKeys() {
+    both("CREATE TABLE child (id int PRIMARY KEY REFERENCES t ON DELETE CASCADE)");
+    batch.must("ALTER TABLE child SET ENGINE b");
+    both(
+        "INSERT INTO child SELECT id - 1 FROM t WHERE id <= 5000",
+        "INSERT INTO child SELECT id FROM t WHERE id <= 5000",
+        "DELETE FROM t WHERE id <= 2000",
+        "SELECT count(*), min(id) FROM child");
+  }
+
+  @Test
   void aTableWithNoKeyIsWrittenToo() {
     both("CREATE TABLE heap (id int, v numeric(12,2), s text)");
     batch.must("ALTER TABLE heap SET ENGINE b");

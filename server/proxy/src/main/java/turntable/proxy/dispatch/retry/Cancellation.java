@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch.retry;
 
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Terms;
 import turntable.sql.SqlException;
@@ -9,7 +10,7 @@ public final class Cancellation {
   private volatile @Nullable SqlException reason;
 
   private volatile @Nullable Runnable listener;
-  private final Terms terms;
+  private volatile Terms terms;
   private volatile int lockWaitMillis;
 
   public Cancellation() {
@@ -23,6 +24,17 @@ public final class Cancellation {
 
   public Terms terms() {
     return lockWaitMillis == 0 ? terms : terms.withLockTimeoutAtMost(lockWaitMillis);
+  }
+
+  /** Runs a further statement of this one's on engine nodes, whatever turntable.batch says. */
+  public long withoutBatch(LongSupplier inner) {
+    Terms outer = terms;
+    terms = outer.withBatchRows(Terms.NEVER_BATCH);
+    try {
+      return inner.getAsLong();
+    } finally {
+      terms = outer;
+    }
   }
 
   /** Limits each wait for a lock further than the session does, or with zero no longer. */
