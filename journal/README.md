@@ -13,6 +13,9 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Loading and unloading many rows](decisions/bulk-transfer.md)
 - [A commit's way through the catalog](decisions/catalog-commit-path.md)
 - [Answering drivers' catalog queries with 40,000 tables](decisions/catalog-seeks.md)
+- [A snapshot that stops no one](decisions/catalog-snapshots.md)
+- [One log entry a turn](decisions/catalog-turns.md)
+- [What a flip costs at the peak](decisions/cheap-flips.md)
 - [The cluster's version](decisions/cluster-version.md)
 - [Fewer requests in a row to a slow store](decisions/cold-reads.md)
 - [The collector, and a cold engine B](decisions/collector.md)
@@ -24,6 +27,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [An early write rests only on what it looked up](decisions/early-write-premises.md)
 - [Data errors that depend on the order of evaluation](decisions/evaluation-order.md)
 - [Where the fence is, and which rules carry it](decisions/fence.md)
+- [Fewer round trips in a transaction that is sent statement by statement](decisions/fewer-trips.md)
 - [Foreign keys and advisory locks rest on row locks](decisions/foreign-keys-and-advisory-locks.md)
 - [Showing layered tables to Iceberg's readers](decisions/iceberg-snapshots.md)
 - [Where an index's entries live](decisions/index-layout.md)
@@ -38,22 +42,30 @@ of bug reports, and codes such as `M1` name performance targets.
 - [One account of memory for each node](decisions/memory-account.md)
 - [Merging increments](decisions/merged-increments.md)
 - [A move back loads nothing first](decisions/moving-back.md)
+- [Keeping connections through a restart](decisions/moving-sessions.md)
 - [Carrying PostgreSQL's numeric in Spark](decisions/numeric-carrier.md)
+- [Inserts into one busy table](decisions/one-busy-table.md)
 - [One deadline, and waits that cost nothing extra](decisions/one-deadline.md)
 - [One executor](decisions/one-executor.md)
-- [Stored functions](decisions/routines.md)
-- [One-piece commits and readers' locks: the models](decisions/one-piece-commits.md)
+- [Committing a transaction in one piece](decisions/one-piece-commits.md)
 - [Pages cached packed, in a cache of our own](decisions/packed-pages.md)
 - [Reading clients' Parquet files](decisions/parquet-import.md)
 - [What a partition is](decisions/partitions.md)
 - [Checking the peak day's payments](decisions/peak-day.md)
 - [The proxy: a plan cache that is never stale and fits in memory](decisions/plan-cache.md)
+- [A prepared route, or one general path](decisions/prepared-route.md)
 - [The Raft library](decisions/raft-library.md)
 - [Random schemas](decisions/random-schemas.md)
 - [Confirming a read point](decisions/read-point.md)
+- [Readers keep their table locks in the proxy](decisions/readers-locks.md)
+- [Reading ahead in a slow store](decisions/reading-ahead.md)
 - [Real Spark as engine B](decisions/real-spark.md)
 - [A busy proxy must not pass for a frozen one](decisions/reconnect-storms.md)
+- [Rehearsing before serving](decisions/rehearsals.md)
 - [Relays, not shards](decisions/relays.md)
+- [Replacing a node while it serves](decisions/replacing-nodes.md)
+- [Few loops that work in rounds](decisions/rounds.md)
+- [Stored functions](decisions/routines.md)
 - [S3 behind the blob interface](decisions/s3-store.md)
 - [Sequences keep their value in the catalog](decisions/sequences-by-value.md)
 - [Settings are checked by one table](decisions/settings-table.md)
@@ -61,20 +73,25 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Pollers that serve every loop](decisions/shared-pollers.md)
 - [Simulating blocking code without changing it](decisions/simulation.md)
 - [Small changes ride in the log](decisions/small-writes.md)
+- [Large statements on a Spark cluster](decisions/spark-cluster.md)
 - [Splits are ranges of keys](decisions/splits.md)
 - [A CI that does not fail by chance](decisions/steady-ci.md)
 - [Definitions kept as text](decisions/stored-text.md)
 - [Definitions as trees](decisions/stored-trees.md)
 - [A strict majority at every group size](decisions/strict-majority.md)
+- [Following a live PostgreSQL](decisions/subscriptions.md)
 - [Sorted runs of Parquet, with small pages and an index of our own](decisions/table-format.md)
 - [Tagged messages](decisions/tagged-messages.md)
+- [Grouping by texts](decisions/text-grouping-keys.md)
 - [Where a short statement's time goes](decisions/thread-hand-offs.md)
+- [BoringSSL for TLS](decisions/tls-library.md)
 - [Interpreted loops, with the function's body as the fallback](decisions/vector-loops.md)
 - [Who flushes a quiet table](decisions/who-flushes.md)
 - [Three kinds of write request](decisions/write-requests.md)
 - [Fewer round trips for a write](decisions/write-round-trips.md)
 - [The writer: one commit for each statement, in a chain](decisions/writer.md)
 - [One set of time-zone rules](decisions/zone-rules.md)
+- [Losing a zone](decisions/zones.md)
 
 ## Runs
 
