@@ -72,7 +72,8 @@ class ColdStartTest {
     try (client;
         Statement statement = client.createStatement()) {
       // SHOW keeps them from running as one piece.
-      statement.execute(("UPDATE t SET n = n + 1 WHERE k = " + key + ";").repeat(100) + "SHOW search_path");
+      statement.execute(
+          ("UPDATE t SET n = n + 1 WHERE k = " + key + ";").repeat(100) + "SHOW search_path");
       return "done";
     } catch (SQLException failure) {
       return String.valueOf(failure.getSQLState());
