@@ -1,0 +1,18 @@
+# Promise checks with commits in one piece
+
+The independent recorder ran after commits in one piece, readers' locks in the proxy, turns of the log and rehearsals were added.
+It does not judge P99 to P107, and never runs `turntable restart`. The machine had other load throughout.
+
+| Commit | Seed | Kind | Operations | Faults | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| d4cb04ab | 820801 | Half pace | 122,460 | 46 | Held |
+| 34d21874 | 820802 | Storm | 59,437 | 107 | Held |
+| aba08e49 | 820804 | Flips only | 23,691 | 0 | Held |
+| aba08e49 | 820805 | Storm | 128,667 | 31 | Held |
+| 52522658 | 820811 | | 145,403 | 40 | **P55 broken once** |
+| 52522658 | 820813 | Five members, two relays | 188,312 | 33 | Held |
+| 52522658 | 820812, 820814 | Flips only | 146,282 | 0 | Held |
+| 52522658 | 820821 to 820823 | Flips only, to repeat the break | 66,888 | 0 | Held |
+
+**The break is open.** A transfer that was sent as one string got `40P01` on its first `UPDATE`. No fault was active, and its table had flipped four times in 0.4 s.
+It did not repeat in 12,185 further flips. One unproven guess is that `Deadlocks` joins the old writer's stale waits to the new writer's.
