@@ -98,12 +98,14 @@ of bug reports, and codes such as `M1` name performance targets.
 - [The baseline](runs/baseline.md)
 - [Why the checks passed a build that lost writes](runs/blind-checks.md)
 - [Figures before the redesign](runs/figures-before-the-redesign.md)
+- [Figures with pieces](runs/figures-with-pieces.md)
 - [The figures of release 0.1.0](runs/first-release-figures.md)
 - [High rates on one machine](runs/high-rates.md)
 - [What binds on large machines](runs/large-machines.md)
 - [Long runs of the checks](runs/long-runs.md)
 - [Earlier runs of the main job](runs/main-job-runs.md)
 - [The figures of the first runs on many machines](runs/many-machine-figures.md)
+- [Promise checks with commits in one piece](runs/promise-checks-with-pieces.md)
 - [Runs against the promises](runs/promise-runs.md)
 - [Figures after the redesign](runs/redesign-figures.md)
 - [The main job on bb3bc28b, beside 0.1.0](runs/second-release-figures.md)
