@@ -9,6 +9,7 @@ import turntable.engineapi.BulkWrite;
 import turntable.engineapi.Call;
 import turntable.engineapi.GeneralWrite;
 import turntable.engineapi.KeyedWrite;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Request;
 import turntable.engineapi.StatementText;
 import turntable.engineapi.witness.Trial;
@@ -96,6 +97,24 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
     };
   }
 
+  private Piece edit(Piece piece) {
+    return new Piece(
+        piece.premises(),
+        piece.tables(),
+        piece.steps().stream().map(this::edit).toList(),
+        piece.partner());
+  }
+
+  private Piece.Step edit(Piece.Step step) {
+    return new Piece.Step(
+        edit(step.call()),
+        step.checks(),
+        step.passing(),
+        step.last(),
+        step.atPartner(),
+        step.lastValues());
+  }
+
   private Object edit(Object message) {
     return switch (message) {
       case Trial.Request trial when !hiddenFromWitnesses ->
@@ -108,6 +127,12 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
               new Request.Read(edit(read.call()), read.purpose()));
       case Request request when request.work() instanceof Request.Write write ->
           new Request(request.id(), request.owner(), request.caller(), edit(write));
+      case Request request when request.work() instanceof Request.RunPiece run ->
+          new Request(
+              request.id(),
+              request.owner(),
+              request.caller(),
+              new Request.RunPiece(run.id(), edit(run.piece())));
       default -> message;
     };
   }
