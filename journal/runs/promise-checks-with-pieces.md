@@ -14,5 +14,5 @@ It does not judge P99 to P107, and never runs `turntable restart`. The machine h
 | 52522658 | 820812, 820814 | Flips only | 146,282 | 0 | Held |
 | 52522658 | 820821 to 820823 | Flips only, to repeat the break | 66,888 | 0 | Held |
 
-**The break is open.** A transfer that was sent as one string got `40P01` on its first `UPDATE`. No fault was active, and its table had flipped four times in 0.4 s.
-It did not repeat in 12,185 further flips. One unproven guess is that `Deadlocks` joins the old writer's stale waits to the new writer's.
+**The break.** A transfer that was sent as one string got `40P01` on its first `UPDATE`. No fault was active, and its table had flipped four times in 0.4 s.
+It did not repeat in 12,185 further flips. The detector had [joined waits of different times](../bugs/transactions/deadlock-of-stale-waits.md).

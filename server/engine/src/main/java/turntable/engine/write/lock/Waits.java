@@ -51,8 +51,8 @@ public final class Waits {
     /** The time behind that holder which will be excused if it turns out to keep its lock. */
     long pendingNanos;
 
-    /** Whether it closed a cycle at the last look. */
-    boolean suspect;
+    /** Zero until it is first reported. */
+    long id;
 
     Wait(Job job, long tableId, CompletableFuture<Void> event, Waiting.Cause cause) {
       this.job = job;
@@ -70,6 +70,9 @@ public final class Waits {
   private final CatalogWatch catalog;
   private final Map<Long, Wait> byRequest = new ConcurrentHashMap<>();
   private final AtomicBoolean looking = new AtomicBoolean();
+
+  /** Only the looking thread uses it. */
+  private long lastId;
 
   public Waits(Services services, Address self) {
     this.deadlocks = new Deadlocks(services, self);
@@ -157,7 +160,9 @@ public final class Waits {
       excuse(wait, blockers.chief());
       if (goesOn(wait) && wait.nanos() > LOOK_EVERY_NANOS) {
         waits.add(wait);
-        edges.add(Deadlocks.edge(wait.job.owner(), wait.job.terms().companion(), blockers));
+        wait.id = wait.id == 0 ? ++lastId : wait.id;
+        edges.add(
+            Deadlocks.edge(wait.id, wait.job.owner(), wait.job.terms().companion(), blockers));
       }
     }
     long took = System.nanoTime() - start;
@@ -165,14 +170,12 @@ public final class Waits {
     for (int i = 0; i < verdicts.size(); i++) {
       Wait wait = waits.get(i);
       WaitReports.Verdict verdict = verdicts.get(i);
-      // Another node's waits may just have ended, so a cycle must be seen twice.
-      if (wait.suspect && verdict == WaitReports.Verdict.DEADLOCK) {
+      if (verdict == WaitReports.Verdict.DEADLOCK) {
         wait.event.completeExceptionally(
             new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected"));
-      } else if (wait.suspect && verdict == WaitReports.Verdict.PASS_QUEUE) {
+      } else if (verdict == WaitReports.Verdict.PASS_QUEUE) {
         wait.cause.passQueue();
       }
-      wait.suspect = verdict != WaitReports.Verdict.WAIT;
     }
     return took;
   }

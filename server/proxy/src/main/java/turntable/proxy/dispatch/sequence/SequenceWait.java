@@ -16,17 +16,15 @@ final class SequenceWait {
   private static final long[] NO_ONE = {};
 
   private final Links links;
-  private final WaitReports.Source source;
+  private final WaitReports reports;
 
   /** When the wait was first reported, or zero between waits. */
   private volatile long since;
 
-  /** Another node's waits may just have ended, so a cycle must be seen twice. */
-  private volatile boolean suspect;
-
   SequenceWait(Links links, long transaction) {
     this.links = links;
-    this.source = new WaitReports.Source(links.self(), transaction);
+    this.reports =
+        new WaitReports(links.transport(), new WaitReports.Source(links.self(), transaction));
   }
 
   /** With {@code queued}, the others do not hold the sequence, but only asked for it first. */
@@ -49,7 +47,8 @@ final class SequenceWait {
                             waiter,
                             0,
                             queued ? NO_ONE : others.ids(),
-                            queued ? others.ids() : NO_ONE))
+                            queued ? others.ids() : NO_ONE,
+                            began))
                     .toList(),
                 List.of(
                     new EngineProtocol.LockWait(
@@ -64,11 +63,10 @@ final class SequenceWait {
         verdicts.contains(Verdict.DEADLOCK)
             ? Turn.DEADLOCK
             : verdicts.contains(Verdict.PASS_QUEUE) ? Turn.AHEAD : Turn.WAIT;
-    if (turn != Turn.WAIT && suspect) {
+    if (turn != Turn.WAIT) {
       end();
       return turn;
     }
-    suspect = turn != Turn.WAIT;
     return others.stalled() ? Turn.HELD_UP : Turn.WAIT;
   }
 
@@ -80,14 +78,12 @@ final class SequenceWait {
   void end() {
     if (since != 0) {
       since = 0;
-      suspect = false;
       var _ = report(List.of(), List.of());
     }
   }
 
   private CompletableFuture<List<Verdict>> report(
       List<WaitReports.Edge> edges, List<EngineProtocol.LockWait> listed) {
-    return WaitReports.send(
-        links.transport(), links.catalog().fleet(), new WaitReports.Report(source, edges, listed));
+    return reports.send(links.catalog().fleet(), edges, listed);
   }
 }
