@@ -65,6 +65,7 @@ public final class DriftGuard implements AutoCloseable {
   private final NeedNotes needs;
   private final Meter meter = new Meter();
   private final WitnessCheck witnesses;
+  private final Bans bans;
   private final ClusterCheck onCluster;
   private final Shadow shadow;
   private final Sampler sampler;
@@ -90,6 +91,7 @@ public final class DriftGuard implements AutoCloseable {
     this.quarantines = quarantines;
     Findings findings = new Findings(quarantines, shapes, catalog);
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
+    bans = new Bans(quarantines, witnesses);
     onCluster = new ClusterCheck(transport, catalog, witnesses, findings);
     shadow = new Shadow(findings, meter);
     sampler = new Sampler(dispatcher, shadow, meter);
@@ -104,7 +106,7 @@ public final class DriftGuard implements AutoCloseable {
     every(10, this::checkAhead);
     every(
         500,
-        () -> sampler.takeTurn(watch -> runs(Engine.A) && runs(Engine.B) && ban(watch).isEmpty()));
+        () -> sampler.takeTurn(watch -> runs(Engine.A) && runs(Engine.B) && bans.on(watch).isEmpty()));
   }
 
   private void every(long pauseMillis, Runnable chore) {
@@ -130,17 +132,6 @@ public final class DriftGuard implements AutoCloseable {
 
   private boolean runs(Engine engine) {
     return catalog.fleet().writer(engine, 0) != null;
-  }
-
-  private Optional<Quarantine.Ban> ban(Watch watch) {
-    Quarantine quarantine = quarantines.current();
-    if (quarantine.bans().isEmpty()) {
-      return Optional.empty();
-    }
-    if (watch.rules.isEmpty()) {
-      witnesses.rewrite(watch);
-    }
-    return quarantine.banOn(watch.key, watch.rules);
   }
 
   /**
@@ -203,11 +194,11 @@ public final class DriftGuard implements AutoCloseable {
 
   /** Why the shape is quarantined, after checking it if need be. */
   private Optional<String> obstacle(Watch watch, Consumer<Watch> check) {
-    Optional<Quarantine.Ban> ban = ban(watch);
+    Optional<Quarantine.Ban> ban = bans.on(watch);
     if (ban.isEmpty()
         && (watch.known.verdict() == Verdict.DRIFTED || !watch.judgedUnder(witnesses.builds()))) {
       check.accept(watch);
-      ban = ban(watch);
+      ban = bans.on(watch);
     }
     return ban.map(DriftGuard::reason);
   }
@@ -289,7 +280,7 @@ public final class DriftGuard implements AutoCloseable {
       long now = System.nanoTime();
       meter.ran(result.engine(), (now - start) / 1_000);
       // A sample of a quarantined run would wait for the release, and then judge the old fault.
-      if (committedSchema && ban(watch).isEmpty()) {
+      if (committedSchema && bans.on(watch).isEmpty()) {
         sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
       }
       if (committedSchema && result.engine() == Engine.A && !Shapes.isLong(statement)) {
@@ -339,6 +330,7 @@ public final class DriftGuard implements AutoCloseable {
       if (decidedAt != point.position()) {
         admitted = false;
         quarantines.catchUpTo(point);
+        bans.compare(watch, statement);
         admitted = admit(point);
         decidedAt = point.position();
       }
@@ -403,7 +395,7 @@ public final class DriftGuard implements AutoCloseable {
             .compare(runner, watch, statement, invocation, point, DriftReport.Layer.VERIFY)
             .finding()) {
           case AGREED -> Optional.empty();
-          case DRIFTED -> ban(watch).map(DriftGuard::reason).or(() -> unknown);
+          case DRIFTED -> bans.on(watch).map(DriftGuard::reason).or(() -> unknown);
           case UNKNOWN -> unknown;
         };
       } catch (SqlException e) {

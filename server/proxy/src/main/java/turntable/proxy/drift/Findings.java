@@ -59,7 +59,7 @@ final class Findings {
                 statement.tableIds(),
                 watch.known.writes(),
                 Shapes.kept(statement.text()),
-                Shapes.kept(String.join(";\n", rewritten.program().queries())),
+                textOf(rewritten),
                 parameters,
                 run.zone().getId(),
                 rewritten.rules(),
@@ -73,6 +73,10 @@ final class Findings {
             : new long[0]);
     LOG.error(
         "drift in shape {}, found by {}: see turntable.drift", Long.toHexString(watch.key), layer);
+  }
+
+  static String textOf(Rewritten rewritten) {
+    return Shapes.kept(String.join(";\n", rewritten.program().queries()));
   }
 
   /**

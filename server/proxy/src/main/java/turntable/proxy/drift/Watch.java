@@ -2,6 +2,8 @@ package turntable.proxy.drift;
 
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,6 +36,9 @@ final class Watch {
   volatile KnownShape known;
   volatile List<String> rules = List.of();
   volatile boolean beyondEngine;
+
+  /** The drift reports that cover it by its {@link Likeness}. */
+  final Set<Long> likeReports = new CopyOnWriteArraySet<>();
 
   /** When a run was last offered as a sample. */
   volatile long offeredAt = System.nanoTime() - TimeUnit.HOURS.toNanos(1);

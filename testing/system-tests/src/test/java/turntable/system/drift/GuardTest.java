@@ -18,6 +18,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import java.time.Duration;
+import java.util.List;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.IdSource;
+import turntable.cli.cluster.LocalCluster;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.Quarantine;
+import turntable.controlapi.RecordWriter;
+import turntable.metadata.Entries;
+import turntable.metadata.Mirror;
+import turntable.net.Deadline;
+import turntable.proxy.drift.Quarantines;
 import turntable.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
 
@@ -296,6 +308,58 @@ class GuardTest {
         .copyIn("COPY " + table + " (id, cents) FROM STDIN", new StringReader("7\t1\n"));
     assertThat(owner()).isEqualTo("a");
     assertThat(answer("SELECT count(*) FROM @")).isEqualTo("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "false; SELECT max(cents) FROM @",
+        "false; select MAX(f.cents) from @_twin f",
+        "true; SELECT max(cents) FROM @",
+        "true; SELECT max(cents) FROM public.@_twin"
+      })
+  void aQuarantineHoldsInABuildThatPlansItDifferently(boolean rewrittenAnew, String query) throws Exception {
+    answer("CREATE TABLE @_twin (id int PRIMARY KEY, cents bigint, @ uuid, n serial)");
+    answer("INSERT INTO @_twin SELECT * FROM @");
+    answer("ALTER TABLE @_twin SET ENGINE b");
+    answer("CREATE TABLE @_unlike AS SELECT 7::bigint AS cents, 1 AS other");
+    verify();
+    ENGINE_B.plant("max\\(", "min(", true);
+    assertThat(answer("SELECT max(cents) FROM @")).isEqualTo("200");
+    answer("CALL turntable.verify_table('public', '@', false)");
+    restateAsAnotherBuild(rewrittenAnew);
+    assertThat(answer(query)).isEqualTo("200");
+    answer("SET turntable.engine = b");
+    assertThat(answer(query)).isEqualTo("error 0A000");
+    assertThat(answer("SELECT sum(cents) FROM @")).isEqualTo("300");
+    assertThat(answer("SELECT max(cents) FROM @_unlike")).isEqualTo("7");
+  }
+
+  /** Gives the open report a key and a rule that this build does not have. */
+  private static void restateAsAnotherBuild(boolean rewrittenAnew) throws Exception {
+    boolean committed =
+        new LocalCluster(cluster.directory())
+            .withCatalog((_, catalog) -> {
+              Entries entries = new Mirror(catalog).confirmed(Deadline.after(Duration.ofSeconds(10)));
+              Entry bans = Quarantines.recordIn(entries).entry();
+              long id = Quarantines.in(entries).bans().getFirst().report();
+              Entry report = entries.byName(DriftReport.TYPE.name(String.valueOf(id))).entry();
+              DriftReport old = DriftReport.TYPE.read(report);
+              long shape = old.shape() + 1;
+              return new RecordWriter(catalog, new IdSource(catalog))
+                  .commit(
+                      Quarantine.TYPE.replace(
+                          bans, Quarantine.EMPTY.with(new Quarantine.Ban(id, shape, "renamed"))),
+                      DriftReport.TYPE.replace(
+                          report,
+                          new DriftReport(id, shape, old.historyShape(), old.layer(), old.atMillis(), old.position(),
+                              old.tableIds(), old.writes(), old.textA(),
+                              rewrittenAnew ? "SELECT * FROM (" + old.textB() + ")" : old.textB(),
+                              old.parameters(), old.zone(), List.of("renamed"), "renamed", old.witness(),
+                              old.expected(), old.actual(), old.names())));
+            });
+    assertThat(committed).isTrue();
   }
 
   @Test
