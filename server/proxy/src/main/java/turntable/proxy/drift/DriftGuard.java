@@ -106,7 +106,9 @@ public final class DriftGuard implements AutoCloseable {
     every(10, this::checkAhead);
     every(
         500,
-        () -> sampler.takeTurn(watch -> runs(Engine.A) && runs(Engine.B) && bans.on(watch).isEmpty()));
+        () ->
+            sampler.takeTurn(
+                watch -> runs(Engine.A) && runs(Engine.B) && bans.on(watch).isEmpty()));
   }
 
   private void every(long pauseMillis, Runnable chore) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,19 +20,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
-import java.time.Duration;
-import java.util.List;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.IdSource;
 import turntable.cli.cluster.LocalCluster;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
+import turntable.demo.FaultyEngineB;
 import turntable.metadata.Entries;
 import turntable.metadata.Mirror;
 import turntable.net.Deadline;
 import turntable.proxy.drift.Quarantines;
-import turntable.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
 
 /** No form of a statement gets past the drift checks. */
@@ -319,7 +319,8 @@ class GuardTest {
         "true; SELECT max(cents) FROM @",
         "true; SELECT max(cents) FROM public.@_twin"
       })
-  void aQuarantineHoldsInABuildThatPlansItDifferently(boolean rewrittenAnew, String query) throws Exception {
+  void aQuarantineHoldsInABuildThatPlansItDifferently(boolean rewrittenAnew, String query)
+      throws Exception {
     answer("CREATE TABLE @_twin (id int PRIMARY KEY, cents bigint, @ uuid, n serial)");
     answer("INSERT INTO @_twin SELECT * FROM @");
     answer("ALTER TABLE @_twin SET ENGINE b");
@@ -341,7 +342,8 @@ class GuardTest {
     boolean committed =
         new LocalCluster(cluster.directory())
             .withCatalog((_, catalog) -> {
-              Entries entries = new Mirror(catalog).confirmed(Deadline.after(Duration.ofSeconds(10)));
+              Entries entries =
+                  new Mirror(catalog).confirmed(Deadline.after(Duration.ofSeconds(10)));
               Entry bans = Quarantines.recordIn(entries).entry();
               long id = Quarantines.in(entries).bans().getFirst().report();
               Entry report = entries.byName(DriftReport.TYPE.name(String.valueOf(id))).entry();
@@ -353,11 +355,25 @@ class GuardTest {
                           bans, Quarantine.EMPTY.with(new Quarantine.Ban(id, shape, "renamed"))),
                       DriftReport.TYPE.replace(
                           report,
-                          new DriftReport(id, shape, old.historyShape(), old.layer(), old.atMillis(), old.position(),
-                              old.tableIds(), old.writes(), old.textA(),
+                          new DriftReport(
+                              id,
+                              shape,
+                              old.historyShape(),
+                              old.layer(),
+                              old.atMillis(),
+                              old.position(),
+                              old.tableIds(),
+                              old.writes(),
+                              old.textA(),
                               rewrittenAnew ? "SELECT * FROM (" + old.textB() + ")" : old.textB(),
-                              old.parameters(), old.zone(), List.of("renamed"), "renamed", old.witness(),
-                              old.expected(), old.actual(), old.names())));
+                              old.parameters(),
+                              old.zone(),
+                              List.of("renamed"),
+                              "renamed",
+                              old.witness(),
+                              old.expected(),
+                              old.actual(),
+                              old.names())));
             });
     assertThat(committed).isTrue();
   }
