@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Announcements;
 import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
@@ -174,6 +175,17 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
           return Optional.of(log.unpack());
         },
         EagerThreads::start);
+  }
+
+  @Override
+  public CompletableFuture<Announcements> announcementsAfter(long position, Deadline deadline) {
+    return link.ask(new Request.ReadAnnouncements(position), deadline)
+        .thenApply(reply -> ((Reply.Announced) reply).announcements());
+  }
+
+  @Override
+  public int version() {
+    return edition().newest().version();
   }
 
   @Override

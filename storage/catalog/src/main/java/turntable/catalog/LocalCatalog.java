@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import turntable.catalog.api.Announcements;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Fleet;
@@ -67,6 +68,11 @@ public class LocalCatalog extends CommandCatalog {
   public CompletableFuture<Optional<TableLog>> tableLog(
       long tableId, long afterVersion, long minPosition, Deadline deadline) {
     return completedFuture(state.tableLog(tableId, afterVersion));
+  }
+
+  @Override
+  public CompletableFuture<Announcements> announcementsAfter(long position, Deadline deadline) {
+    return completedFuture(state.announcementsAfter(position));
   }
 
   @Override

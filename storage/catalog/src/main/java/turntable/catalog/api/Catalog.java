@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import turntable.net.Deadline;
+import turntable.net.Versions;
 
 /**
  * The catalog as other nodes use it. Each call finds the leader and retries until its deadline,
@@ -82,6 +83,14 @@ public interface Catalog {
   /** Gives Moved, and does nothing, unless the entries meet the conditions. */
   CompletableFuture<SequenceReply> useSequence(
       SequenceRequest request, List<EntryChange> conditions, Deadline deadline);
+
+  /** The first announcements after a position that the log has reached. */
+  CompletableFuture<Announcements> announcementsAfter(long position, Deadline deadline);
+
+  /** The newest version of the cluster that this node has heard of. Never blocks. */
+  default int version() {
+    return Versions.THIS_BUILD.newest();
+  }
 
   /** The tables whose tails most need flushing, largest first. */
   CompletableFuture<Tails> largestTails(int limit, Deadline deadline);

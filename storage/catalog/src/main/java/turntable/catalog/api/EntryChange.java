@@ -1,5 +1,8 @@
 package turntable.catalog.api;
 
+import org.jspecify.annotations.Nullable;
+import turntable.net.codec.Since;
+
 /** A change to the entries. Each is rejected unless the entry is still as the sender saw it. */
 public sealed interface EntryChange {
   /** Holds the place of a change that is no longer needed. */
@@ -65,4 +68,17 @@ public sealed interface EntryChange {
    * ReadPoint#definitionsAt}, so copies of the entries get them with the next other change.
    */
   record Quiet() implements EntryChange {}
+
+  /**
+   * Changes nothing, but no commit after this version may have written these keys of the table.
+   *
+   * @param keys as in {@link Part#keys}. With null, the version must be the head.
+   */
+  @Since(5)
+  record RequireUnwritten(long tableId, long version, long @Nullable [] keys)
+      implements EntryChange {}
+
+  /** Changes nothing, but adds a message to the {@link Announcements} if the commit applies. */
+  @Since(5)
+  record Announce(byte[] message) implements EntryChange {}
 }

@@ -1,5 +1,7 @@
 package turntable.catalog.api;
 
+import turntable.net.codec.Since;
+
 /** How a commit ended. */
 public sealed interface Outcome {
   /** Durable on a majority. {@code versions} holds each part's new table version. */
@@ -25,6 +27,9 @@ public sealed interface Outcome {
     LOCKS,
     CANCELLED,
     /** Past the {@link Room}. The subject is the table or the entry that is too large, or 0. */
-    NO_ROOM
+    NO_ROOM,
+    /** What the transaction has read may have been written since. */
+    @Since(5)
+    READS
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Commit;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Part;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
@@ -60,6 +61,16 @@ public final class CommandStream {
                   bytes += COMMAND_BYTES * commit.changes().size() + commit.entryBytes();
                   for (Part part : commit.parts()) {
                     bytes += part.change().length;
+                  }
+                  for (EntryChange change : commit.changes()) {
+                    bytes +=
+                        switch (change) {
+                          case EntryChange.Announce(byte[] message) -> message.length;
+                          case EntryChange.RequireUnwritten(long _, long _, long[] keys)
+                              when keys != null ->
+                              (long) Long.BYTES * keys.length;
+                          default -> 0;
+                        };
                   }
                 }
                 return bytes;

@@ -75,6 +75,7 @@ public final class Relay {
           Request.OldestOpen _,
           Request.OneWriter _,
           Request.ReadZoneRules _,
+          Request.ReadAnnouncements _,
           Request.Describe _,
           Request.ChangeMembers _,
           Request.AcceptLoss _ ->

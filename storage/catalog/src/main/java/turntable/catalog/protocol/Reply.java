@@ -2,6 +2,7 @@ package turntable.catalog.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Announcements;
 import turntable.catalog.api.Edition;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
@@ -53,6 +54,8 @@ public sealed interface Reply {
   record Exported(int chunks, @Nullable StateChunk chunk) implements Reply {}
 
   record Tables(Tails tails) implements Reply {}
+
+  record Announced(Announcements announcements) implements Reply {}
 
   record Position(long position) implements Reply {}
 

@@ -46,6 +46,8 @@ public sealed interface Request {
 
   record ReadZoneRules(long minPosition) implements Request {}
 
+  record ReadAnnouncements(long afterPosition) implements Request {}
+
   /**
    * Only the leader of {@code term} takes it, so a later batch cannot pass one that was turned
    * away. It is {@code hurried} if others may be queueing behind it: for its locks, or because its

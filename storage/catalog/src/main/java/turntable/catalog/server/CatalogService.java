@@ -107,6 +107,9 @@ public final class CatalogService {
       case Request.LargestTails(int limit) ->
           slowly(() -> asLeader(_ -> new Reply.Tables(replica.state().largestTails(limit))));
       case Request.ReadZoneRules(long min) -> completedFuture(from(min, CatalogService::zoneRules));
+      case Request.ReadAnnouncements(long after) ->
+          completedFuture(
+              from(after, state -> new Reply.Announced(state.announcementsAfter(after))));
       case Request.OneWriter(long[] tableIds) ->
           completedFuture(
               asLeader(term -> {

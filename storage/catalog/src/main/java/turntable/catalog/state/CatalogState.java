@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Addition;
+import turntable.catalog.api.Announcements;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Edition;
@@ -55,6 +56,7 @@ public final class CatalogState {
   private final LockHistories locks = new LockHistories();
   private final Map<Long, Long> counters;
   private final Sequences sequences = new Sequences();
+  private final RecentAnnouncements announcements = new RecentAnnouncements();
   private final Map<Reason, Long> rejections = new EnumMap<>(Reason.class);
   private long position;
   private long horizon;
@@ -86,6 +88,7 @@ public final class CatalogState {
           edition = inForce.edition();
           zoneRules = inForce.zoneRules();
         }
+        case StateChunk.LastAnnounced last -> announcements.restore(last);
         case StateChunk.LongMemory memory -> lengthenMemory(memory);
         case StateChunk.EntryRun run -> run.entries().forEach(entries::restore);
         case StateChunk.TableRun run -> run.tables().forEach(tables::put);
@@ -228,7 +231,7 @@ public final class CatalogState {
       rejected = checkLocks(traces);
     }
     if (rejected == null) {
-      rejected = checkTrust(commit.changes());
+      rejected = checkTables(commit.changes());
     }
     if (rejected == null) {
       rejected = sequences.check(commit.changes());
@@ -268,6 +271,7 @@ public final class CatalogState {
           tables.remove(drop.id());
           locks.remove(drop.id());
         }
+        case EntryChange.Announce(byte[] message) -> announcements.add(position, message);
         case EntryChange.Create _,
             EntryChange.Require _,
             EntryChange.RequireNoChildren _,
@@ -276,6 +280,7 @@ public final class CatalogState {
             EntryChange.RequireName _,
             EntryChange.RequireFree _,
             EntryChange.RequireTrusted _,
+            EntryChange.RequireUnwritten _,
             EntryChange.RequireUnchangedUnder _,
             EntryChange.BeyondRoom _,
             EntryChange.Quiet _,
@@ -318,13 +323,15 @@ public final class CatalogState {
     return null;
   }
 
-  private @Nullable Rejected checkTrust(List<EntryChange> changes) {
+  private @Nullable Rejected checkTables(List<EntryChange> changes) {
     for (EntryChange change : changes) {
       if (change instanceof EntryChange.RequireTrusted(long tableId, long epoch)) {
         TableState table = tables.get(tableId);
         if (table != null && epoch < table.head().route().trustedSince()) {
           return new Rejected(Reason.DISTRUSTED, tableId);
         }
+      } else if (change instanceof EntryChange.RequireUnwritten read && !tables.holds(read)) {
+        return new Rejected(Reason.READS, read.tableId());
       }
     }
     return null;
@@ -447,6 +454,10 @@ public final class CatalogState {
                 table.tailBytes()));
   }
 
+  public synchronized Announcements announcementsAfter(long after) {
+    return announcements.between(after, position);
+  }
+
   public Tails largestTails(int limit) {
     Stream<TableState> all;
     long totalBytes;
@@ -492,6 +503,7 @@ public final class CatalogState {
     if (room != null) {
       chunks.add(new StateChunk.Bounds(room));
     }
+    announcements.last().ifPresent(chunks::add);
     StateCopy copy = new StateCopy(chunks);
     copy.add(entries.all(), StateChunk.EntryRun::new);
     copy.add(tables.totals().all(), StateChunk.TotalRun::new);

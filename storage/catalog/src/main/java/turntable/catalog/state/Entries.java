@@ -129,7 +129,9 @@ final class Entries {
           isAsSeen(id, expected, before) ? drop(id, before) : new Rejected(Reason.SCHEMA, id);
       case EntryChange.KeepSequence _,
           EntryChange.RequireUnaltered _,
-          EntryChange.RequireTrusted _ ->
+          EntryChange.RequireTrusted _,
+          EntryChange.RequireUnwritten _,
+          EntryChange.Announce _ ->
           null;
       case EntryChange.RequireName(long id, Entry.Name name) ->
           Objects.equals(byName.get(name), id) ? null : new Rejected(Reason.SCHEMA, id);

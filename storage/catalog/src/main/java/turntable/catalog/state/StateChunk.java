@@ -10,6 +10,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Room;
 import turntable.net.Versions;
+import turntable.net.codec.Since;
 
 /**
  * One piece of a snapshot. Pieces are immutable and share their contents with the running state.
@@ -61,6 +62,10 @@ public sealed interface StateChunk {
   }
 
   record OriginRun(List<Sequences.Origin> origins) implements StateChunk {}
+
+  /** A snapshot holds no announcement, but says up to where one may be missing. */
+  @Since(5)
+  record LastAnnounced(long position) implements StateChunk {}
 
   /** This, in pieces that are quick to send, unless one element alone is larger. */
   default List<StateChunk> cut() {

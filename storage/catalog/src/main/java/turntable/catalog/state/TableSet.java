@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Corrected;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.ReadPoint;
@@ -61,6 +62,17 @@ final class TableSet {
             table.floor(),
             table.versionCovering(
                 Math.max(buckets.lastWritten(question), table.head().definedAt())));
+  }
+
+  boolean holds(EntryChange.RequireUnwritten read) {
+    TableState table = get(read.tableId());
+    long[] keys = read.keys();
+    return table != null
+        && (keys == null
+            ? read.version() == table.head().version()
+            : read.version() >= table.floor()
+                && read.version() <= table.head().version()
+                && !recentKeys.writtenAfter(read.tableId(), read.version(), 0, keys));
   }
 
   KeyWindow recentKeys() {

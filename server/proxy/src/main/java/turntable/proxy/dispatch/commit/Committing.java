@@ -137,7 +137,7 @@ public final class Committing {
 
   private void requireWorthRetrying(Outcome.Rejected rejected) {
     switch (rejected.reason()) {
-      case FENCE, ROWS, FLOOR, ORDER, TAIL_FULL, LOCKS, CANCELLED -> {}
+      case FENCE, ROWS, FLOOR, ORDER, TAIL_FULL, LOCKS, CANCELLED, READS -> {}
       case DISTRUSTED -> throw StagedTable.distrusted();
       case NO_ROOM -> throw CatalogFull.error();
       case FILES ->

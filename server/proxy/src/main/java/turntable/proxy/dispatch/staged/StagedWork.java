@@ -359,6 +359,8 @@ public final class StagedWork {
           EntryChange.RequireName _,
           EntryChange.RequireFree _,
           EntryChange.RequireTrusted _,
+          EntryChange.RequireUnwritten _,
+          EntryChange.Announce _,
           EntryChange.RequireUnchangedUnder _,
           EntryChange.BeyondRoom _,
           EntryChange.Quiet _,
