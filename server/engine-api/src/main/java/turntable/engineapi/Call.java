@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
+import turntable.sql.type.IntervalStyle;
 
 /**
  * One run of a statement.
@@ -18,6 +19,7 @@ import turntable.catalog.api.EntryChange;
  * @param requirements for a write that its node may commit, those of the values drawn before it
  * @param drawn what an earlier run of this statement drew, which this one takes in its place
  * @param textId tells apart the texts that have one hash at the proxy
+ * @param intervalStyle null for the usual one
  */
 public record Call(
     PlanHash hash,
@@ -35,7 +37,8 @@ public record Call(
     List<EntryChange> requirements,
     List<Call.Table> tables,
     List<Reply.LastValue> drawn,
-    long textId) {
+    long textId,
+    @Nullable IntervalStyle intervalStyle) {
 
   public Table table(long id) {
     return tables.stream().filter(table -> table.id() == id).findFirst().orElseThrow();

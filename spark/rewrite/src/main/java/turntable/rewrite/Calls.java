@@ -40,7 +40,8 @@ record Calls(ExprPrinter exprs) {
         && function.volatility().compareTo(Volatility.STABLE) <= 0
         && arguments.size() == 1
         && foldCast(arguments.getFirst()) instanceof Expr.Constant(var value, _)
-        && function.result().kind() != TypeKind.RECORD) {
+        && function.result().kind() != TypeKind.RECORD
+        && !mayShowInterval(function)) {
       try {
         Environment environment = new FixedZone(FixedZone.UTC, exprs.context().zone());
         return new Expr.Constant(
@@ -101,5 +102,12 @@ record Calls(ExprPrinter exprs) {
               : null;
       default -> null;
     };
+  }
+
+  /** Sessions with any style of intervals share the text. */
+  private static boolean mayShowInterval(ScalarFunction cast) {
+    TypeKind from = cast.parameters().getFirst().kind();
+    return cast.volatility() != Volatility.IMMUTABLE
+        && (from == TypeKind.INTERVAL || from == TypeKind.RECORD);
   }
 }

@@ -74,7 +74,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             call.requirements(),
             call.tables(),
             call.drawn(),
-            call.textId())
+            call.textId(),
+            call.intervalStyle())
         : call;
   }
 

@@ -246,7 +246,7 @@ public final class Casts {
   /** What the text of a value depends on. A record may hold a timestamptz. */
   static Volatility outputVolatility(SqlType type) {
     return switch (type.kind()) {
-      case TIMESTAMPTZ, RECORD -> Volatility.ZONED;
+      case TIMESTAMPTZ, INTERVAL, RECORD -> Volatility.ZONED;
       case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> Volatility.SESSION;
       default -> Volatility.IMMUTABLE;
     };
@@ -254,6 +254,9 @@ public final class Casts {
 
   /** Dates and times read the clock for words such as "now". */
   private static Volatility inputVolatility(SqlType type) {
+    if (type.kind() == TypeKind.INTERVAL) {
+      return Volatility.IMMUTABLE;
+    }
     return Types.category(type.element()) == 'D' ? Volatility.STABLE : outputVolatility(type);
   }
 

@@ -44,7 +44,10 @@ final class DateTimeFields {
 
   static void register(Registry r) {
     for (String type : List.of("date", "time", "timestamp", "timestamptz", "interval")) {
-      ScalarFunction.Volatility volatility = Casts.outputVolatility(Types.named(type, List.of()));
+      ScalarFunction.Volatility volatility =
+          type.equals("timestamptz")
+              ? ScalarFunction.Volatility.ZONED
+              : ScalarFunction.Volatility.IMMUTABLE;
       r.add(
           "extract(text, " + type + "): numeric",
           volatility,

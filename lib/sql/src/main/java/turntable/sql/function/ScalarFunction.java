@@ -47,7 +47,7 @@ public record ScalarFunction(
   /** What the result depends on besides the arguments. */
   public enum Volatility {
     IMMUTABLE,
-    /** The session's time zone alone. */
+    /** The session's time zone and style of intervals alone. */
     ZONED,
     /** The statement's clock. */
     STABLE,

@@ -11,6 +11,10 @@ public interface Environment {
   /** The session's time zone, or UTC on engine B. */
   ZoneId timeZone();
 
+  default IntervalStyle intervalStyle() {
+    return IntervalStyle.POSTGRES;
+  }
+
   /** Microseconds since 1970 at the start of the transaction. */
   long transactionTime();
 
@@ -76,6 +80,11 @@ public interface Environment {
     @Override
     default ZoneId timeZone() {
       return base().timeZone();
+    }
+
+    @Override
+    default IntervalStyle intervalStyle() {
+      return base().intervalStyle();
     }
 
     @Override

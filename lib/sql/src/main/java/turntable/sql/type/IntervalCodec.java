@@ -29,7 +29,7 @@ record IntervalCodec(SqlType type) implements TypeCodec {
 
   @Override
   public String toText(Object value, Environment environment) {
-    return DateTimeText.of((Interval) value);
+    return environment.intervalStyle().show((Interval) value);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -37,6 +38,7 @@ import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
+import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 import turntable.table.Change;
@@ -373,6 +375,11 @@ public final class Execution {
     @Override
     public ZoneId timeZone() {
       return zone;
+    }
+
+    @Override
+    public IntervalStyle intervalStyle() {
+      return Objects.requireNonNullElse(call.intervalStyle(), IntervalStyle.POSTGRES);
     }
 
     @Override

@@ -142,6 +142,7 @@ final class Shadow {
         client.parameters(),
         binary,
         client.zone(),
+        client.intervalStyle(),
         client.transactionTime(),
         client.statementTime(),
         engine,

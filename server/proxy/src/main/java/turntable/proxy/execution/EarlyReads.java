@@ -44,6 +44,7 @@ public final class EarlyReads {
             arguments,
             binary,
             values.zone(),
+            values.intervalStyle(),
             session.transaction().startTime(),
             session.statementTime(),
             values.forcedEngine(),

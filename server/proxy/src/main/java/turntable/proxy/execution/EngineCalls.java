@@ -175,6 +175,7 @@ public final class EngineCalls {
         arguments,
         binary,
         values.zone(),
+        values.intervalStyle(),
         session.transaction().startTime(),
         session.statementTime(),
         values.forcedEngine(),

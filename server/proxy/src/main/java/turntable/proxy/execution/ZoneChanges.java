@@ -12,6 +12,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.type.Environment;
+import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -37,7 +38,7 @@ public final class ZoneChanges {
 
   public ZoneChanges(Session session, Answer answer, Carried carried) {
     this(session, answer, ZoneId.of(carried.first()));
-    changed = carried.changed();
+    changed |= carried.changed();
   }
 
   private ZoneChanges(Session session, Answer answer, ZoneId first) {
@@ -45,6 +46,7 @@ public final class ZoneChanges {
     this.fields = Objects.requireNonNullElse(answer.fields(), List.of());
     this.hasValues = answer.hasRecordsAsValues() && fields.stream().anyMatch(ZoneChanges::isRecord);
     this.first = first;
+    noteZone();
   }
 
   public Carried carry() {
@@ -78,7 +80,10 @@ public final class ZoneChanges {
 
   /** Call it before rows are made. */
   public void noteZone() {
-    changed |= !session.settings().values().zone().equals(first);
+    // Text in one style of intervals can be read in any, so the first need not be known.
+    changed |=
+        !session.settings().values().zone().equals(first)
+            || session.settings().values().intervalStyle() != IntervalStyle.POSTGRES;
   }
 
   public Chunk applyTo(Chunk chunk) {
@@ -121,6 +126,7 @@ public final class ZoneChanges {
         typed.stream()
             .map(field ->
                 field.type().kind() == TypeKind.TIMESTAMPTZ
+                        || field.type().kind() == TypeKind.INTERVAL
                         || field.type().kind() == TypeKind.ENUM
                         || (withRecords && isRecord(field))
                     ? field

@@ -16,6 +16,7 @@ import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.rows.RowSource;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.type.IntervalStyle;
 
 /**
  * Small answers to plain reads. An entry holds the versions that a confirmed read point gave, and
@@ -35,6 +36,7 @@ public final class ResultCache {
       long roleId,
       Quarantine quarantine,
       ZoneId zone,
+      IntervalStyle intervalStyle,
       List<Boolean> binary) {}
 
   /** {@code changing} says that its last reader found an older answer in its place. */
@@ -106,6 +108,7 @@ public final class ResultCache {
         roleId,
         quarantine,
         invocation.zone(),
+        invocation.intervalStyle(),
         invocation.binary());
   }
 

@@ -26,6 +26,7 @@ import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.Environment;
+import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.RowShape;
 import turntable.sql.type.SequenceRef;
@@ -36,6 +37,7 @@ public final class StatementContext implements Environment, RowShape.Finder {
   private final Session session;
   private final SessionView view;
   private final ZoneId zone;
+  private final IntervalStyle intervalStyle;
   private final long transactionTime;
   private final long statementTime;
   private List<Relation> drawnLater = List.of();
@@ -49,6 +51,7 @@ public final class StatementContext implements Environment, RowShape.Finder {
     this.session = session;
     this.view = new SessionView(session, confirmed);
     this.zone = session.settings().values().zone();
+    this.intervalStyle = session.settings().values().intervalStyle();
     this.transactionTime = session.transaction().startTime();
     this.statementTime = session.statementTime();
   }
@@ -60,6 +63,11 @@ public final class StatementContext implements Environment, RowShape.Finder {
   @Override
   public ZoneId timeZone() {
     return zone;
+  }
+
+  @Override
+  public IntervalStyle intervalStyle() {
+    return intervalStyle;
   }
 
   @Override

@@ -52,7 +52,12 @@ final class Parameters {
             "Whether new transactions are read-only."),
         new Parameter("in_hot_standby", "off", true, ANY, "Every proxy takes writes."),
         new Parameter("integer_datetimes", "on", true, ANY, "Times are counted in microseconds."),
-        new Parameter("IntervalStyle", "postgres", true, only("postgres"), ONE_VALUE),
+        new Parameter(
+            "IntervalStyle",
+            "postgres",
+            true,
+            only("postgres", "postgres_verbose", "iso_8601"),
+            "How intervals are shown."),
         new Parameter(
             Settings.IS_SUPERUSER,
             "off",

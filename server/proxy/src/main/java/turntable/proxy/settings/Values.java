@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.engineapi.Terms;
+import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.Zones;
 
 /** The settings at one moment, with those that every statement needs already read. Immutable. */
@@ -22,6 +23,7 @@ public final class Values {
   private final Map<String, String> atLogin;
   private final Map<String, String> changed;
   private final ZoneId zone;
+  private final IntervalStyle intervalStyle;
   private final List<String> searchPath;
   private final @Nullable Engine forcedEngine;
   private final boolean resultCache;
@@ -43,6 +45,7 @@ public final class Values {
     this.atLogin = atLogin;
     this.changed = Map.copyOf(changed);
     zone = Zones.forSession(get("timezone"));
+    intervalStyle = IntervalStyle.named(get("intervalstyle"));
     searchPath = NameLists.parse(Settings.SEARCH_PATH, get(Settings.SEARCH_PATH));
     String engine = get(Settings.ENGINE);
     forcedEngine = engine.equals("auto") ? null : Engine.valueOf(engine.toUpperCase(Locale.ROOT));
@@ -96,6 +99,10 @@ public final class Values {
 
   public ZoneId zone() {
     return zone;
+  }
+
+  public IntervalStyle intervalStyle() {
+    return intervalStyle;
   }
 
   /** As written, so it may hold {@code $user} and schemas that do not exist. */

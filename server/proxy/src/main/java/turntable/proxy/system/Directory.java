@@ -28,8 +28,10 @@ import turntable.sql.show.Definitions;
 import turntable.sql.show.Style;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.Environment;
+import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.StyledIntervals;
 import turntable.sql.type.Zones;
 
 /** Stored and system objects together, as one statement sees them. */
@@ -238,7 +240,9 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   Environment zone() {
     return new FixedZone(
-        FixedZone.UTC, Zones.forSession(requireNonNull(session.setting("timezone"))));
+        new StyledIntervals(
+            FixedZone.UTC, IntervalStyle.named(requireNonNull(session.setting("intervalstyle")))),
+        Zones.forSession(requireNonNull(session.setting("timezone"))));
   }
 
   Definitions definitions(RelationInfo owner, boolean pretty) {

@@ -51,6 +51,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Statement.Plannable;
+import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.SqlType;
 
 /**
@@ -108,7 +109,16 @@ final class ScriptedFleet implements Transport {
   /** Returns the count of rows that the client is told. */
   long update(Runner runner) {
     Invocation invocation =
-        new Invocation(List.of(), List.of(), ZoneOffset.UTC, 0, 0, null, new Cancellation(), null);
+        new Invocation(
+            List.of(),
+            List.of(),
+            ZoneOffset.UTC,
+            IntervalStyle.POSTGRES,
+            0,
+            0,
+            null,
+            new Cancellation(),
+            null);
     try (Result result = runner.run(update, invocation, runner.readPoint(update.tableIds()))) {
       return result.count();
     }

@@ -8,15 +8,23 @@ import org.jspecify.annotations.Nullable;
 import turntable.spark.GatheredRows;
 import turntable.spark.SparkPack;
 import turntable.sql.type.Environment;
+import turntable.sql.type.IntervalStyle;
 
 /** What the pack's functions see in an executor. Statements with effects never get there. */
-record OnExecutor(long transactionTime, long statementTime, @Nullable Double fixedDraw)
+record OnExecutor(
+    long transactionTime,
+    long statementTime,
+    @Nullable Double fixedDraw,
+    IntervalStyle intervalStyle)
     implements SparkPack.Surroundings {
   private static final Map<Long, GatheredRows> BY_TASK = new ConcurrentHashMap<>();
 
   static OnExecutor of(Environment statement) {
     return new OnExecutor(
-        statement.transactionTime(), statement.statementTime(), statement.fixedDraw());
+        statement.transactionTime(),
+        statement.statementTime(),
+        statement.fixedDraw(),
+        statement.intervalStyle());
   }
 
   /** The driver, which folds constants, has no task. */

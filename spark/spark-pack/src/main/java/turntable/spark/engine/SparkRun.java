@@ -32,6 +32,7 @@ import turntable.spark.GatheredRows;
 import turntable.spark.SparkPack;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
+import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
@@ -247,11 +248,19 @@ public final class SparkRun {
 
   SparkPack.Surroundings forLocalTasks() {
     return new InTask(
-        id, environment.transactionTime(), environment.statementTime(), environment.fixedDraw());
+        id,
+        environment.transactionTime(),
+        environment.statementTime(),
+        environment.fixedDraw(),
+        environment.intervalStyle());
   }
 
   private record InTask(
-      String runId, long transactionTime, long statementTime, @Nullable Double fixedDraw)
+      String runId,
+      long transactionTime,
+      long statementTime,
+      @Nullable Double fixedDraw,
+      IntervalStyle intervalStyle)
       implements SparkPack.Surroundings {
     @Override
     public void checkCancelled() {

@@ -7,6 +7,7 @@ import turntable.catalog.api.Engine;
 import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.sequence.Draws;
+import turntable.sql.type.IntervalStyle;
 
 /**
  * What differs between two runs of one statement.
@@ -23,6 +24,7 @@ public record Invocation(
     List<@Nullable Object> parameters,
     List<Boolean> binary,
     ZoneId zone,
+    IntervalStyle intervalStyle,
     long transactionTime,
     long statementTime,
     @Nullable Engine forced,
@@ -37,6 +39,7 @@ public record Invocation(
       List<@Nullable Object> parameters,
       List<Boolean> binary,
       ZoneId zone,
+      IntervalStyle intervalStyle,
       long transactionTime,
       long statementTime,
       @Nullable Engine forced,
@@ -46,6 +49,7 @@ public record Invocation(
         parameters,
         binary,
         zone,
+        intervalStyle,
         transactionTime,
         statementTime,
         forced,
@@ -66,6 +70,7 @@ public record Invocation(
         others,
         binary,
         zone,
+        intervalStyle,
         transactionTime,
         statementTime,
         forced,
@@ -103,6 +108,7 @@ public record Invocation(
         parameters,
         binary,
         zone,
+        intervalStyle,
         transactionTime,
         statementTime,
         forcedTo,

@@ -16,6 +16,7 @@ import turntable.proxy.dispatch.staged.StagedWork;
 import turntable.proxy.dispatch.statement.Shipment;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.IntervalStyle;
 
 /**
  * What one statement sees.
@@ -155,7 +156,8 @@ public record Scope(
         work == null && statement.target() != null ? invocation.draws().requirements() : List.of(),
         tables,
         work == null ? List.of() : work.drawnFor(statement),
-        statement.textId());
+        statement.textId(),
+        invocation.intervalStyle() == IntervalStyle.POSTGRES ? null : invocation.intervalStyle());
   }
 
   /**

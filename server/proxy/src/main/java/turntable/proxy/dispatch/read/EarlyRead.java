@@ -77,6 +77,7 @@ public final class EarlyRead implements Runner, AutoCloseable {
             && Arrays.equals(Values.encode(given.parameters()), call.parameters())
             && given.binary().equals(invocation.binary())
             && given.zone().equals(invocation.zone())
+            && given.intervalStyle() == invocation.intervalStyle()
             && given.cancellation().terms().equals(invocation.cancellation().terms())
         ? new Reading(links, asked, given, Scope.of(point)).after(this).run()
         : dispatcher.run(asked, given, point);
