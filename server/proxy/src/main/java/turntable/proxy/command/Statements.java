@@ -206,6 +206,11 @@ public final class Statements {
     }
   }
 
+  /** For a statement that is bound, and does not run at once. */
+  public void lockTablesOf(Planned statement) {
+    executor.lockTablesOf(statement);
+  }
+
   public Answer execute(Prepared statement, Call call) {
     transaction.countStatement();
     return switch (statement) {
@@ -216,6 +221,9 @@ public final class Statements {
       case Prepared.Empty _ -> Answer.done("");
       case Prepared.Utility utility -> {
         planning.forgetReadPoint();
+        if (!onlyRunsItsQuery(utility.tree())) {
+          transaction.showOwnWrites();
+        }
         if (countsAsQuery(utility.tree())) {
           transaction.modes().noteQueried();
         }
@@ -225,6 +233,14 @@ public final class Statements {
         yield execute(utility, call);
       }
     };
+  }
+
+  private static boolean onlyRunsItsQuery(Statement tree) {
+    return tree instanceof Statement.CursorCommand
+        || tree instanceof Statement.CopyTo
+        || tree instanceof Statement.Execute
+        || tree instanceof Statement.Explain
+        || tree instanceof SchemaChange.CreateTableAs;
   }
 
   /** Whether SET TRANSACTION can no longer follow it. */

@@ -41,6 +41,7 @@ import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.staged.Folder;
+import turntable.proxy.dispatch.staged.HiddenWrites;
 import turntable.proxy.dispatch.staged.LockCheck;
 import turntable.proxy.dispatch.staged.NamedLocks;
 import turntable.proxy.dispatch.staged.ReadRedefinedException;
@@ -68,6 +69,7 @@ public final class StagedTransaction implements Transaction {
   private @Nullable ReadPoint pinned;
 
   private @Nullable Marks marks;
+  private @Nullable HiddenWrites hidden;
   private boolean over;
 
   /** The step of the latest savepoint that may still be gone back to. */
@@ -111,7 +113,10 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public QueryView viewFor(Statement query, ReadPoint point) {
-    return new QueryView(links, this, scopeAt(point).fixedFor(query));
+    return new QueryView(
+        links,
+        this,
+        scopeAt(point).fixedFor(query, hidden == null ? owner.step() : hidden.afterStep()));
   }
 
   @Override
@@ -124,7 +129,7 @@ public final class StagedTransaction implements Transaction {
     Relation target = statement.target();
     Result result;
     if (target == null) {
-      result = new Reading(links, statement, invocation, scopeAt(point)).run();
+      result = reading(statement, invocation, point).run();
     } else {
       if (work.hasOwnKeys(target)
           && !work.hasAlone(target.id())
@@ -163,7 +168,25 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
-    return new Reading(links, statement, invocation, scopeAt(point)).sample();
+    return reading(statement, invocation, point).sample();
+  }
+
+  private Reading reading(Statement statement, Invocation invocation, ReadPoint point) {
+    Scope scope = scopeAt(point);
+    return new Reading(
+        links,
+        statement,
+        invocation,
+        hidden == null ? scope : scope.fixedFor(statement, hidden.afterStep()));
+  }
+
+  @Override
+  public void hideAfter(@Nullable Savepoint savepoint) {
+    if (savepoint == null) {
+      hidden = null;
+    } else if (hidden == null) {
+      hidden = new HiddenWrites(work, savepoint.step());
+    }
   }
 
   @Override
@@ -199,10 +222,16 @@ public final class StagedTransaction implements Transaction {
       new Folder(links, owner, work, budget)
           .beforeWrite(requireNonNull(statement.target()).id(), lastSavepoint);
       work.requireMemory();
+      if (hidden != null) {
+        hidden.requireUnread(statement.bound());
+      }
       Writing.Done done =
           how.apply(new Writing(links, statement, invocation, scopeAt(point), owner, budget));
       work.forgetDrawn();
       if (done.staged() != null) {
+        if (hidden != null) {
+          hidden.requireApart(statement.bound(), done.staged());
+        }
         budget.forgiveWork();
         stage(done.target(), done.definition(), done.staged(), done.writer())
             .sealedAhead(done.sealed());

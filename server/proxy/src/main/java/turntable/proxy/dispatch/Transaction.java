@@ -135,6 +135,12 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
 
   Savepoint savepoint();
 
+  /**
+   * Keeps the rows written since the savepoint, or since an earlier one that is still in force,
+   * from its reads. With null they see all again. A write that those rows could affect is refused.
+   */
+  void hideAfter(@Nullable Savepoint savepoint);
+
   /** If one of the statements fails, what all of them staged and locked is given up. */
   <T> T allOrNothing(Supplier<T> statements);
 

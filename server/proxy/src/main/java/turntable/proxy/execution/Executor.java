@@ -67,6 +67,9 @@ public final class Executor {
     if (transaction.mayHoldLocks()) {
       session.client().hurry();
     }
+    if (execution.kind() instanceof Execution.Inner || session.nesting().isInside()) {
+      transaction.showOwnWrites();
+    }
     return switch (execution.snapshot()) {
       case OF_TRANSACTION -> runByKind(execution);
       case NEWEST -> transaction.work().pastSnapshot(() -> runByKind(execution));
@@ -94,6 +97,17 @@ public final class Executor {
     statement.releasePlan();
     requireRights(new Authority.CurrentRole(), confirmed);
     return confirmed;
+  }
+
+  /** Takes the table locks that the statement would take as it ran. */
+  public void lockTablesOf(Planned statement) {
+    Reruns.untilCurrent(() -> {
+      Confirmed confirmed = planning.confirm(statement, Place.FOLLOWED);
+      transaction
+          .locks()
+          .takeTargetOf(confirmed.plan(), confirmed.entries(), session.cancellation());
+      return takesLocks(confirmed, Place.FOLLOWED);
+    });
   }
 
   /** Does what the transaction's writes have put off: all, or what is no longer deferred. */

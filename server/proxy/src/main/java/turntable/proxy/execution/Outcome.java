@@ -60,7 +60,11 @@ public sealed interface Outcome extends AutoCloseable {
       return new Answer(
           fields,
           RowSource.of(result),
-          _ -> command.name() + (command == Program.Command.INSERT ? " 0 " : " ") + result.count());
+          // Of a write that is fetched in parts, PostgreSQL counts only the last.
+          sent ->
+              command.name()
+                  + (command == Program.Command.INSERT ? " 0 " : " ")
+                  + (fields == null ? result.count() : sent));
     }
 
     @Override

@@ -269,8 +269,15 @@ final class Conversation {
       case 'D' -> extended.describe(message);
       case 'E' -> extended.execute(message);
       case 'C' -> extended.close(message);
-      case 'H' -> connection.replies().flush();
-      case 'S' -> statements.endImplicitTransaction();
+      case 'H' -> {
+        message.requireEnd();
+        connection.replies().flush();
+      }
+      case 'S' -> {
+        message.requireEnd();
+        session.transaction().showOwnWrites();
+        statements.endImplicitTransaction();
+      }
       case 'F' -> throw SqlException.unsupported("the function call message");
       // The rest of a COPY that has already failed.
       case 'd', 'c', 'f' -> {}
@@ -306,6 +313,7 @@ final class Conversation {
           runWhole(
               script.get(i).get(),
               new Call(List.of(), null, Place.lastIf(last && statements.nothingAwaitsCommit())));
+      session.transaction().showOwnWrites();
       // A failed commit must not follow a tag that says the statement succeeded.
       if (last) {
         statements.endImplicitTransaction();

@@ -68,17 +68,22 @@ final class ExtendedQuery {
 
   /**
    * A query sees the rows that were there at its Bind. Nearly always its Execute comes next. If
-   * not, it is started here, before the client hears anything or does anything else.
+   * not, it is started here, before the client hears anything or does anything else. A write only
+   * locks its tables.
    */
   void startBoundQuery() {
     Portal portal = justBound == null ? null : named.portals().find(justBound);
     justBound = null;
-    if (portal == null || !(portal.statement() instanceof Planned query) || !query.isQuery()) {
+    if (portal == null || !(portal.statement() instanceof Planned statement)) {
       return;
     }
     session.startRunning(portal.cancellation());
     try {
-      start(portal, Place.FOLLOWED, 0);
+      if (statement.isQuery()) {
+        start(portal, Place.FOLLOWED, 0);
+      } else {
+        statements.lockTablesOf(statement);
+      }
     } catch (SqlException error) {
       portal.failed(error);
     } finally {
@@ -120,6 +125,7 @@ final class ExtendedQuery {
     named.statements().put(name, statement);
     justParsed = statement instanceof Planned planned ? planned : null;
     followedAt = connection.taken();
+    session.transaction().showOwnWrites();
     replies.parseComplete();
   }
 
@@ -196,6 +202,10 @@ final class ExtendedQuery {
               + fields.size()
               + " columns");
     }
+    // Usually the Execute is about to take the locks.
+    if (statement instanceof Planned planned && !executeHasArrived()) {
+      session.whileRunning(() -> statements.lockTablesOf(planned));
+    }
     named
         .portals()
         .put(
@@ -207,6 +217,16 @@ final class ExtendedQuery {
       justParsed = null;
     }
     replies.bindComplete();
+  }
+
+  private boolean executeHasArrived() {
+    inbox.peek();
+    for (Message next : connection.queued()) {
+      if (next.type() != 'D') {
+        return next.type() == 'E';
+      }
+    }
+    return false;
   }
 
   void describe(Message message) {
@@ -275,7 +295,7 @@ final class ExtendedQuery {
     // A COPY ignores the Sync that comes before its data.
     Place place =
         Place.lastIf(
-            inbox.peek().type() == 'S'
+            inbox.peek().isSync()
                 && statements.nothingAwaitsCommit()
                 && !(portal.statement() instanceof Prepared.Utility utility
                     && utility.tree() instanceof Statement.CopyFrom));
@@ -283,6 +303,10 @@ final class ExtendedQuery {
     try {
       long max = limit > 0 ? limit : Long.MAX_VALUE;
       Cursor cursor = portal.cursor(name);
+      Runnable hideWrites =
+          cursor == null && limit > 0 && !place.isLast() && returnsWrittenRows(portal.statement())
+              ? session.transaction().hidingPoint()
+              : () -> {};
       if (cursor == null) {
         cursor =
             followsParse(portal.statement())
@@ -300,8 +324,10 @@ final class ExtendedQuery {
       }
       long sent = send(rows, replies);
       if (sent == max) {
+        hideWrites.run();
         replies.portalSuspended();
       } else {
+        session.transaction().showOwnWrites();
         if (session.transaction().endsWithStatement()) {
           statements.endImplicitTransaction();
         }
@@ -310,6 +336,10 @@ final class ExtendedQuery {
     } finally {
       session.stopRunning();
     }
+  }
+
+  private static boolean returnsWrittenRows(Prepared statement) {
+    return statement instanceof Planned write && !write.isQuery() && write.fields() != null;
   }
 
   void close(Message message) {

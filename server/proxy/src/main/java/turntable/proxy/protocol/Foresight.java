@@ -104,8 +104,8 @@ final class Foresight {
       case 'D' -> describe(message);
       case 'E' -> execute(message);
       case 'Q' -> bound == null && session.transaction().inBlock() && query(message);
-      case 'H' -> bound == null;
-      case 'S' -> bound == null && piece.endRequest();
+      case 'H' -> bound == null && message.body().length == 0;
+      case 'S' -> bound == null && message.isSync() && piece.endRequest();
       default -> false;
     };
   }
@@ -156,10 +156,10 @@ final class Foresight {
     message.requireEnd();
     Prepared statement = bound;
     bound = null;
-    // A query makes and locks only the rows that are fetched.
+    // A query makes and locks only the rows that are fetched, and a suspended write stays hidden.
     return portal.isEmpty()
         && statement != null
-        && !(limit > 0 && statement instanceof Planned planned && planned.isQuery())
+        && !(limit > 0 && statement instanceof Planned planned && planned.fields() != null)
         && piece.add(statement, requireNonNull(call));
   }
 

@@ -171,6 +171,11 @@ public final class SessionView implements SessionInfo {
   }
 
   @Override
+  public boolean awaitReadable(long relationId) {
+    return session.transaction().locks().awaitReadable(relationId, session.cancellation());
+  }
+
+  @Override
   public boolean signal(int processId, boolean terminate) {
     Sessions sessions = session.services().sessions();
     Rights rights = session.roles().rights(entries());

@@ -101,6 +101,9 @@ public interface SessionInfo {
   /** A drop that relies on the answer must also drop the records under the database's entry. */
   DatabaseUse useOf(long databaseId);
 
+  /** Waits while another session has a stored relation to itself. False if that has dropped it. */
+  boolean awaitReadable(long relationId);
+
   /** Cancels the statement of a session on any proxy, or ends it. False if there is none. */
   boolean signal(int processId, boolean terminate);
 }

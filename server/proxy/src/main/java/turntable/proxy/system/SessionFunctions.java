@@ -127,7 +127,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case HAS_ROLE -> new PrivilegeInquiry(directory, a, 1).onRole();
       case RELATION_SIZE ->
           new Sizes(directory, catalog).ofRelation(a.int8(0), a.textOr(1, "main"));
-      case INDEXES_SIZE -> directory.relation(a.int8(0)) == null ? null : Long.valueOf(0);
+      case INDEXES_SIZE -> new Sizes(directory, catalog).ofIndexes(a.int8(0));
       case DATABASE_SIZE -> new Sizes(directory, catalog).ofDatabase(a.get(0));
       case TABLESPACE_SIZE -> new Sizes(directory, catalog).ofAllTables();
       case SET_VALUE -> sequences(a).set(a.int8(0), a.int8(1), a.count() < 3 || a.bool(2));

@@ -20,7 +20,7 @@ record Sizes(Directory directory, Catalog catalog) {
   private static final int USUAL_WIDTH = 32;
 
   @Nullable Long ofRelation(long oid, String fork) {
-    RelationInfo relation = directory.relation(oid);
+    RelationInfo relation = open(oid);
     if (relation == null) {
       return null;
     }
@@ -31,6 +31,18 @@ record Sizes(Directory directory, Catalog catalog) {
         ? sum(
             ClusterViews.await(deadline -> catalog.readPoint(new long[] {relation.id()}, deadline)))
         : 0;
+  }
+
+  @Nullable Long ofIndexes(long tableOid) {
+    return open(tableOid) == null ? null : Long.valueOf(0);
+  }
+
+  private @Nullable RelationInfo open(long oid) {
+    RelationInfo relation = directory.relation(oid);
+    return relation == null
+            || (relation.isStoredTable() && !directory.session().awaitReadable(relation.id()))
+        ? null
+        : relation;
   }
 
   @Nullable Long ofDatabase(Object nameOrId) {

@@ -150,6 +150,32 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     return outdated;
   }
 
+  /** For a write that is not about to run, and so to lock its table by itself. */
+  public void takeTargetOf(CachedPlan plan, Entries entries, Cancellation cancellation) {
+    Relation target = plan.statement().target();
+    Item table = target == null ? null : entries.byId(target.id());
+    if (table != null && isShared(table, entries)) {
+      take(table, entries, plan.statement().tableMode(), false, null, cancellation);
+    }
+  }
+
+  /** Waits while another has a relation to itself, and keeps no lock. False if it has gone. */
+  public boolean awaitReadable(long id, Cancellation cancellation) {
+    Entries entries = transaction.entries();
+    Item item = entries.byId(id);
+    if (item == null || !entries.isMarked(id)) {
+      return item != null;
+    }
+    Runnable release = transaction.savepoints().undoPoint();
+    try {
+      take(item, entries, LockMode.ACCESS_SHARE, false, null, cancellation);
+      release.run();
+    } catch (StalePlanException _) {
+      // Its holder has committed.
+    }
+    return transaction.view().confirmedEntries().byId(id) != null;
+  }
+
   /** Whether other sessions may have ACCESS SHARE on it, as its readers. */
   private static boolean hasReaders(Item item, Entries entries) {
     return item.kind() == Entry.Kind.SEQUENCE ? isLasting(item, entries) : isShared(item, entries);

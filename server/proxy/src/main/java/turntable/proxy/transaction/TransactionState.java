@@ -59,6 +59,9 @@ public final class TransactionState {
   /** How many statements have begun in this transaction. */
   private long statements;
 
+  /** Counts the moments at which its writes so far came into the sight of its later statements. */
+  private long showings;
+
   /** Zero between transactions. Read by other threads too. */
   private volatile long startTime;
 
@@ -265,6 +268,28 @@ public final class TransactionState {
 
   public void openImplicitBlock() {
     implicitBlock = true;
+  }
+
+  /**
+   * Gives an action that hides what is written from now on, until {@link #showOwnWrites}. In
+   * PostgreSQL a write whose portal is suspended stays hidden until some statement has completed.
+   */
+  public Runnable hidingPoint() {
+    Transaction.Savepoint before = work().savepoint();
+    long shown = showings;
+    return () -> {
+      if (showings == shown) {
+        work().hideAfter(before);
+      }
+    };
+  }
+
+  /** For the end of a statement, a Parse, a Sync, and the start of a statement inside another. */
+  public void showOwnWrites() {
+    showings++;
+    if (work != null) {
+      work.hideAfter(null);
+    }
   }
 
   public void countStatement() {

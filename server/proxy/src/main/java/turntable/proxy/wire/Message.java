@@ -127,8 +127,13 @@ public final class Message {
     return Identifiers.truncate(readString());
   }
 
+  /** A Sync with a body is malformed, and fails its transaction. */
+  public boolean isSync() {
+    return type == 'S' && length() == 0 && refusal == null;
+  }
+
   public void requireEnd() {
-    if (body.hasRemaining()) {
+    if (require(0).hasRemaining()) {
       throw violation("invalid message format");
     }
   }

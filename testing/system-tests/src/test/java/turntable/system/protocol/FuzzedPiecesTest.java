@@ -41,13 +41,13 @@ final class FuzzedPiecesTest {
               describe('S', ""),
               bind("", "", 0, "2"),
               execute("", 0)),
-          // PostgreSQL hides a suspended write from the very next statement, and Turntable does
-          // not.
+          // The read does not see the suspended write. A write of the same rows would be refused.
           together(
               parse("", "UPDATE t SET n = n + 1 WHERE id IN (1, 2) RETURNING 0"),
               bind("", "", 0),
               execute("", 1),
-              run("SELECT 1")),
+              bind("", "read", 0),
+              execute("", 0)),
           run("INSERT INTO t VALUES (2, 0) ON CONFLICT DO NOTHING"),
           run(READ + " FOR UPDATE"));
 

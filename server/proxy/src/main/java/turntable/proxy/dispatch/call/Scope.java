@@ -37,13 +37,14 @@ public record Scope(
     this(point, snapshot, pinned, work, null);
   }
 
-  /** For reading a statement's tables, or any others, later on as they are now. */
-  public Scope fixedFor(Statement statement) {
+  /** For reading a statement's tables, or any others, later on as they were at a step. */
+  public Scope fixedFor(Statement statement, int step) {
     List<Call.Table> tables = tables(statement, null, null);
     for (StagedTable staged : work == null ? List.<StagedTable>of() : work.written()) {
+      tables.removeIf(table -> table.id() == staged.id() && !staged.partsAfter(step).isEmpty());
       if (tables.stream().noneMatch(table -> table.id() == staged.id())) {
         Call.Table table = committed(staged.target().head());
-        tables.add(atSnapshot(staged.over(table, null), table, null));
+        tables.add(atSnapshot(staged.overThrough(table, step), table, null));
       }
     }
     return new Scope(point, snapshot, pinned, work, tables);

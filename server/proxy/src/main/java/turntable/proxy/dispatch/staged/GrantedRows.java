@@ -2,9 +2,11 @@ package turntable.proxy.dispatch.staged;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Grant;
 import turntable.engineapi.GrantedKey;
@@ -74,6 +76,21 @@ final class GrantedRows {
       }
     }
     return true;
+  }
+
+  /** Whether the two have no row in common. */
+  static boolean areApart(StagedPart one, StagedPart other) {
+    return one.grant() != null
+        && other.grant() != null
+        && listsAllKeys(one)
+        && listsAllKeys(other)
+        && Collections.disjoint(keysOf(one), keysOf(other));
+  }
+
+  private static Set<Object> keysOf(StagedPart part) {
+    return rowsOf(requireNonNull(part.grant())).stream()
+        .map(GrantedKey::value)
+        .collect(Collectors.toSet());
   }
 
   private static boolean listsAllKeys(StagedPart part) {

@@ -395,6 +395,21 @@ public final class StagedTable {
         List.copyOf(parts.subList(from, parts.size())));
   }
 
+  /** As {@link #over}, without the parts of later steps. None of those may empty the table. */
+  public Call.Table overThrough(Call.Table committed, int step) {
+    Call.Table all = over(committed, null);
+    return new Call.Table(
+        all.id(),
+        all.version(),
+        all.position(),
+        0,
+        all.parts().subList(0, countThrough(step) - firstVisible));
+  }
+
+  public List<StagedPart> partsAfter(int step) {
+    return parts.subList(countThrough(step), parts.size());
+  }
+
   public void noteSentTo(Member node) {
     if (parts.size() - firstVisible > Call.Table.UNCACHED_PARTS) {
       cached.put(node, parts.size());
