@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.SortKey;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
@@ -128,11 +130,13 @@ final class Ordering {
       return binding.project(input, items);
     }
 
+    UnaryOperator<Expr> inTurn =
+        RoutineCall.inTurnAmong(order.isEmpty() ? Field.values(items) : List.of());
     List<Plan.Assignment> early = new ArrayList<>();
     Set<Column> neededLate = new LinkedHashSet<>();
     List<Field> results = new ArrayList<>();
     for (Field item : items) {
-      if (isLate(results.size(), item.value())) {
+      if (isLate(results.size(), inTurn.apply(item.value()))) {
         neededLate.addAll(Exprs.freeColumns(item.value()));
         results.add(item);
       } else {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -140,9 +141,11 @@ public record Pieces(
 
     /** PostgreSQL works these out while it plans, so they may fail even if no row needs them. */
     private Plan withSteadyOperands(Plan plan) {
+      UnaryOperator<Expr> inTurn = RoutineCall.inTurnAmong(Plans.expressions(plan));
       Plan node =
           Plans.mapExpressions(
-              Plans.mapChildren(plan, this::withSteadyOperands), this::inSubqueries);
+              Plans.mapChildren(plan, this::withSteadyOperands),
+              expr -> inTurn.apply(inSubqueries(expr)));
       boolean overTable =
           (node instanceof Plan.Filter || node instanceof Plan.Join)
               && IntStream.range(0, whole.sources().size())

@@ -80,7 +80,8 @@ record RoutineChoice(Relation entry, List<Integer> places, boolean spread) {
     List<String> path = binding.slots().namespace().searchPath();
     List<RoutineChoice> fitting =
         routines.stream()
-            .flatMap(each -> Stream.ofNullable(fit(each, names, whole, procedure)))
+            .flatMap(each ->
+                Stream.ofNullable(fit(each, names, whole, procedure, call.name().id() != 0)))
             .sorted(
                 Comparator.comparingInt((RoutineChoice each) -> path.indexOf(each.entry.schema()))
                     .thenComparing(RoutineChoice::spread))
@@ -138,9 +139,12 @@ record RoutineChoice(Relation entry, List<Integer> places, boolean spread) {
     return names;
   }
 
-  /** Null if so many arguments, with these names, cannot be this routine's. */
+  /**
+   * Null if so many arguments, with these names, cannot be this routine's. A call that is {@code
+   * stored} in a definition has been accepted before.
+   */
   private static @Nullable RoutineChoice fit(
-      Relation entry, List<String> names, boolean whole, boolean withOutputs) {
+      Relation entry, List<String> names, boolean whole, boolean withOutputs, boolean stored) {
     List<Routine.Parameter> all = Routine.of(entry).parameters();
     List<Integer> open =
         IntStream.range(0, all.size())
@@ -150,6 +154,16 @@ record RoutineChoice(Relation entry, List<Integer> places, boolean spread) {
     boolean variadic =
         !whole && !open.isEmpty() && all.get(open.getLast()).mode() == Routine.Mode.VARIADIC;
     boolean spread = variadic && names.size() >= open.size();
+    if (!stored
+        && !names.isEmpty()
+        && !names.getLast().isEmpty()
+        && (variadic
+            || (whole
+                && (names.size() > open.size()
+                    || !names.getLast().equals(all.get(open.get(names.size() - 1)).name()))))) {
+      // With names, a variadic argument must be marked so, and be in its own place.
+      return null;
+    }
     List<Integer> places = new ArrayList<>();
     for (String name : names) {
       int index =

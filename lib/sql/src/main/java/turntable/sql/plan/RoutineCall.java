@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
@@ -56,12 +57,32 @@ public record RoutineCall(
 
   public static boolean anyVolatileIn(@Nullable Plan query) {
     return query != null
-        && Plans.anyExpression(
-            query,
+        && Plans.anyExpression(query, node -> is(node, Routine.Volatility.VOLATILE));
+  }
+
+  private static boolean is(Expr node, Routine.Volatility volatility) {
+    return node instanceof Expr.Call call
+        && call.function().body() instanceof RoutineCall stored
+        && stored.routine.traits().volatility() == volatility;
+  }
+
+  /**
+   * For expressions that are computed together. A stable routine may write by calling another, and
+   * a volatile one beside it would notice. So there it is called for each row, and in its turn.
+   */
+  public static UnaryOperator<Expr> inTurnAmong(List<Expr> together) {
+    if (together.stream()
+        .noneMatch(each -> Exprs.any(each, node -> is(node, Routine.Volatility.VOLATILE)))) {
+      return UnaryOperator.identity();
+    }
+    return expr ->
+        Exprs.rewrite(
+            expr,
             node ->
-                node instanceof Expr.Call call
-                    && call.function().body() instanceof RoutineCall stored
-                    && stored.routine.isVolatile());
+                node instanceof Expr.Call call && is(node, Routine.Volatility.STABLE)
+                    ? new Expr.Call(
+                        ((RoutineCall) call.function().body()).function(true), call.arguments())
+                    : node);
   }
 
   public List<SqlType> inputTypes() {
@@ -72,13 +93,15 @@ public record RoutineCall(
   }
 
   public ScalarFunction function() {
+    return function(routine.isVolatile());
+  }
+
+  private ScalarFunction function(boolean everyTime) {
     return new ScalarFunction(
         name + "#" + id,
         inputTypes(),
         routine.returnsSet() ? SqlType.of(TypeKind.RECORD).asArray() : result,
-        routine.isVolatile()
-            ? ScalarFunction.Volatility.VOLATILE
-            : ScalarFunction.Volatility.SESSION,
+        everyTime ? ScalarFunction.Volatility.VOLATILE : ScalarFunction.Volatility.SESSION,
         routine.traits().strict(),
         ScalarFunction.Intrinsic.NONE,
         this);

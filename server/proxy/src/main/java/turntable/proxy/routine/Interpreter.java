@@ -186,6 +186,7 @@ final class Interpreter {
 
   private @Nullable Leap guarded(Procedural.Block block) {
     Savepoints savepoints = session.transaction().savepoints();
+    session.nesting().beforeSavepoint();
     savepoints.add(SAVEPOINT);
     SqlException failure;
     guardedBlocks++;

@@ -86,4 +86,9 @@ public final class Nesting implements RoutineCall.Runner {
       }
     }
   }
+
+  /** What the statements around a routine have written so far must outlast its rollback. */
+  public void beforeSavepoint() {
+    List.copyOf(writes).forEach(write -> write.flush().accept(false));
+  }
 }
