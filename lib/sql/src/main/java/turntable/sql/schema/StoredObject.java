@@ -1,6 +1,7 @@
 package turntable.sql.schema;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import turntable.sql.syntax.Expression.ColumnId;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
 
 /** What a catalog entry's bytes say. docs/formats/definitions.md gives the layout. */
 public sealed interface StoredObject {
@@ -36,6 +38,7 @@ public sealed interface StoredObject {
    * @param typeIds the enums and domains that its columns and trees use, at any depth
    * @param source the query of a materialized view, which is otherwise a table
    * @param partitioning set for a table or a partition that is divided
+   * @param triggers in the order of their names, in which they fire
    */
   record Rel(
       Definition definition,
@@ -44,7 +47,8 @@ public sealed interface StoredObject {
       List<String> options,
       @Since(3) List<Long> typeIds,
       @Since(3) Definition.@Nullable View source,
-      @Since(3) Partition.@Nullable Key partitioning)
+      @Since(3) Partition.@Nullable Key partitioning,
+      @Since(9) List<Trigger> triggers)
       implements StoredObject {
     // No storage parameter looks like these, as each has an equals sign.
     public static final String ROW_SECURITY = "row security";
@@ -60,7 +64,7 @@ public sealed interface StoredObject {
 
     public Rel(
         Definition definition, Access access, Map<Integer, String> comments, List<String> options) {
-      this(definition, access, comments, options, List.of(), null, null);
+      this(definition, access, comments, options, List.of(), null, null, List.of());
     }
 
     public List<String> storageOptions() {
@@ -68,11 +72,12 @@ public sealed interface StoredObject {
     }
 
     public Rel with(Definition changed) {
-      return new Rel(changed, access, comments, options, typeIds, source, partitioning);
+      return new Rel(changed, access, comments, options, typeIds, source, partitioning, triggers);
     }
 
     public Rel with(Access changed) {
-      return new Rel(definition, changed, comments, options, typeIds, source, partitioning);
+      return new Rel(
+          definition, changed, comments, options, typeIds, source, partitioning, triggers);
     }
 
     /**
@@ -116,7 +121,14 @@ public sealed interface StoredObject {
       return definition instanceof Definition.View
           ? with(changed)
           : new Rel(
-              definition, access, comments, options, typeIds, changed.withColumns(List.of()), null);
+              definition,
+              access,
+              comments,
+              options,
+              typeIds,
+              changed.withColumns(List.of()),
+              null,
+              triggers);
     }
 
     /**
@@ -165,19 +177,33 @@ public sealed interface StoredObject {
     }
 
     public Rel withPartitioning(Partition.@Nullable Key changed) {
-      return new Rel(definition, access, comments, options, typeIds, source, changed);
+      return new Rel(definition, access, comments, options, typeIds, source, changed, triggers);
     }
 
     public Rel withComments(Map<Integer, String> changed) {
-      return new Rel(definition, access, changed, options, typeIds, source, partitioning);
+      return new Rel(definition, access, changed, options, typeIds, source, partitioning, triggers);
     }
 
     public Rel withOptions(List<String> changed) {
-      return new Rel(definition, access, comments, changed, typeIds, source, partitioning);
+      return new Rel(
+          definition, access, comments, changed, typeIds, source, partitioning, triggers);
+    }
+
+    public Rel withTriggers(Stream<Trigger> changed) {
+      return new Rel(
+          definition,
+          access,
+          comments,
+          options,
+          typeIds,
+          source,
+          partitioning,
+          changed.sorted(Comparator.comparing(Trigger::name, Texts::compare)).toList());
     }
 
     public Rel withTypeIds(List<Long> changed) {
-      return new Rel(definition, access, comments, options, changed, source, partitioning);
+      return new Rel(
+          definition, access, comments, options, changed, source, partitioning, triggers);
     }
   }
 

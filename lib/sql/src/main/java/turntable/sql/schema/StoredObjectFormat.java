@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -13,7 +14,10 @@ import turntable.sql.SqlState;
 
 /** A version byte, the object, and a checksum of both. */
 final class StoredObjectFormat {
-  static final int VERSION = 8;
+  static final int VERSION = 9;
+
+  /** What it can hold is written in it, so that the nodes of its release can read that. */
+  private static final int USUAL_VERSION = 8;
 
   /** For each version, from the first. */
   private static final List<Codec<StoredObject>> CODECS =
@@ -24,8 +28,14 @@ final class StoredObjectFormat {
   private StoredObjectFormat() {}
 
   static byte[] encode(StoredObject object) {
-    ByteBuf out = Unpooled.buffer().writeByte(VERSION);
-    CODECS.getLast().write(object, out);
+    byte[] newest = encode(object, VERSION);
+    byte[] usual = encode(object, USUAL_VERSION);
+    return Arrays.equals(encode(decode(usual), VERSION), newest) ? usual : newest;
+  }
+
+  private static byte[] encode(StoredObject object, int version) {
+    ByteBuf out = Unpooled.buffer().writeByte(version);
+    CODECS.get(version - 1).write(object, out);
     return ByteBufUtil.getBytes(out.writeInt(checksum(out.nioBuffer())));
   }
 

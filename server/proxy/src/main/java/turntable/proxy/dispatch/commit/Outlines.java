@@ -35,7 +35,8 @@ public final class Outlines {
             List.of(),
             List.of(),
             rel.source(),
-            rel.partitioning());
+            rel.partitioning(),
+            List.of());
     try {
       return MessageDigest.getInstance("SHA-256").digest(outline.toBytes());
     } catch (NoSuchAlgorithmException e) {
