@@ -57,6 +57,14 @@ public final class ControlProtocol {
   public static final Method<Nothing, Nothing> REPORT =
       Method.of("proxy.report", Nothing.class, Nothing.class);
 
+  /** The shapes that engine B runs much more slowly, on any table that matches a pattern. */
+  public static final Method<String, Slowdowns> SLOWDOWNS =
+      Method.of("control.slowdowns", String.class, Slowdowns.class);
+
+  /** Has a proxy spend up to so many seconds on sampling shapes that have had no sample yet. */
+  public static final Method<Long, Nothing> SAMPLE_NOW =
+      Method.of("proxy.sampleNow", Long.class, Nothing.class);
+
   /** Has a proxy check a shape on witness tables now. */
   public static final Method<KnownShape, KnownShape> CHECK =
       Method.of("proxy.checkShape", KnownShape.class, KnownShape.class);
@@ -73,7 +81,10 @@ public final class ControlProtocol {
       Traffic traffic,
       long rehearsed,
       long verdictsSeen,
-      long batch) {}
+      long batch,
+      List<Slowdown> slow) {}
+
+  public record Slowdowns(List<Slowdown> all) {}
 
   /** A statement from a query log. */
   public record Logged(KnownShape shape, long[] tableIds, Runs runs) {}

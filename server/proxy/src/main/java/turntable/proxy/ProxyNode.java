@@ -53,6 +53,7 @@ import turntable.proxy.session.Sessions;
 import turntable.proxy.session.TemporarySchema;
 import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Procedure;
+import turntable.proxy.statistics.Statistics;
 import turntable.proxy.system.SystemViews;
 import turntable.proxy.wire.Listener;
 import turntable.sql.memory.MemoryAccount;
@@ -119,6 +120,7 @@ public final class ProxyNode implements AutoCloseable {
     DriftGuard guard =
         new DriftGuard(
             transport, catalog, dispatcher, quarantines, records, new Rebinding(mirror, system));
+    Sessions sessions = new Sessions(transport, catalog, settings);
     services =
         new Services(
             settings,
@@ -132,7 +134,8 @@ public final class ProxyNode implements AutoCloseable {
             system,
             Resources.serial(),
             MemoryAccount.ofHeap(),
-            new Sessions(transport, catalog, settings),
+            sessions,
+            new Statistics(transport, sessions::askPeers),
             new DatabaseUsers(transport, catalog, mirror, records, settings.self(), hasNamesake),
             Numbers.entryIds(catalog),
             Stream.of(

@@ -32,6 +32,7 @@ final class ControllerLink {
   private final RunCounts runs;
   private final Meter meter;
   private final Rehearsal rehearsal;
+  private final Slowdowns slowdowns;
   private final Set<Watch> untoldShapes = new HashSet<>();
   private final List<Use> untoldUses = new ArrayList<>();
   private List<Runs> untoldRuns = List.of();
@@ -44,7 +45,9 @@ final class ControllerLink {
       Shapes shapes,
       RunCounts runs,
       Meter meter,
-      Rehearsal rehearsal) {
+      Rehearsal rehearsal,
+      Slowdowns slowdowns) {
+    this.slowdowns = slowdowns;
     this.rehearsal = rehearsal;
     this.transport = transport;
     this.catalog = catalog;
@@ -93,7 +96,8 @@ final class ControllerLink {
             traffic,
             meter.takeRehearsals(),
             verdictsSeen,
-            batch);
+            batch,
+            slowdowns.take());
     Verdicts verdicts =
         Transport.await(
             transport.call(

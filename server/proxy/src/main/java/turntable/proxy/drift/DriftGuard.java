@@ -29,6 +29,7 @@ import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Runs;
 import turntable.engineapi.Terms;
 import turntable.engineapi.witness.Answer;
+import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
@@ -94,21 +95,30 @@ public final class DriftGuard implements AutoCloseable {
     bans = new Bans(quarantines, witnesses);
     onCluster = new ClusterCheck(transport, catalog, witnesses, findings);
     shadow = new Shadow(findings, meter);
-    sampler = new Sampler(dispatcher, shadow, meter);
+    Slowdowns slowdowns = new Slowdowns();
+    sampler = new Sampler(dispatcher, shadow, meter, slowdowns);
     rehearsal = new Rehearsal(dispatcher, meter);
     counts = new RunCounts(quarantines::entries);
     needs = new NeedNotes(records, counts);
-    ControllerLink link = new ControllerLink(transport, catalog, shapes, counts, meter, rehearsal);
+    ControllerLink link =
+        new ControllerLink(transport, catalog, shapes, counts, meter, rehearsal, slowdowns);
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
     transport.serveBlocking(ControlProtocol.REPORT, _ -> report(link));
+    transport.serveBlocking(
+        ControlProtocol.SAMPLE_NOW,
+        seconds -> {
+          sampler.catchUp(
+              shapes.all(), this::maySample, Deadline.after(Duration.ofSeconds(seconds)));
+          return report(link);
+        });
     every(250, () -> link.exchange(witnesses.builds()));
     every(10, witnesses::refreshBuilds);
     every(10, this::checkAhead);
-    every(
-        500,
-        () ->
-            sampler.takeTurn(
-                watch -> runs(Engine.A) && runs(Engine.B) && bans.on(watch).isEmpty()));
+    every(500, () -> sampler.takeTurn(this::maySample));
+  }
+
+  private boolean maySample(Watch watch) {
+    return runs(Engine.A) && runs(Engine.B) && bans.on(watch).isEmpty();
   }
 
   private void every(long pauseMillis, Runnable chore) {

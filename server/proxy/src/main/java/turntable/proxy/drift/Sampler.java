@@ -1,17 +1,29 @@
 package turntable.proxy.drift;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape;
+import turntable.net.Deadline;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
+import turntable.proxy.dispatch.retry.Cancellation;
+import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.SqlException;
 
@@ -41,7 +53,7 @@ final class Sampler {
   private static final int MAX_OFFERS = 5_000;
   private static final int SAMPLES_PER_TURN = 32;
 
-  private record Offer(
+  record Offer(
       Watch watch,
       Statement statement,
       Invocation invocation,
@@ -60,11 +72,13 @@ final class Sampler {
   private final Runner runner;
   private final Shadow shadow;
   private final Meter meter;
+  private final Slowdowns slowdowns;
   private double creditMicros;
   private double debtMicros;
   private long earnedFrom;
 
-  Sampler(Runner runner, Shadow shadow, Meter meter) {
+  Sampler(Runner runner, Shadow shadow, Meter meter, Slowdowns slowdowns) {
+    this.slowdowns = slowdowns;
     this.runner = runner;
     this.shadow = shadow;
     this.meter = meter;
@@ -77,20 +91,40 @@ final class Sampler {
       ReadPoint point,
       long now,
       long micros) {
+    watch.runs.increment();
+    if (watch.firstRun == null && canBeKept(statement, invocation, point)) {
+      // It is kept for long, so without its session and the other tables of a shared read point.
+      Map<Long, TableHead> heads =
+          Arrays.stream(statement.tableIds())
+              .boxed()
+              .collect(Collectors.toMap(id -> id, id -> requireNonNull(point.tables().get(id))));
+      watch.firstRun =
+          new Offer(
+              watch,
+              statement,
+              Shadow.on(Engine.A, invocation, List.of(), new Cancellation()),
+              new ReadPoint(point.position(), point.definitionsAt(), heads),
+              now,
+              micros);
+    }
     if (now - watch.offeredAt > OFFER_GAP_NANOS
         && watch.known.verdict() == KnownShape.Verdict.PASSED
         && offers.size() < MAX_OFFERS) {
       watch.offeredAt = now;
-      if (Shadow.repeatable(statement, invocation, point)
-          && !Shapes.isLong(statement)
-          && !Shapes.areLarge(invocation.parameters())) {
+      if (canBeKept(statement, invocation, point)) {
         offers.put(watch, new Offer(watch, statement, invocation, point, now, micros));
       }
     }
   }
 
-  /** Runs a few samples if the budget allows. Called by one thread. */
-  void takeTurn(Predicate<Watch> allowed) {
+  private static boolean canBeKept(Statement statement, Invocation invocation, ReadPoint point) {
+    return !Shapes.isLong(statement)
+        && Shadow.repeatable(statement, invocation, point)
+        && !Shapes.areLarge(invocation.parameters());
+  }
+
+  /** Runs a few samples if the budget allows. */
+  synchronized void takeTurn(Predicate<Watch> allowed) {
     long earned = meter.engineMicros();
     double income = (earned - earnedFrom) * BUDGET;
     double repaid = Math.min(debtMicros, income / 2);
@@ -113,11 +147,29 @@ final class Sampler {
       offers.remove(next.watch());
       if (allowed.test(next.watch())) {
         long micros = sample(next);
+        meter.sampled(micros);
         if (paidFor) {
           creditMicros -= micros;
         } else {
           debtMicros += micros;
         }
+      }
+    }
+  }
+
+  /** Outside the budget, samples the shapes that have had no sample or were slow, dearest first. */
+  synchronized void catchUp(Collection<Watch> shapes, Predicate<Watch> allowed, Deadline deadline) {
+    List<Offer> due =
+        shapes.stream()
+            .filter(watch -> watch.known.verdict() == KnownShape.Verdict.PASSED)
+            .filter(watch -> watch.sampledMicros == 0 || slowdowns.has(watch))
+            .flatMap(watch -> Stream.ofNullable(offers.getOrDefault(watch, watch.firstRun)))
+            .sorted(Comparator.comparingLong(Offer::micros).reversed())
+            .toList();
+    for (Offer next : due) {
+      if (next.expectedMicros() * 1_000 < deadline.remainingNanos() && allowed.test(next.watch())) {
+        offers.remove(next.watch());
+        var _ = sample(next);
       }
     }
   }
@@ -131,25 +183,27 @@ final class Sampler {
   private long sample(Offer offer) {
     long micros;
     try {
-      micros =
-          Math.max(
-              1,
-              shadow
-                  .compare(
-                      runner,
-                      offer.watch(),
-                      offer.statement(),
-                      offer.invocation(),
-                      offer.point(),
-                      DriftReport.Layer.SAMPLE)
-                  .cpuMicros());
-    } catch (SqlException e) {
+      Shadow.Outcome outcome =
+          shadow.compare(
+              runner,
+              offer.watch(),
+              offer.statement(),
+              offer.invocation(),
+              offer.point(),
+              DriftReport.Layer.SAMPLE);
+      micros = Math.max(1, outcome.microsOnA() + outcome.microsOnB());
+      slowdowns.note(
+          offer.watch(),
+          offer.statement(),
+          outcome.microsOnA(),
+          outcome.microsOnB(),
+          () -> shadow.microsOnB(runner, offer.statement(), offer.invocation(), offer.point()));
+    } catch (SqlException | RerunException e) {
       LOG.debug("a sample was skipped: {}", e.getMessage());
       micros = Math.max(1, offer.expectedMicros());
     }
     offer.watch().sampledMicros += micros;
     offer.watch().lastSampleMicros = micros;
-    meter.sampled(micros);
     return micros;
   }
 }

@@ -26,8 +26,8 @@ import turntable.sql.plan.Program;
  * what it would change and return.
  */
 final class Shadow {
-  /** {@code cpuMicros} is what the two engines spent. */
-  record Outcome(Finding finding, long cpuMicros) {}
+  /** With the processor time that each engine spent. */
+  record Outcome(Finding finding, long microsOnA, long microsOnB) {}
 
   enum Finding {
     AGREED,
@@ -81,7 +81,12 @@ final class Shadow {
             : showAgreement(statement.shipped(), a.answers(), b.answers())
                 ? Finding.AGREED
                 : Finding.UNKNOWN;
-    return new Outcome(finding, a.cpuMicros() + b.cpuMicros());
+    return new Outcome(finding, a.cpuMicros(), b.cpuMicros());
+  }
+
+  long microsOnB(Runner runner, Statement statement, Invocation invocation, ReadPoint point) {
+    return sample(runner, statement, on(Engine.B, invocation, List.of(), new Cancellation()), point)
+        .cpuMicros();
   }
 
   /** For answers in which no difference was found: whether one would have been. */

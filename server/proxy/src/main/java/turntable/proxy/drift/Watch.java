@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.KnownShape;
@@ -41,9 +42,16 @@ final class Watch {
   final Set<Long> likeReports = new CopyOnWriteArraySet<>();
 
   /** When a run was last offered as a sample. */
+  /** What a dry run samples if no run is on offer. */
+  volatile Sampler.@Nullable Offer firstRun;
+
+  final LongAdder runs = new LongAdder();
+  private final long firstSeenAt = System.nanoTime();
+
+  /** When a run was last offered as a sample. */
   volatile long offeredAt = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
 
-  // The engines' processor time on its samples. Guarded by the sampler's thread.
+  // The engines' processor time on its samples. Guarded by the sampler.
   long sampledMicros;
   long lastSampleMicros;
 
@@ -74,6 +82,12 @@ final class Watch {
             && shape.checkedUnder() == builds
         ? Optional.of(shape.reason())
         : Optional.empty();
+  }
+
+  /** How many of its runs are more than a minute old, if they came evenly. */
+  long runsBeforeLately() {
+    double minutes = (System.nanoTime() - firstSeenAt) / 60e9;
+    return (long) (runs.sum() * (1 - 1 / Math.max(1, minutes)));
   }
 
   boolean judgedUnder(long builds) {

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.Caller;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.EngineGuard;
 import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.call.WatchedKeys;
 import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.result.Result;
@@ -27,6 +29,7 @@ import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.settings.Values;
+import turntable.proxy.statistics.Line;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -74,16 +77,12 @@ public final class EngineCalls {
           : PieceRun.read(session, this, confirmed, invocation);
     }
     try {
-      return session
-          .services()
-          .drift()
-          .run(
-              early.inPlaceOf(confirmed.runner()),
-              statement,
-              invocation,
-              requireNonNull(confirmed.point()),
-              !session.transaction().changesSchema(),
-              caller);
+      return run(
+          early.inPlaceOf(confirmed.runner()),
+          statement,
+          invocation,
+          requireNonNull(confirmed.point()),
+          !session.transaction().changesSchema());
     } catch (RerunException.TableWasLocked locked) {
       if (locked.holder() instanceof Transaction holder) {
         session.transaction().adopt(holder);
@@ -109,16 +108,35 @@ public final class EngineCalls {
           (piece, rows) ->
               emptied.getAndSet(true) ? dispatchPart(piece, rows) : replace(piece, rows));
     }
+    return run(
+        session.transaction().work().replacing(),
+        confirmed.plan().statement(),
+        invocation,
+        requireNonNull(confirmed.point()),
+        false);
+  }
+
+  private Result run(
+      Runner runner,
+      Statement statement,
+      Invocation invocation,
+      ReadPoint point,
+      boolean committedSchema) {
+    long start = System.nanoTime();
+    return lineOf(statement)
+        .timed(
+            session
+                .services()
+                .drift()
+                .run(runner, statement, invocation, point, committedSchema, caller),
+            start);
+  }
+
+  private Line lineOf(Statement statement) {
     return session
         .services()
-        .drift()
-        .run(
-            session.transaction().work().replacing(),
-            confirmed.plan().statement(),
-            invocation,
-            requireNonNull(confirmed.point()),
-            false,
-            caller);
+        .statistics()
+        .lineOf(statement, session.roles().currentUser().id(), session.database().id());
   }
 
   RowSource read(Confirmed confirmed, Invocation invocation) {
@@ -139,7 +157,8 @@ public final class EngineCalls {
                 requireNonNull(confirmed.point()),
                 session.roles().currentUser().id(),
                 session.services().drift().quarantine(),
-                engine)
+                engine,
+                rows -> lineOf(confirmed.plan().statement()).answeredFromCache(rows))
         : engine.get();
   }
 

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -75,7 +76,8 @@ public final class ResultCache {
       ReadPoint point,
       long roleId,
       Quarantine quarantine,
-      Supplier<RowSource> engine) {
+      Supplier<RowSource> engine,
+      LongConsumer rowsFound) {
     List<Long> versions = new ArrayList<>();
     for (long id : plan.statement().tableIds()) {
       versions.add(requireNonNull(point.tables().get(id)).version());
@@ -89,6 +91,11 @@ public final class ResultCache {
     if (cached.changing()) {
       results.asMap().replace(key, cached, new Entry(versions, cached.chunks(), false));
     }
+    long rows = 0;
+    for (Chunk chunk : cached.chunks()) {
+      rows += chunk.rows();
+    }
+    rowsFound.accept(rows);
     return RowSource.of(cached.chunks());
   }
 

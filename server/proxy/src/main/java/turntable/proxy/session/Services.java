@@ -15,6 +15,7 @@ import turntable.proxy.plan.ResultCache;
 import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SystemCatalog;
+import turntable.proxy.statistics.Statistics;
 import turntable.proxy.transaction.ClusterAccess;
 import turntable.sql.memory.MemoryAccount;
 
@@ -32,6 +33,7 @@ public record Services(
     Resources kernel,
     MemoryAccount memory,
     Sessions sessions,
+    Statistics statistics,
     DatabaseUsers databases,
     Numbers entryIds,
     Map<String, Procedure> procedures,
@@ -52,6 +54,7 @@ public record Services(
         kernel,
         memory,
         sessions,
+        statistics,
         databases,
         entryIds,
         procedures,

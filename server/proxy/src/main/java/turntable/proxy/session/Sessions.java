@@ -208,7 +208,7 @@ public final class Sessions {
   }
 
   /** The other proxies' answers, each empty if none came. */
-  private <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request) {
+  public <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request) {
     return RetryBudget.waitFor(
         deadline -> askPeers(method, request, deadline.atMost(MAX_PEER_WAIT)));
   }

@@ -43,6 +43,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.Sessions;
 import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.settings.StartupSettings;
+import turntable.proxy.statistics.Statistics;
 import turntable.proxy.system.SystemViews;
 import turntable.sql.SqlException;
 import turntable.sql.memory.MemoryAccount;
@@ -78,6 +79,7 @@ final class LoneSession implements AutoCloseable {
     real = new FleetDispatcher(transport, catalog, mirror, ids, self.address());
     Dispatcher dispatcher = writer.behind(real);
     RecordWriter records = new RecordWriter(catalog, ids);
+    Sessions sessions = new Sessions(transport, catalog, settings);
     Services services =
         new Services(
             settings,
@@ -97,7 +99,8 @@ final class LoneSession implements AutoCloseable {
             new SystemViews(catalog, dispatcher),
             Resources.serial(),
             MemoryAccount.ofHeap(),
-            new Sessions(transport, catalog, settings),
+            sessions,
+            new Statistics(transport, sessions::askPeers),
             new DatabaseUsers(transport, catalog, mirror, records, self, () -> false),
             Numbers.entryIds(catalog),
             Map.of(),

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.PlanHash;
@@ -15,6 +18,8 @@ import turntable.engineapi.PlanOutline;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.MaskedText;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
@@ -37,6 +42,7 @@ public final class Statement {
   private final long[] tableIds;
   private final boolean namesSequence;
   private final Map<ZoneId, Object> notes;
+  private final AtomicReference<@Nullable Object> counts;
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
   private volatile @Nullable KeyRead keyRead;
@@ -62,6 +68,7 @@ public final class Statement {
     this.bound = bound;
     this.shipped = SavedSources.split(bound);
     this.notes = new ConcurrentHashMap<>(1);
+    this.counts = new AtomicReference<>();
     this.namesSequence =
         bound.dependencies().stream()
             .anyMatch(relation -> relation.definition() instanceof Definition.Sequence);
@@ -83,6 +90,7 @@ public final class Statement {
     this.shipped = model.shipped == model.bound ? bound : SavedSources.split(bound);
     this.namesSequence = model.namesSequence;
     this.notes = model.notes;
+    this.counts = model.counts;
     this.planHash = model.planHash();
     this.keyed = model.readsOnlyItsRows();
     this.slots = Slots.of(shipped.relations(), encoding);
@@ -108,7 +116,7 @@ public final class Statement {
       Relation table, List<String> columns, List<String> searchPath, BoundStatement bound) {
     return new Statement(
         new StatementText.CopyInto(table, columns),
-        "COPY " + table.name() + " FROM STDIN",
+        "COPY " + Identifiers.quote(table.name()) + " FROM STDIN",
         searchPath,
         bound);
   }
@@ -118,7 +126,7 @@ public final class Statement {
       Relation table, String query, List<String> searchPath, BoundStatement bound) {
     return new Statement(
         new StatementText.InsertInto(table, query),
-        "INSERT INTO " + table.name() + " " + query,
+        "INSERT INTO " + Identifiers.quote(table.name()) + " " + query,
         searchPath,
         bound);
   }
@@ -133,6 +141,14 @@ public final class Statement {
 
   public String text() {
     return text;
+  }
+
+  public MaskedText masked() {
+    return MaskedText.of(
+        text,
+        bound.relations().stream()
+            .flatMap(relation -> Stream.of(relation.schema(), relation.name()))
+            .collect(Collectors.toSet()));
   }
 
   public List<String> searchPath() {
@@ -158,6 +174,11 @@ public final class Statement {
    */
   public Map<ZoneId, Object> notes() {
     return notes;
+  }
+
+  /** Where the statistics keep their place for this statement, whatever its tables. */
+  public AtomicReference<@Nullable Object> counts() {
+    return counts;
   }
 
   /** The table that it writes or locks; null for a plain read. */

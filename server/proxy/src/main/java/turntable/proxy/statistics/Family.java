@@ -1,0 +1,88 @@
+package turntable.proxy.statistics;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.statement.Statement;
+import turntable.sql.schema.Relation;
+
+/** One role's statements that differ only in the names of similar tables. */
+final class Family {
+  /** With one table for each customer, a line for each would crowd out all other statements. */
+  static final int MAX_LINES = 9;
+
+  record Key(long role, long database, long shape) {}
+
+  final Key key;
+
+  /** Once it is full, the last takes all runs. */
+  private volatile List<Line> lines = List.of();
+
+  private volatile boolean forgotten;
+
+  Family(Key key) {
+    this.key = key;
+  }
+
+  static long shapeOf(Statement statement) {
+    StringBuilder shape = new StringBuilder(statement.masked().withoutTables());
+    for (Relation relation : statement.bound().relations()) {
+      relation.definition().columns().forEach(column -> shape.append(',').append(column.name()));
+    }
+    return shape.chars().asLongStream().reduce(0, (hash, c) -> HashCommon.mix(hash + c));
+  }
+
+  boolean serves(long role, long database) {
+    return key.role() == role && key.database() == database && !forgotten;
+  }
+
+  void forget() {
+    forgotten = true;
+    // A cached plan may hold on to this for long.
+    lines = List.of();
+  }
+
+  /** Null if it needs a new line. */
+  @Nullable Line find(Statement statement) {
+    List<Line> known = lines;
+    if (known.size() == MAX_LINES) {
+      return known.getLast();
+    }
+    long tables = tablesOf(statement);
+    for (int i = 0; i < known.size(); i++) {
+      if (known.get(i).tables == tables) {
+        return known.get(i);
+      }
+    }
+    return null;
+  }
+
+  synchronized Line add(Statement statement) {
+    Line line = find(statement);
+    if (line == null) {
+      line = new Line(tablesOf(statement), statement.masked().text());
+      lines = Stream.concat(lines.stream(), Stream.of(line)).toList();
+    }
+    return line;
+  }
+
+  int size() {
+    return lines.size();
+  }
+
+  /** By name, so that a table which is made anew keeps its line. */
+  private static long tablesOf(Statement statement) {
+    long hash = 0;
+    for (Relation relation : statement.bound().relations()) {
+      hash = HashCommon.mix(hash + relation.schema().hashCode());
+      hash = HashCommon.mix(hash + relation.name().hashCode());
+    }
+    return hash;
+  }
+
+  Stream<Usage> read() {
+    List<Line> known = lines;
+    return known.stream().map(line -> line.read(key, known.size() == MAX_LINES));
+  }
+}
