@@ -121,7 +121,7 @@ public final class Partnership {
     public static final Seal NONE = new Seal(List.of(), List.of(), List.of(), false);
   }
 
-  public record Await(long batch, Request waiter, Lock lock) {}
+  public record Await(long batch, Request waiter, Lock lock, boolean holdsOthers) {}
 
   public record Awaited(Reply.@Nullable Why refusal) {}
 

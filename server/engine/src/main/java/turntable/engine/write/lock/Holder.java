@@ -44,6 +44,7 @@ public final class Holder {
   final Charge memory = MemoryAccount.ofHeap().open("the rows that the transaction has locked");
   volatile boolean holdsKeys;
   volatile boolean leaving;
+  volatile boolean borrowed;
 
   volatile boolean keepsWritersOff;
   boolean ended;
@@ -73,6 +74,14 @@ public final class Holder {
   /** Its client may already know that it is over, so even NOWAIT waits for its locks. */
   public void leave() {
     leaving = true;
+  }
+
+  /**
+   * Its pieces may yet be put off, so its locks fail no NOWAIT, skip no row and time nobody out.
+   */
+  public void borrow() {
+    borrowed = true;
+    leave();
   }
 
   /**

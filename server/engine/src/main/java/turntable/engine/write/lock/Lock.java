@@ -98,6 +98,10 @@ final class Lock {
         && waiters.getLast().holder() != holder;
   }
 
+  boolean isWantedByClient() {
+    return waiters.stream().anyMatch(waiter -> !waiter.holder().borrowed);
+  }
+
   int queueLength() {
     return waiters.size();
   }

@@ -256,7 +256,7 @@ public final class Locks {
             return true;
           }
           if (!patient
-              && (lock.queueLength() > 0
+              && (lock.isWantedByClient()
                   || !lock.blockers(holder, mode).stream()
                       .allMatch(each -> each.makesWayFor(holder.caller)))) {
             return false;

@@ -3,6 +3,7 @@ package turntable.engine.write.lock;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.net.Transport;
@@ -23,6 +24,11 @@ public interface Waiting {
    * @param ahead those that it stands behind in the queue, and may pass to end a deadlock
    */
   record Blockers(List<Holder> holders, List<Holder> ahead) {
+    boolean areBorrowers() {
+      return Stream.concat(holders.stream(), ahead.stream()).allMatch(holder -> holder.borrowed)
+          && chief() != null;
+    }
+
     /** The one that has had its lock longest, or null if the wait is just ending. */
     @Nullable Holder chief() {
       return (holders.isEmpty() ? ahead : holders)

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,11 +36,15 @@ public final class Waits {
   /** However many wait, looking at them takes no more than one part in this many of a core. */
   private static final int REST_PER_LOOK = 20;
 
+  /** A queue that has not moved for this long is behind an idle client, or in a deadlock. */
+  private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final long UNLISTED = 0;
 
   private static final class Wait {
     final Job job;
     final long tableId;
+    final boolean yields;
     final CompletableFuture<Void> event;
     final Waiting.Cause cause;
     final long since = System.nanoTime();
@@ -47,6 +52,7 @@ public final class Waits {
     // Only the looking thread uses these.
     long lastLook = since;
     @Nullable Holder behind;
+    long behindSince = since;
 
     /** The time behind that holder which will be excused if it turns out to keep its lock. */
     long pendingNanos;
@@ -54,9 +60,11 @@ public final class Waits {
     /** Zero until it is first reported. */
     long id;
 
-    Wait(Job job, long tableId, CompletableFuture<Void> event, Waiting.Cause cause) {
+    Wait(
+        Job job, long tableId, boolean yields, CompletableFuture<Void> event, Waiting.Cause cause) {
       this.job = job;
       this.tableId = tableId;
+      this.yields = yields;
       this.event = event;
       this.cause = cause;
     }
@@ -79,16 +87,23 @@ public final class Waits {
     this.catalog = new CatalogWatch(services.catalog());
   }
 
-  /** For one that only keeps a place for others, whose own waits are listed. */
-  public Waiting unlisted(Job job) {
-    return of(job, UNLISTED);
+  /**
+   * For one that only keeps a place for others, whose own waits are listed. If it {@code
+   * holdsOthers}, it gives up once its queue stands still, and so is never part of a deadlock.
+   */
+  public Waiting unlisted(Job job, boolean holdsOthers) {
+    return of(job, UNLISTED, holdsOthers);
   }
 
   public Waiting of(Job job, long tableId) {
+    return of(job, tableId, false);
+  }
+
+  private Waiting of(Job job, long tableId, boolean yields) {
     return new Waiting() {
       @Override
       public void until(CompletableFuture<Void> event, Cause cause) {
-        await(new Wait(job, tableId, event, cause));
+        await(new Wait(job, tableId, yields, event, cause));
       }
 
       @Override
@@ -158,7 +173,7 @@ public final class Waits {
       Waiting.Blockers blockers = wait.cause.blockers();
       blockers.holders().forEach(holder -> holder.makesWayFor(wait.job.caller()));
       excuse(wait, blockers.chief());
-      if (goesOn(wait) && wait.nanos() > LOOK_EVERY_NANOS) {
+      if (goesOn(wait, blockers) && !wait.yields && wait.nanos() > LOOK_EVERY_NANOS) {
         waits.add(wait);
         wait.id = wait.id == 0 ? ++lastId : wait.id;
         edges.add(
@@ -187,6 +202,7 @@ public final class Waits {
     if (holder == null || !holder.equals(wait.behind) || holder.isStalled()) {
       wait.pendingNanos = 0;
     }
+    wait.behindSince = Objects.equals(holder, wait.behind) ? wait.behindSince : now;
     wait.behind = holder;
     if (holder != null && !holder.isStalled() && !catalog.blamesCatalog(wait.nanos())) {
       wait.pendingNanos += Math.min(nanos, holder.keptNanos());
@@ -197,10 +213,15 @@ public final class Waits {
     }
   }
 
-  private boolean goesOn(Wait wait) {
+  private boolean goesOn(Wait wait, Waiting.Blockers blockers) {
     try {
       wait.job.throwIfCancelled();
-      wait.job.checkLockTimeout(wait.since);
+      if (wait.yields && wait.lastLook - wait.behindSince > STANDSTILL_NANOS) {
+        throw AgainException.overtaken();
+      }
+      if (!blockers.areBorrowers()) {
+        wait.job.checkLockTimeout(wait.since);
+      }
       if (wait.job.patienceNanos() < 0) {
         throw tooLong();
       }

@@ -58,7 +58,9 @@ final class Assistance {
             .standIn(
                 wish.waiter(),
                 Terms.NONE.withLockTimeoutAtMost((int) Partnership.LONGEST_WAIT.toMillis()));
-    batch.loan().await(Need.Here.of(wish.lock(), writer), shop.waits().unlisted(job));
+    batch
+        .loan()
+        .await(Need.Here.of(wish.lock(), writer), shop.waits().unlisted(job, wish.holdsOthers()));
   }
 
   synchronized Partnership.Accounts take(Partnership.Turn turn) {

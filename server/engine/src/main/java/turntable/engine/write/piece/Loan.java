@@ -86,24 +86,23 @@ final class Loan {
   /** Stands in the lock's queue, as a client's transaction would. */
   void await(Need.Here need, Waiting waiting) {
     TableWriter writer = need.writer();
-    writer.locks().acquire(owner.holderIn(writer), need.key(), need.mode(), STEP, true, waiting);
+    writer.locks().acquire(holderIn(writer), need.key(), need.mode(), STEP, true, waiting);
   }
 
   Holder holderIn(TableWriter writer) {
-    return owner.holderIn(writer);
+    Holder holder = owner.holderIn(writer);
+    holder.borrow();
+    return holder;
   }
 
   BorrowedTable table(TableWriter writer) {
     return tables.computeIfAbsent(
         writer,
-        _ -> {
-          Holder holder = owner.holderIn(writer);
-          // A run may be thrown away, so its locks must not fail a NOWAIT or make a row be skipped.
-          holder.leave();
-          return new BorrowedTable(
-              new Locking(owner, writer, holder, STEP, LockMode.ROW_SHARE, Waiting.NEVER),
-              () -> reach);
-        });
+        _ ->
+            new BorrowedTable(
+                new Locking(
+                    owner, writer, holderIn(writer), STEP, LockMode.ROW_SHARE, Waiting.NEVER),
+                () -> reach));
   }
 
   Collection<BorrowedTable> tables() {

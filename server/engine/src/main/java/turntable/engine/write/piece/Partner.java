@@ -105,13 +105,13 @@ final class Partner {
             .anyMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null);
   }
 
-  void await(Need.AtPartner need, Request waiter) {
+  void await(Need.AtPartner need, Request waiter, boolean holdsOthers) {
     Partnership.Lock lock =
         new Partnership.Lock(0, need.tableId(), need.key().array(), need.mode());
     Reply.Why why =
         call(
                 Partnership.AWAIT,
-                new Partnership.Await(batch, waiter, lock),
+                new Partnership.Await(batch, waiter, lock, holdsOthers),
                 Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE))
             .refusal();
     if (why != null) {

@@ -76,28 +76,41 @@ final class Vigil {
 
   /** Null if the locks could not be had. The members have then been sent back. */
   @Nullable Loan awaitLocks() {
-    Loan loan = null;
     try {
-      loan = new Loan(shop, first.piece().partner());
-      Job job = standInFor(loan);
-      for (Need need : path) {
-        awaited = need;
-        Waiting waiting = shop.waits().unlisted(job);
-        switch (need) {
-          case Need.AtPartner there -> loan.partner().await(there, first.request());
-          case Need.Here here -> await(here, loan, waiting);
+      try {
+        return awaitAll(path);
+      } catch (AgainException gaveUp) {
+        if (awaited.equals(path.getFirst())) {
+          throw gaveUp;
         }
+        return awaitAll(List.of(awaited));
+      }
+    } catch (RuntimeException failure) {
+      Reply.Why why = failure instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT;
+      dismiss().forEach(piece -> piece.sendBack(why));
+      return null;
+    }
+  }
+
+  /** It keeps the earlier locks only while the queue for the next one moves. */
+  private Loan awaitAll(List<Need> needs) {
+    Loan loan = new Loan(shop, first.piece().partner());
+    try {
+      Job job = standInFor(loan);
+      boolean holdsOthers = false;
+      for (Need need : needs) {
+        awaited = need;
+        switch (need) {
+          case Need.AtPartner there -> loan.partner().await(there, first.request(), holdsOthers);
+          case Need.Here here -> await(here, loan, shop.waits().unlisted(job, holdsOthers));
+        }
+        holdsOthers = true;
       }
       return loan;
     } catch (RuntimeException failure) {
-      // In the client's order, a deadlock is found again and blamed on a statement.
-      Reply.Why why = failure instanceof AgainException again ? again.why() : Reply.Why.WOULD_WAIT;
-      dismiss().forEach(piece -> piece.sendBack(why));
-      if (loan != null) {
-        loan.partner().dismiss();
-        loan.end();
-      }
-      return null;
+      loan.partner().dismiss();
+      loan.end();
+      throw failure;
     }
   }
 
