@@ -77,7 +77,7 @@ final class IcebergTypes {
           UNKNOWN,
           ENUM,
           TIMETZ,
-          INET ->
+          INET, BIT, VARBIT ->
           throw refusal(column);
     };
   }

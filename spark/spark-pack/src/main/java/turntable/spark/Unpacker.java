@@ -1,5 +1,6 @@
 package turntable.spark;
 
+import turntable.sql.type.BitCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -87,7 +88,7 @@ final class Unpacker {
             case 'i' -> integer();
             case 't' -> text();
             default ->
-                type.kind() == TypeKind.INET ? bytes() : Types.codec(type).fromBinary(bytes());
+                type.kind() == TypeKind.INET || BitCodec.holds(type.kind()) ? bytes() : Types.codec(type).fromBinary(bytes());
           };
     };
   }

@@ -48,9 +48,7 @@ public final class Binder {
   /** As {@link #bind}, but keeps what constants make needless, since a view depends on that too. */
   public static BoundStatement bindAsWritten(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
-    return Binding.run(
-        namespace,
-        declared,
+    return Binding.run(statement, namespace, declared,
         scope ->
             switch (statement) {
               case Query query ->
@@ -85,8 +83,7 @@ public final class Binder {
    */
   public static BoundStatement bindInsertInto(
       Relation table, Query query, Namespace namespace, List<SqlType> declared) {
-    return pruned(
-        Binding.run(
+    return pruned(Binding.run(query, 
             namespace,
             declared,
             scope -> scope.binding().write(InsertBinder.fill(table, query, scope))));
@@ -157,8 +154,7 @@ public final class Binder {
 
   /** Binds a view's query as any statement that reads the view does. */
   public static BoundStatement bindView(Relation view, Namespace namespace) {
-    return Binding.run(
-        namespace.forObjectIn(view.schema()),
+    return Binding.run(null, namespace.forObjectIn(view.schema()),
         List.of(),
         scope -> scope.binding().read(FromBinder.viewQuery(view, scope.binding())));
   }

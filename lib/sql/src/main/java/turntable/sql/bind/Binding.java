@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import turntable.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -61,7 +62,7 @@ final class Binding {
   private Map<Long, Integer> touchedRows = Map.of();
 
   private boolean marksRows;
-  private boolean wantsMarks;
+  private boolean wantsMarks; private boolean wantsVersions; private boolean hasVersions;
   private @Nullable Object written;
   private int nextId;
   private int depth;
@@ -82,13 +83,24 @@ final class Binding {
    * engine is told every parameter's type, and must arrive at the very same plan.
    */
   static BoundStatement run(
-      Namespace namespace, List<SqlType> declared, Function<Scope, BoundStatement> statement) {
-    Binding first = new Binding(namespace, declared);
-    BoundStatement bound = statement.apply(Scope.root(first));
+      Statement.@Nullable Plannable tree, Namespace namespace, List<SqlType> declared, Function<Scope, BoundStatement> statement) {
+ Binding first = new Binding(namespace, declared);
+ try { return run(first, declared, statement); } catch (SqlException error) {
+   if (!first.wantsVersions || tree == null || !RowVersions.areOnlyCompared(tree)) { throw error; }
+   Binding again = new Binding(namespace, declared);
+   again.hasVersions = true;
+   return run(again, declared, statement); } }
+
+/** Whether tables have their {@link RowVersions}. Few statements need them. */
+boolean hasVersions() { return hasVersions; }
+
+void wantVersions() { wantsVersions = true; }
+
+private static BoundStatement run(Binding first, List<SqlType> declared, Function<Scope, BoundStatement> statement) { BoundStatement bound = statement.apply(Scope.root(first));
     if (!first.wantsMarks && bound.parameters().equals(declared)) {
       return bound;
     }
-    Binding second = new Binding(namespace, bound.parameters());
+    Binding second = new Binding(first.slots().namespace(), bound.parameters()); second.hasVersions = first.hasVersions;
     second.marksRows = first.wantsMarks;
     return statement.apply(Scope.root(second));
   }

@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import turntable.sql.type.NamedType;
+import turntable.sql.syntax.TypeName;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -131,7 +133,12 @@ final class CallBinder {
       }
     }
     if (!exists && arguments.size() == 1 && isDeclaredType(call.name(), binding)) {
-      throw SqlException.unsupported("a cast to an enum or a domain that is written as a function");
+      SqlType type = TypeNames.resolve(new TypeName(call.name(), List.of(), null, false), binding, true);
+Expr operand = arguments.getFirst();
+// A cast that needs a function of its own cannot be written so.
+if (!(type.named() instanceof NamedType.Row) && (Coercions.isUntyped(operand) || Types.category(operand.type()) == 'S' || Types.category(type) == 'S' || operand.type().unmodified().equals(type.unmodified()))) {
+ binding.slots().note(found -> found.cast(call, type));
+ return Coercions.convert(binding, operand, type, Casts.Context.EXPLICIT); }
     }
     if (name.equals("format_type")
         && !arguments.isEmpty()

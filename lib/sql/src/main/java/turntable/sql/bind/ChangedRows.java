@@ -23,14 +23,17 @@ final class ChangedRows {
   private final WriteTarget target;
   private final Binding binding;
   private int slot = -1;
-  private @Nullable Plan returning;
+  private @Nullable Plan returning; private List<Column> offered = List.of();
 
   ChangedRows(WriteTarget target) {
     this.target = target;
     this.binding = target.binding();
   }
 
-  private int slot() {
+  /** Lets RETURNING name the one extra column that the changes have. */
+void offer(Column extra) { offered = List.of(extra); }
+
+private int slot() {
     if (slot < 0) {
       slot =
           binding
@@ -54,7 +57,7 @@ final class ChangedRows {
     }
     List<Column> row = binding.storedColumns(slot(), target.columns());
     Scope inner =
-        scope.with(Range.concat(List.of(target.range(row, scope)), others)).in(Clause.RETURNING);
+        scope.with(Range.concat(List.of(target.range(row, scope).withHidden(Field.of(offered))), others)).in(Clause.RETURNING);
     List<Field> fields =
         SelectList.bind(items, inner).items().stream()
             .map(field -> new Field(field.name(), Coercions.typed(binding, field.value())))
@@ -69,7 +72,7 @@ final class ChangedRows {
     returning =
         tables.around(
             binding.project(
-                scanWithExtras(row, needed),
+                scanWithExtras(row, offered.isEmpty() ? needed : offered),
                 Stream.concat(fields.stream(), Field.of(target.sharedKey(row)).stream()).toList()));
     return Field.of(needed);
   }

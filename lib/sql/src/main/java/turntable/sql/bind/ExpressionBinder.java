@@ -124,7 +124,8 @@ final class ExpressionBinder {
       case FieldOf field -> CompositeBinder.field(field, scope);
       case Star star -> scope.wholeRow(star, scope.range(star.qualifier(), star.position()));
       case Cast cast -> cast(cast, scope);
-      case Collate collate -> collate(collate, scope);
+      case Expression.Inlined inlined -> scope.bind(inlined.body());
+case Collate collate -> collate(collate, scope);
       case CaseWhen choice -> ConditionalBinder.caseWhen(choice, scope);
       case SpecialForm form -> ConditionalBinder.specialForm(form, scope);
       case FunctionCall call -> CallBinder.bind(call, scope);

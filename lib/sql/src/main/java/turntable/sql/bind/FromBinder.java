@@ -129,11 +129,8 @@ final class FromBinder {
         int slot =
             binding.slots().forReading(relation, () -> Slots.stored(Source.Role.TABLE, stored));
         List<Column> columns = binding.storedColumns(slot, stored.columns());
-        yield rows(
-            Slots.scan(slot, columns),
-            storedRange(relation, table.alias(), columns, scope.block()),
-            false,
-            scope);
+        Plan scan = binding.hasVersions() ? RowVersions.scan(slot, columns, binding) : Slots.scan(slot, columns);
+yield rows(scan, storedRange(relation, table.alias(), columns, scope.block()).withHidden(Field.of(scan.output().subList(columns.size(), scan.output().size()))), false, scope);
       }
       case Definition.SystemView system -> {
         List<Column> columns = binding.columns(system.columns());

@@ -41,7 +41,12 @@ final class InsertBinder {
             ? null
             : ConflictBinder.bind(insert.onConflict(), target, tables);
     ChangedRows changed = new ChangedRows(target);
-    changed.bindReturning(insert.returning(), List.of(), tables, scope.nested());
+    if (!target.isView() && !target.isDivided() && UpsertMark.isTestedIn(insert.returning())) {
+ changed.offer(UpsertMark.column(scope.binding()));
+ changes = UpsertMark.added(changes, false, scope.binding());
+ Plan update = onConflict == null ? null : onConflict.update();
+ if (onConflict != null && update != null) { onConflict = new Program.OnConflict<>(onConflict.arbiter(), UpsertMark.added(update, true, scope.binding())); } }
+changed.bindReturning(insert.returning(), List.of(), tables, scope.nested());
     return target.finish(
         Program.Command.INSERT,
         ConflictBinder.strength(insert.onConflict(), target),

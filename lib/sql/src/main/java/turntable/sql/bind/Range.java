@@ -80,7 +80,9 @@ record Range(
         UNNUMBERED);
   }
 
-  Range withOwn(List<Field> present) {
+  Range withHidden(List<Field> more) { return new Range(name, schema, fields, own, more, bare, wholeRow, onRead, number); }
+
+Range withOwn(List<Field> present) {
     return new Range(name, schema, fields, present, hidden, bare, wholeRow, onRead, number);
   }
 

@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import turntable.sql.type.SqlType;
+import turntable.sql.syntax.TypeName;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -61,7 +63,10 @@ final class Resolution {
     changes.put(written, _ -> new QualifiedName("", written.name(), 0, false, routine.id()));
   }
 
-  void wholeRow(Expression written, Range range) {
+  /** For a cast that is written as a call. */
+void cast(Expression.FunctionCall written, SqlType type) { changes.put(written, copy -> new Expression.Cast(rowOf(copy), TypeName.of(type), 0)); }
+
+void wholeRow(Expression written, Range range) {
     ColumnId id = whole(range);
     if (written instanceof Expression.Cast cast) {
       changes.put(cast.type(), UnaryOperator.identity());

@@ -1,5 +1,6 @@
 package turntable.sql.function;
 
+import turntable.sql.type.BitCodec;
 import static java.util.Objects.requireNonNull;
 
 import java.time.ZoneId;
@@ -89,7 +90,7 @@ public final class Casts {
       return null;
     }
     boolean truncate = context == Context.EXPLICIT;
-    String name = !truncate && to.hasModifier() && isString(to.kind()) ? "assignment_cast" : "cast";
+    String name = !truncate && to.hasModifier() && (isString(to.kind()) || BitCodec.holds(to.kind())) ? "assignment_cast" : "cast";
     Intrinsic intrinsic =
         keepsValue(from.plain(), to.plain())
             ? Intrinsic.IDENTITY
@@ -180,7 +181,8 @@ public final class Casts {
     if (isString(from) && isString(to)) {
       return implicitIf(from != TypeKind.NAME || to == TypeKind.TEXT);
     }
-    if (isObjectId(to)) {
+    if (BitCodec.holds(to)) { boolean number = to == TypeKind.BIT && (from == TypeKind.INT4 || from == TypeKind.INT8); return BitCodec.holds(from) ? Context.IMPLICIT : number ? Context.EXPLICIT : null; }
+if (isObjectId(to)) {
       boolean byName =
           to == TypeKind.REGCLASS && (from == TypeKind.TEXT || from == TypeKind.VARCHAR);
       return byName
@@ -196,7 +198,8 @@ public final class Casts {
       case CHAR ->
           to == TypeKind.TEXT ? Context.IMPLICIT : to == TypeKind.INT4 ? Context.EXPLICIT : null;
       case TEXT, VARCHAR, BPCHAR -> to == TypeKind.CHAR ? Context.ASSIGNMENT : null;
-      case BOOL -> to == TypeKind.INT4 ? Context.EXPLICIT : null;
+      case BIT -> to == TypeKind.INT4 || to == TypeKind.INT8 ? Context.EXPLICIT : null;
+case BOOL -> to == TypeKind.INT4 ? Context.EXPLICIT : null;
       case INT4 -> to == TypeKind.BOOL || to == TypeKind.CHAR ? Context.EXPLICIT : null;
       case TIME -> to == TypeKind.INTERVAL || to == TypeKind.TIMETZ ? Context.IMPLICIT : null;
       case TIMESTAMPTZ -> to == TypeKind.TIME || to == TypeKind.TIMETZ ? Context.ASSIGNMENT : null;

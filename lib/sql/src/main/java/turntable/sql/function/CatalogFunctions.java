@@ -112,11 +112,7 @@ final class CatalogFunctions {
     if (typmod == null || type.isVector()) {
       return Types.displayName(type);
     }
-    // Written without a length, "character" would mean character(1).
-    if (type.kind() == TypeKind.BPCHAR && typmod < 0) {
-      return type.array() ? "bpchar[]" : "bpchar";
-    }
-    return Types.displayName(
+    return Types.exactName(
         new SqlType(type.kind(), Math.max(-1, typmod.intValue()), type.array()));
   }
 }

@@ -126,7 +126,7 @@ final class Lexer {
           at++;
           return token(Kind.WORD, "nchar");
         }
-        case 'b', 'B', 'x', 'X' -> throw SqlException.unsupported("a bit string");
+        case 'b', 'B', 'x', 'X' -> { at++; return token(Kind.BITS, first + string(false)); }
         default -> {}
       }
     }

@@ -11,8 +11,7 @@ record Token(Kind kind, String text, int start, int end, int position) {
   enum Kind {
     WORD,
     QUOTED_NAME,
-    STRING,
-    NUMBER,
+    STRING, BITS, NUMBER,
     PARAMETER,
     OPERATOR,
     PUNCTUATION,

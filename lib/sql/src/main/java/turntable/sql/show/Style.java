@@ -187,9 +187,7 @@ public record Style(
           : Types.sqlName(type);
     }
     String name =
-        type.element().equals(SqlType.of(TypeKind.BPCHAR))
-            ? "bpchar" + (type.array() ? "[]" : "")
-            : Types.displayName(type);
+        Types.exactName(type);
     boolean sure =
         mode == Mode.PORTABLE
             ? Parser.parseTypeName(name).name().schema() != null

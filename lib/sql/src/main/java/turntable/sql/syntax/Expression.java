@@ -121,7 +121,10 @@ public sealed interface Expression {
   /** A whole run of ANDs or of ORs. */
   record Junction(boolean and, List<Expression> terms, int position) implements Expression {}
 
-  record Negation(Expression operand, int position) implements Expression {}
+  /** In an index, a call of a stored function with the expression that storage computes for it. */
+record Inlined(FunctionCall call, Expression body, int position) implements Expression {}
+
+record Negation(Expression operand, int position) implements Expression {}
 
   enum Tested {
     NULL,

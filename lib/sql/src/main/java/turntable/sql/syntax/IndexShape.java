@@ -125,7 +125,8 @@ public record IndexShape(
       case Expression.ColumnName name -> name.parts().getLast();
       case ColumnId id -> table.column(id.column()).name();
       case Expression.FunctionCall call -> call.name().name();
-      case Expression.SpecialForm form -> form.form().name().toLowerCase(Locale.ROOT);
+      case Expression.Inlined inlined -> label(inlined.call(), table);
+case Expression.SpecialForm form -> form.form().name().toLowerCase(Locale.ROOT);
       case Expression.Cast cast -> {
         String inner = label(cast.operand(), table);
         Relation declared = Namespace.ofTypes(table.columns()).find(cast.type().name().id());

@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import turntable.proxy.ddl.table.InlinedCalls;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,12 +39,7 @@ record RoutineChanges(Editor editor) {
               SqlState.SYNTAX_ERROR, "ALTER cannot change a routine's body or language");
         }
         Item item = owned(target);
-        editor.replace(
-            item,
-            item.rel()
-                .with(
-                    new Definition.Callable(
-                        NewRoutine.withOptions(item.routine(), options, editor))));
+        Routine changed = NewRoutine.withOptions(item.routine(), options, editor); requireSameInIndexes(item, changed); editor.replace(item, item.rel().with(new Definition.Callable(changed)));
         yield "ALTER " + target.kind();
       }
       case RoutineChange.Alter(var target, var alteration) -> {
@@ -115,7 +111,7 @@ record RoutineChanges(Editor editor) {
               new StoredObject.Rel(definition, access, Map.of(), List.of()));
     } else if (create.orReplace()) {
       editor.rights().requireOwner(old);
-      requireReplaceable(old.routine(), routine);
+      requireReplaceable(old.routine(), routine); requireSameInIndexes(old, routine);
       made = editor.replace(old, old.rel().with(definition));
     } else {
       throw new SqlException(
@@ -127,7 +123,11 @@ record RoutineChanges(Editor editor) {
     }
   }
 
-  private @Nullable Item sameSignature(long schemaId, String name, Routine routine) {
+  private void requireSameInIndexes(Item old, Routine next) {
+ if (!old.routine().equals(next) && InlinedCalls.of(old, editor.entries()).findAny().isPresent()) {
+  throw SqlException.unsupported("changing a function that an index uses").with('H', "Drop the index first, and make it again."); } }
+
+private @Nullable Item sameSignature(long schemaId, String name, Routine routine) {
     return new RoutineSlots(editor)
         .named(schemaId, name).stream()
             .filter(each -> each.routine().signature().equals(routine.signature()))

@@ -55,7 +55,7 @@ record IndexText(RelationInfo index, boolean pretty, Directory directory) {
   private String key(Expression key) {
     boolean bare =
         key instanceof ColumnId
-            || key instanceof Expression.FunctionCall
+            || key instanceof Expression.FunctionCall || key instanceof Expression.Inlined
             || key instanceof Expression.SpecialForm;
     String text = expression(key);
     return bare ? text : "(" + text + ")";

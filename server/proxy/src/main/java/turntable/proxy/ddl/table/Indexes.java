@@ -264,7 +264,7 @@ public final class Indexes {
     IndexShape shape =
         old.where(null)
             .map(key -> stated.in(key, SqlType.TEXT, row))
-            .where(old.where() == null ? null : stated.in(old.where(), SqlType.BOOL, row));
+            .where(old.where() == null ? null : stated.in(old.where(), SqlType.BOOL, row)).map(new InlinedCalls(editor, table)::in);
     List<String> labels = shape.labels(table.table());
     if (old.computes() || !labels.equals(index.labels())) {
       editor.replace(
@@ -308,7 +308,7 @@ public final class Indexes {
   /** Storage binds it with no more than the table's definition. */
   private Expression stored(Expression part, Item table) {
     Expression resolved =
-        editor.resolver().expression(part, editor.entries().asRelation(table), null);
+        new InlinedCalls(editor, table).in(editor.resolver().expression(part, editor.entries().asRelation(table), null));
     StoredTree tree = StoredTree.of(resolved);
     if (tree.names(ColumnId.WHOLE)) {
       throw SqlException.unsupported("an index that reads a whole row");
