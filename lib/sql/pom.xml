@@ -15,6 +15,10 @@
       <artifactId>caffeine</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+    </dependency>
+    <dependency>
       <groupId>turntable</groupId>
       <artifactId>net</artifactId>
       <version>${project.version}</version>

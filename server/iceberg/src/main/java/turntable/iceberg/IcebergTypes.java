@@ -77,7 +77,9 @@ final class IcebergTypes {
           UNKNOWN,
           ENUM,
           TIMETZ,
-          INET, BIT, VARBIT ->
+          INET,
+          BIT,
+          VARBIT ->
           throw refusal(column);
     };
   }

@@ -1,6 +1,5 @@
 package turntable.spark;
 
-import turntable.sql.type.BitCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.pack.TypeLabel;
+import turntable.sql.type.BitCodec;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
 import turntable.sql.type.Json;
@@ -88,7 +88,9 @@ final class Unpacker {
             case 'i' -> integer();
             case 't' -> text();
             default ->
-                type.kind() == TypeKind.INET || BitCodec.holds(type.kind()) ? bytes() : Types.codec(type).fromBinary(bytes());
+                type.kind() == TypeKind.INET || BitCodec.holds(type.kind())
+                    ? bytes()
+                    : Types.codec(type).fromBinary(bytes());
           };
     };
   }

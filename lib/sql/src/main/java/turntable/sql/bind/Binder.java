@@ -48,7 +48,10 @@ public final class Binder {
   /** As {@link #bind}, but keeps what constants make needless, since a view depends on that too. */
   public static BoundStatement bindAsWritten(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
-    return Binding.run(statement, namespace, declared,
+    return Binding.run(
+        statement,
+        namespace,
+        declared,
         scope ->
             switch (statement) {
               case Query query ->
@@ -83,7 +86,9 @@ public final class Binder {
    */
   public static BoundStatement bindInsertInto(
       Relation table, Query query, Namespace namespace, List<SqlType> declared) {
-    return pruned(Binding.run(query, 
+    return pruned(
+        Binding.run(
+            query,
             namespace,
             declared,
             scope -> scope.binding().write(InsertBinder.fill(table, query, scope))));
@@ -154,7 +159,9 @@ public final class Binder {
 
   /** Binds a view's query as any statement that reads the view does. */
   public static BoundStatement bindView(Relation view, Namespace namespace) {
-    return Binding.run(null, namespace.forObjectIn(view.schema()),
+    return Binding.run(
+        null,
+        namespace.forObjectIn(view.schema()),
         List.of(),
         scope -> scope.binding().read(FromBinder.viewQuery(view, scope.binding())));
   }

@@ -1,6 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -34,6 +33,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Statement;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.RowShape;
 import turntable.sql.type.SqlType;
@@ -62,7 +62,9 @@ final class Binding {
   private Map<Long, Integer> touchedRows = Map.of();
 
   private boolean marksRows;
-  private boolean wantsMarks; private boolean wantsVersions; private boolean hasVersions;
+  private boolean wantsMarks;
+  private boolean wantsVersions;
+  private boolean hasVersions;
   private @Nullable Object written;
   private int nextId;
   private int depth;
@@ -83,24 +85,40 @@ final class Binding {
    * engine is told every parameter's type, and must arrive at the very same plan.
    */
   static BoundStatement run(
-      Statement.@Nullable Plannable tree, Namespace namespace, List<SqlType> declared, Function<Scope, BoundStatement> statement) {
- Binding first = new Binding(namespace, declared);
- try { return run(first, declared, statement); } catch (SqlException error) {
-   if (!first.wantsVersions || tree == null || !RowVersions.areOnlyCompared(tree)) { throw error; }
-   Binding again = new Binding(namespace, declared);
-   again.hasVersions = true;
-   return run(again, declared, statement); } }
+      Statement.@Nullable Plannable tree,
+      Namespace namespace,
+      List<SqlType> declared,
+      Function<Scope, BoundStatement> statement) {
+    Binding first = new Binding(namespace, declared);
+    try {
+      return run(first, declared, statement);
+    } catch (SqlException error) {
+      if (!first.wantsVersions || tree == null || !RowVersions.areOnlyCompared(tree)) {
+        throw error;
+      }
+      Binding again = new Binding(namespace, declared);
+      again.hasVersions = true;
+      return run(again, declared, statement);
+    }
+  }
 
-/** Whether tables have their {@link RowVersions}. Few statements need them. */
-boolean hasVersions() { return hasVersions; }
+  /** Whether tables have their {@link RowVersions}. Few statements need them. */
+  boolean hasVersions() {
+    return hasVersions;
+  }
 
-void wantVersions() { wantsVersions = true; }
+  void wantVersions() {
+    wantsVersions = true;
+  }
 
-private static BoundStatement run(Binding first, List<SqlType> declared, Function<Scope, BoundStatement> statement) { BoundStatement bound = statement.apply(Scope.root(first));
+  private static BoundStatement run(
+      Binding first, List<SqlType> declared, Function<Scope, BoundStatement> statement) {
+    BoundStatement bound = statement.apply(Scope.root(first));
     if (!first.wantsMarks && bound.parameters().equals(declared)) {
       return bound;
     }
-    Binding second = new Binding(first.slots().namespace(), bound.parameters()); second.hasVersions = first.hasVersions;
+    Binding second = new Binding(first.slots().namespace(), bound.parameters());
+    second.hasVersions = first.hasVersions;
     second.marksRows = first.wantsMarks;
     return statement.apply(Scope.root(second));
   }

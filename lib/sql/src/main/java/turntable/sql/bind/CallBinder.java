@@ -1,7 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.type.NamedType;
-import turntable.sql.syntax.TypeName;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -25,6 +23,8 @@ import turntable.sql.syntax.Expression.Literal;
 import turntable.sql.syntax.Expression.LiteralKind;
 import turntable.sql.syntax.Expression.NamedArgument;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.TypeName;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -133,12 +133,18 @@ final class CallBinder {
       }
     }
     if (!exists && arguments.size() == 1 && isDeclaredType(call.name(), binding)) {
-      SqlType type = TypeNames.resolve(new TypeName(call.name(), List.of(), null, false), binding, true);
-Expr operand = arguments.getFirst();
-// A cast that needs a function of its own cannot be written so.
-if (!(type.named() instanceof NamedType.Row) && (Coercions.isUntyped(operand) || Types.category(operand.type()) == 'S' || Types.category(type) == 'S' || operand.type().unmodified().equals(type.unmodified()))) {
- binding.slots().note(found -> found.cast(call, type));
- return Coercions.convert(binding, operand, type, Casts.Context.EXPLICIT); }
+      SqlType type =
+          TypeNames.resolve(new TypeName(call.name(), List.of(), null, false), binding, true);
+      Expr operand = arguments.getFirst();
+      // A cast that needs a function of its own cannot be written so.
+      if (!(type.named() instanceof NamedType.Row)
+          && (Coercions.isUntyped(operand)
+              || Types.category(operand.type()) == 'S'
+              || Types.category(type) == 'S'
+              || operand.type().unmodified().equals(type.unmodified()))) {
+        binding.slots().note(found -> found.cast(call, type));
+        return Coercions.convert(binding, operand, type, Casts.Context.EXPLICIT);
+      }
     }
     if (name.equals("format_type")
         && !arguments.isEmpty()

@@ -23,7 +23,8 @@ final class ChangedRows {
   private final WriteTarget target;
   private final Binding binding;
   private int slot = -1;
-  private @Nullable Plan returning; private List<Column> offered = List.of();
+  private @Nullable Plan returning;
+  private List<Column> offered = List.of();
 
   ChangedRows(WriteTarget target) {
     this.target = target;
@@ -31,9 +32,11 @@ final class ChangedRows {
   }
 
   /** Lets RETURNING name the one extra column that the changes have. */
-void offer(Column extra) { offered = List.of(extra); }
+  void offer(Column extra) {
+    offered = List.of(extra);
+  }
 
-private int slot() {
+  private int slot() {
     if (slot < 0) {
       slot =
           binding
@@ -57,7 +60,11 @@ private int slot() {
     }
     List<Column> row = binding.storedColumns(slot(), target.columns());
     Scope inner =
-        scope.with(Range.concat(List.of(target.range(row, scope).withHidden(Field.of(offered))), others)).in(Clause.RETURNING);
+        scope
+            .with(
+                Range.concat(
+                    List.of(target.range(row, scope).withHidden(Field.of(offered))), others))
+            .in(Clause.RETURNING);
     List<Field> fields =
         SelectList.bind(items, inner).items().stream()
             .map(field -> new Field(field.name(), Coercions.typed(binding, field.value())))

@@ -1,6 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.syntax.Nodes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +21,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Modification;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.type.SqlType;
 
 /** ON CONFLICT: which key it watches, and what it does to the row that is in the way. */
@@ -184,11 +184,14 @@ final class ConflictBinder {
     Set<Expr> expressions = new HashSet<>();
     clause
         .expressions()
-        .forEach(key -> expressions.add(RowExpression.overPlaces(asInIndexes(key, target), false, target.aliased())));
+        .forEach(key ->
+            expressions.add(
+                RowExpression.overPlaces(asInIndexes(key, target), false, target.aliased())));
     Expr given =
         clause.predicate() == null
             ? Exprs.TRUE
-            : RowExpression.overPlaces(asInIndexes(clause.predicate(), target), true, target.aliased());
+            : RowExpression.overPlaces(
+                asInIndexes(clause.predicate(), target), true, target.aliased());
     Definition.Table table = target.table();
     for (int place = 0; place < table.uniqueKeys().size(); place++) {
       Definition.Index index = target.indexOf(table.uniqueKeys().get(place));
@@ -214,15 +217,39 @@ final class ConflictBinder {
     return found;
   }
 
-/** With the body in place of each call of a stored function that a unique index has too. */
-private static Expression asInIndexes(Expression written, WriteTarget target) {
- List<Expression.Inlined> known = target.table().uniqueKeys().stream().map(Definition.Key::index)
-   .flatMap(index -> Stream.concat(Stream.ofNullable(index.where()), index.parts().stream().flatMap(part -> Stream.ofNullable(part.expression()))))
-   .flatMap(tree -> tree.all(Expression.Inlined.class)).toList();
- return known.isEmpty() ? written : Nodes.map(written, (node, copy) -> !(node instanceof Expression.FunctionCall call) ? copy : known.stream()
-   .filter(each -> RoutineChoice.named(call, target.binding().slots()).stream().anyMatch(routine -> routine.id() == each.call().name().id()))
-   .filter(each -> arguments((Expression.FunctionCall) copy, target).equals(arguments(each.call(), target))).map(Expression.Inlined::body).findFirst().orElse((Expression) copy)); }
+  /** With the body in place of each call of a stored function that a unique index has too. */
+  private static Expression asInIndexes(Expression written, WriteTarget target) {
+    List<Expression.Inlined> known =
+        target.table().uniqueKeys().stream()
+            .map(Definition.Key::index)
+            .flatMap(index ->
+                Stream.concat(
+                    Stream.ofNullable(index.where()),
+                    index.parts().stream().flatMap(part -> Stream.ofNullable(part.expression()))))
+            .flatMap(tree -> tree.all(Expression.Inlined.class))
+            .toList();
+    return known.isEmpty()
+        ? written
+        : Nodes.map(
+            written,
+            (node, copy) ->
+                !(node instanceof Expression.FunctionCall call)
+                    ? copy
+                    : known.stream()
+                        .filter(each ->
+                            RoutineChoice.named(call, target.binding().slots()).stream()
+                                .anyMatch(routine -> routine.id() == each.call().name().id()))
+                        .filter(each ->
+                            arguments((Expression.FunctionCall) copy, target)
+                                .equals(arguments(each.call(), target)))
+                        .map(Expression.Inlined::body)
+                        .findFirst()
+                        .orElse((Expression) copy));
+  }
 
-private static List<Expr> arguments(Expression.FunctionCall call, WriteTarget target) {
- return call.arguments().stream().map(each -> RowExpression.overPlaces(each, false, target.aliased())).toList(); }
+  private static List<Expr> arguments(Expression.FunctionCall call, WriteTarget target) {
+    return call.arguments().stream()
+        .map(each -> RowExpression.overPlaces(each, false, target.aliased()))
+        .toList();
+  }
 }

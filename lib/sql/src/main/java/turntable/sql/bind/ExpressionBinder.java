@@ -125,7 +125,7 @@ final class ExpressionBinder {
       case Star star -> scope.wholeRow(star, scope.range(star.qualifier(), star.position()));
       case Cast cast -> cast(cast, scope);
       case Expression.Inlined inlined -> scope.bind(inlined.body());
-case Collate collate -> collate(collate, scope);
+      case Collate collate -> collate(collate, scope);
       case CaseWhen choice -> ConditionalBinder.caseWhen(choice, scope);
       case SpecialForm form -> ConditionalBinder.specialForm(form, scope);
       case FunctionCall call -> CallBinder.bind(call, scope);

@@ -129,8 +129,16 @@ final class FromBinder {
         int slot =
             binding.slots().forReading(relation, () -> Slots.stored(Source.Role.TABLE, stored));
         List<Column> columns = binding.storedColumns(slot, stored.columns());
-        Plan scan = binding.hasVersions() ? RowVersions.scan(slot, columns, binding) : Slots.scan(slot, columns);
-yield rows(scan, storedRange(relation, table.alias(), columns, scope.block()).withHidden(Field.of(scan.output().subList(columns.size(), scan.output().size()))), false, scope);
+        Plan scan =
+            binding.hasVersions()
+                ? RowVersions.scan(slot, columns, binding)
+                : Slots.scan(slot, columns);
+        yield rows(
+            scan,
+            storedRange(relation, table.alias(), columns, scope.block())
+                .withHidden(Field.of(scan.output().subList(columns.size(), scan.output().size()))),
+            false,
+            scope);
       }
       case Definition.SystemView system -> {
         List<Column> columns = binding.columns(system.columns());

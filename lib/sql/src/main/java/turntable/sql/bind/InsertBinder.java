@@ -42,11 +42,16 @@ final class InsertBinder {
             : ConflictBinder.bind(insert.onConflict(), target, tables);
     ChangedRows changed = new ChangedRows(target);
     if (!target.isView() && !target.isDivided() && UpsertMark.isTestedIn(insert.returning())) {
- changed.offer(UpsertMark.column(scope.binding()));
- changes = UpsertMark.added(changes, false, scope.binding());
- Plan update = onConflict == null ? null : onConflict.update();
- if (onConflict != null && update != null) { onConflict = new Program.OnConflict<>(onConflict.arbiter(), UpsertMark.added(update, true, scope.binding())); } }
-changed.bindReturning(insert.returning(), List.of(), tables, scope.nested());
+      changed.offer(UpsertMark.column(scope.binding()));
+      changes = UpsertMark.added(changes, false, scope.binding());
+      Plan update = onConflict == null ? null : onConflict.update();
+      if (onConflict != null && update != null) {
+        onConflict =
+            new Program.OnConflict<>(
+                onConflict.arbiter(), UpsertMark.added(update, true, scope.binding()));
+      }
+    }
+    changed.bindReturning(insert.returning(), List.of(), tables, scope.nested());
     return target.finish(
         Program.Command.INSERT,
         ConflictBinder.strength(insert.onConflict(), target),

@@ -80,9 +80,11 @@ record Range(
         UNNUMBERED);
   }
 
-  Range withHidden(List<Field> more) { return new Range(name, schema, fields, own, more, bare, wholeRow, onRead, number); }
+  Range withHidden(List<Field> more) {
+    return new Range(name, schema, fields, own, more, bare, wholeRow, onRead, number);
+  }
 
-Range withOwn(List<Field> present) {
+  Range withOwn(List<Field> present) {
     return new Range(name, schema, fields, present, hidden, bare, wholeRow, onRead, number);
   }
 

@@ -1,7 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.type.SqlType;
-import turntable.sql.syntax.TypeName;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -27,6 +25,8 @@ import turntable.sql.syntax.Outline;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
+import turntable.sql.syntax.TypeName;
+import turntable.sql.type.SqlType;
 
 /** What the binder finds the names and stars of one tree to mean. Nodes are known by identity. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
@@ -64,9 +64,11 @@ final class Resolution {
   }
 
   /** For a cast that is written as a call. */
-void cast(Expression.FunctionCall written, SqlType type) { changes.put(written, copy -> new Expression.Cast(rowOf(copy), TypeName.of(type), 0)); }
+  void cast(Expression.FunctionCall written, SqlType type) {
+    changes.put(written, copy -> new Expression.Cast(rowOf(copy), TypeName.of(type), 0));
+  }
 
-void wholeRow(Expression written, Range range) {
+  void wholeRow(Expression written, Range range) {
     ColumnId id = whole(range);
     if (written instanceof Expression.Cast cast) {
       changes.put(cast.type(), UnaryOperator.identity());

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
+import turntable.sql.function.Functions;
 import turntable.sql.function.RoutineOverloads;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.schema.Extension;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredTree;
@@ -172,7 +174,7 @@ final class RoutineCalls {
       return SetFunctions.inSelectList(
           () -> scan(call, bound.arguments(), call.name(), binding), scope);
     }
-    Expr value = binding.call(call.function(), bound.arguments());
+    Expr value = apply(call, bound.arguments(), binding);
     if (call.fields() != null) {
       binding.noteFields(value, call.fields());
     }
@@ -211,8 +213,18 @@ final class RoutineCalls {
         outputs.isEmpty() || outputs.getFirst().name().isEmpty()
             ? label
             : outputs.getFirst().name();
-    return SetFunctions.scan(
-        call.rows(column), List.of(binding.call(call.function(), arguments)), binding);
+    return SetFunctions.scan(call.rows(column), List.of(apply(call, arguments, binding)), binding);
+  }
+
+  private static Expr apply(RoutineCall call, List<Expr> arguments, Binding binding) {
+    if (call.routine().language() != Routine.Language.C) {
+      return binding.call(call.function(), arguments);
+    }
+    String name = Extension.inLibrary(call.routine());
+    if (Functions.kind(name) == null) {
+      throw SqlException.unsupported("function " + call.name());
+    }
+    return CallBinder.scalar(binding, name, arguments);
   }
 
   static boolean mayReturnSet(FunctionCall call, Binding binding) {

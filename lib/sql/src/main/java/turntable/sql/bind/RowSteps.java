@@ -165,7 +165,8 @@ public record RowSteps(
   public static RowSteps bind(Query query, Namespace namespace, List<SqlType> declared) {
     List<Parts> bound = new ArrayList<>();
     BoundStatement whole =
-        Binding.run(query, 
+        Binding.run(
+            query,
             namespace,
             declared,
             root -> {

@@ -166,7 +166,10 @@ record Scope(
     if (whole != null) {
       return wholeRow(written, whole);
     }
-    if (SYSTEM_COLUMNS.contains(name)) { if (name.equals(RowVersions.NAME)) { binding.wantVersions(); }
+    if (SYSTEM_COLUMNS.contains(name)) {
+      if (name.equals(RowVersions.NAME)) {
+        binding.wantVersions();
+      }
       throw SqlException.unsupported("system column " + name).at(position);
     }
     Expr call =

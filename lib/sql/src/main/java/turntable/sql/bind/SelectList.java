@@ -135,6 +135,12 @@ final class SelectList {
       return name;
     }
     return switch (expression) {
+      // B'01' is read as a cast that stands where its literal does.
+      case Cast cast
+          when cast.position() != 0
+              && cast.position() == cast.operand().position()
+              && cast.type().name().name().equals("bit") ->
+          NO_NAME;
       case Cast cast -> cast.type().name().name();
       case CaseWhen _ -> "case";
       case Collate collate -> label(collate.operand());

@@ -1,17 +1,18 @@
 package turntable.sql.bind;
 
-import java.util.Set;
-import turntable.sql.syntax.Query;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Column;
 import java.util.List;
-import turntable.sql.syntax.Nodes;
-import turntable.sql.type.SqlType;
+import java.util.Set;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Nodes;
+import turntable.sql.syntax.Query;
+import turntable.sql.type.SqlType;
+
 /**
- * {@code xmax = 0} in the RETURNING of an INSERT, by which clients tell an inserted row from an updated one. There are no
- * transaction ids to show, so only a comparison with zero is taken.
+ * {@code xmax = 0} in the RETURNING of an INSERT, by which clients tell an inserted row from an
+ * updated one. There are no transaction ids to show, so only a comparison with zero is taken.
  */
 final class UpsertMark {
   private static final String NAME = "xmax";
@@ -21,14 +22,20 @@ final class UpsertMark {
 
   /** Whether the items name it, and do no more with it than that. */
   static boolean isTestedIn(List<Query.Item> items) {
-    long uses = items.isEmpty() ? 0 : Nodes.all(Expression.ColumnName.class, items).filter(UpsertMark::isMark).count();
-    return uses > 0 && uses == Nodes.all(Expression.Infix.class, items).filter(UpsertMark::isTest).count();
+    long uses =
+        items.isEmpty()
+            ? 0
+            : Nodes.all(Expression.ColumnName.class, items).filter(UpsertMark::isMark).count();
+    return uses > 0
+        && uses == Nodes.all(Expression.Infix.class, items).filter(UpsertMark::isTest).count();
   }
 
   private static boolean isTest(Expression.Infix test) {
     // An id has no order until it has been cast.
-    return (Set.of("=", "<>").contains(test.operator()) || (test.operator().equals(">") && test.left() instanceof Expression.Cast))
-        && ((isMark(test.left()) && isZero(test.right())) || (isZero(test.left()) && isMark(test.right())));
+    return (Set.of("=", "<>").contains(test.operator())
+            || (test.operator().equals(">") && test.left() instanceof Expression.Cast))
+        && ((isMark(test.left()) && isZero(test.right()))
+            || (isZero(test.left()) && isMark(test.right())));
   }
 
   private static boolean isMark(Expression value) {
@@ -41,7 +48,9 @@ final class UpsertMark {
     return value instanceof Expression.Literal literal && literal.text().equals("0");
   }
 
-  static Column column(Binding binding) { return binding.column(NAME, SqlType.INT4); }
+  static Column column(Binding binding) {
+    return binding.column(NAME, SqlType.INT4);
+  }
 
   /** The changes, with the mark as their extra column. */
   static Plan added(Plan changes, boolean updated, Binding binding) {

@@ -72,7 +72,8 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
     List<Part> parts = new ArrayList<>();
     int[] hidden = {0};
     BoundStatement whole =
-        Binding.run(statement, 
+        Binding.run(
+            statement,
             namespace,
             declared,
             root -> {

@@ -251,7 +251,11 @@ final class WriteTarget {
     }
     return FromBinder.rows(
         conditions.isEmpty() ? rows : new Plan.Filter(rows, Exprs.and(conditions)),
-        range(row.columns(), name, scope).withHidden(binding.hasVersions() && through == null ? List.of(RowVersions.of(row.rowId(), row.stamp(), binding)) : List.of()),
+        range(row.columns(), name, scope)
+            .withHidden(
+                binding.hasVersions() && through == null
+                    ? List.of(RowVersions.of(row.rowId(), row.stamp(), binding))
+                    : List.of()),
         false,
         scope);
   }

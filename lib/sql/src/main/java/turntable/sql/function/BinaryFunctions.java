@@ -156,7 +156,7 @@ final class BinaryFunctions {
     return text.getBytes(ISO_8859_1);
   }
 
-  private static byte[] digest(String algorithm, byte[] bytes) {
+  static byte[] digest(String algorithm, byte[] bytes) {
     try {
       return MessageDigest.getInstance(algorithm).digest(bytes);
     } catch (GeneralSecurityException e) {

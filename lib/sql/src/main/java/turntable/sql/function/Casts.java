@@ -1,6 +1,5 @@
 package turntable.sql.function;
 
-import turntable.sql.type.BitCodec;
 import static java.util.Objects.requireNonNull;
 
 import java.time.ZoneId;
@@ -12,6 +11,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.type.BitCodec;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Environment;
 import turntable.sql.type.LocalClock;
@@ -90,7 +90,10 @@ public final class Casts {
       return null;
     }
     boolean truncate = context == Context.EXPLICIT;
-    String name = !truncate && to.hasModifier() && (isString(to.kind()) || BitCodec.holds(to.kind())) ? "assignment_cast" : "cast";
+    String name =
+        !truncate && to.hasModifier() && (isString(to.kind()) || BitCodec.holds(to.kind()))
+            ? "assignment_cast"
+            : "cast";
     Intrinsic intrinsic =
         keepsValue(from.plain(), to.plain())
             ? Intrinsic.IDENTITY
@@ -181,8 +184,11 @@ public final class Casts {
     if (isString(from) && isString(to)) {
       return implicitIf(from != TypeKind.NAME || to == TypeKind.TEXT);
     }
-    if (BitCodec.holds(to)) { boolean number = to == TypeKind.BIT && (from == TypeKind.INT4 || from == TypeKind.INT8); return BitCodec.holds(from) ? Context.IMPLICIT : number ? Context.EXPLICIT : null; }
-if (isObjectId(to)) {
+    if (BitCodec.holds(to)) {
+      boolean number = to == TypeKind.BIT && (from == TypeKind.INT4 || from == TypeKind.INT8);
+      return BitCodec.holds(from) ? Context.IMPLICIT : number ? Context.EXPLICIT : null;
+    }
+    if (isObjectId(to)) {
       boolean byName =
           to == TypeKind.REGCLASS && (from == TypeKind.TEXT || from == TypeKind.VARCHAR);
       return byName
@@ -199,7 +205,7 @@ if (isObjectId(to)) {
           to == TypeKind.TEXT ? Context.IMPLICIT : to == TypeKind.INT4 ? Context.EXPLICIT : null;
       case TEXT, VARCHAR, BPCHAR -> to == TypeKind.CHAR ? Context.ASSIGNMENT : null;
       case BIT -> to == TypeKind.INT4 || to == TypeKind.INT8 ? Context.EXPLICIT : null;
-case BOOL -> to == TypeKind.INT4 ? Context.EXPLICIT : null;
+      case BOOL -> to == TypeKind.INT4 ? Context.EXPLICIT : null;
       case INT4 -> to == TypeKind.BOOL || to == TypeKind.CHAR ? Context.EXPLICIT : null;
       case TIME -> to == TypeKind.INTERVAL || to == TypeKind.TIMETZ ? Context.IMPLICIT : null;
       case TIMESTAMPTZ -> to == TypeKind.TIME || to == TypeKind.TIMETZ ? Context.ASSIGNMENT : null;

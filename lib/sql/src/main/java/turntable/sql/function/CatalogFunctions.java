@@ -112,7 +112,6 @@ final class CatalogFunctions {
     if (typmod == null || type.isVector()) {
       return Types.displayName(type);
     }
-    return Types.exactName(
-        new SqlType(type.kind(), Math.max(-1, typmod.intValue()), type.array()));
+    return Types.exactName(new SqlType(type.kind(), Math.max(-1, typmod.intValue()), type.array()));
   }
 }

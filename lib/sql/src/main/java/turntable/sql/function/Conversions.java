@@ -1,6 +1,5 @@
 package turntable.sql.function;
 
-import turntable.sql.type.BitCodec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -9,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.BitCodec;
 import turntable.sql.type.CharCodec;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Environment;
@@ -56,9 +56,17 @@ final class Conversions {
       return (value, environment) -> Texts.fit(asText(value, from, to, environment), to, truncate);
     }
     if (!to.array() && BitCodec.holds(to.kind())) {
- TypeCodec codec = Types.codec(to.unmodified());
- return (value, environment) -> value instanceof Long number ? BitCodec.ofNumber(number, Math.max(1, to.typmod())) : BitCodec.fit((byte[]) (value instanceof String text ? codec.fromText(text, environment) : value), to, truncate); }
-if (from.kind() == TypeKind.CHAR && to.kind() == TypeKind.INT4) {
+      TypeCodec codec = Types.codec(to.unmodified());
+      return (value, environment) ->
+          value instanceof Long number
+              ? BitCodec.ofNumber(number, Math.max(1, to.typmod()))
+              : BitCodec.fit(
+                  (byte[])
+                      (value instanceof String text ? codec.fromText(text, environment) : value),
+                  to,
+                  truncate);
+    }
+    if (from.kind() == TypeKind.CHAR && to.kind() == TypeKind.INT4) {
       return (value, _) -> (long) CharCodec.code((String) value);
     }
     // The text is read before the modifier applies, so a bare number is an interval's seconds.
@@ -133,7 +141,8 @@ if (from.kind() == TypeKind.CHAR && to.kind() == TypeKind.INT4) {
   static long toInteger(Object value, TypeKind kind) {
     return Integers.check(
         switch (value) {
-          case Boolean flag -> flag ? 1 : 0; case byte[] bits -> BitCodec.toNumber(bits, kind);
+          case Boolean flag -> flag ? 1 : 0;
+          case byte[] bits -> BitCodec.toNumber(bits, kind);
           case Double number -> {
             double rounded = Math.rint(number);
             if (!(rounded >= -0x1p63 && rounded < 0x1p63)) {

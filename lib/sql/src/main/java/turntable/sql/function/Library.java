@@ -12,7 +12,12 @@ final class Library {
       List.of(
           "~~ or !~~ or like_escape or btrim or ltrim or rtrim(bytea, bytea): bytea",
           "overlay(bytea, bytea, int4; int4): bytea",
-          "length(bytea, name): int4", "overlay(bit, bit, int4; int4): bit", "get_bit(bytea, int8): int4", "set_bit(bytea, int8, int4): bytea", "bit_count(bytea): int8", "bit_and or bit_or or bit_xor(bit): bit",
+          "length(bytea, name): int4",
+          "overlay(bit, bit, int4; int4): bit",
+          "get_bit(bytea, int8): int4",
+          "set_bit(bytea, int8, int4): bytea",
+          "bit_count(bytea): int8",
+          "bit_and or bit_or or bit_xor(bit): bit",
           "+ or -(timetz, interval): timetz",
           "+(interval, timetz): timetz",
           "+(date, timetz): timestamptz",
@@ -73,7 +78,11 @@ final class Library {
     ElementEdits.register(registry);
     Hashes.register(registry);
     EnumFunctions.register(registry);
-    InetFunctions.register(registry); BitFunctions.register(registry);
+    InetFunctions.register(registry);
+    BitFunctions.register(registry);
+    CryptoFunctions.register(registry);
+    UuidFunctions.register(registry);
+    Trigrams.register(registry);
     return registry;
   }
 

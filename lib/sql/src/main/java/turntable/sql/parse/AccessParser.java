@@ -108,7 +108,16 @@ final class AccessParser {
     }
     in.refuse("a privilege on a column", "(");
     if (!in.accept("on")) {
-      return new GrantRole(revoke, granted, grantees(in, revoke));
+      in.expect(revoke ? "from" : "to");
+      List<String> members = in.list(AccessParser::grantee);
+      in.refuse("ADMIN OPTION", "with");
+      if (in.accept("granted", "by")) {
+        in.role(); // PostgreSQL only notes who granted a membership.
+      }
+      if (revoke) {
+        SchemaParser.cascade(in);
+      }
+      return new GrantRole(revoke, granted, members);
     }
     for (RoutineChange.Kind kind : RoutineChange.Kind.values()) {
       String word = kind.name().toLowerCase(Locale.ROOT);
@@ -137,6 +146,37 @@ final class AccessParser {
         grantees(in, revoke));
   }
 
+  static AccessChange defaults(Tokens in) {
+    List<String> roles = List.of();
+    List<QualifiedName> schemas = List.of();
+    while (!in.at("grant") && !in.at("revoke")) {
+      if (schemas.isEmpty() && in.accept("in", "schema")) {
+        schemas = in.list(Tokens::bareName);
+      } else if (roles.isEmpty() && (in.accept("for", "role") || in.accept("for", "user"))) {
+        roles = in.list(Tokens::role);
+      } else {
+        throw in.unexpected();
+      }
+    }
+    boolean revoke = in.next().is("revoke");
+    in.refuse("GRANT OPTION", "grant");
+    List<String> granted = in.list(Tokens::label);
+    if (granted.equals(List.of("all"))) {
+      in.accept("privileges");
+    }
+    in.expect("on");
+    in.refuse("a privilege on this kind of object", "types");
+    Scope scope =
+        switch (in.expectAny("tables", "sequences", "schemas", "functions", "routines")) {
+          case "tables" -> Scope.TABLE;
+          case "sequences" -> Scope.SEQUENCE;
+          case "schemas" -> Scope.SCHEMA;
+          default -> Scope.ROUTINES;
+        };
+    return new AccessChange.GrantByDefault(
+        roles, new Grant(revoke, granted, scope, schemas, grantees(in, revoke)));
+  }
+
   private static Scope scope(Tokens in) {
     if (in.accept("all", "tables", "in", "schema")) {
       return Scope.ALL_TABLES_IN_SCHEMA;
@@ -158,7 +198,7 @@ final class AccessParser {
     in.expect(revoke ? "from" : "to");
     List<String> grantees = in.list(AccessParser::grantee);
     in.refuse("GRANT OPTION", "with");
-    in.refuse("GRANTED BY", "granted");
+    in.refuse("GRANTED BY for a right", "granted");
     if (revoke) {
       SchemaParser.cascade(in);
     }

@@ -126,7 +126,10 @@ final class Lexer {
           at++;
           return token(Kind.WORD, "nchar");
         }
-        case 'b', 'B', 'x', 'X' -> { at++; return token(Kind.BITS, first + string(false)); }
+        case 'b', 'B', 'x', 'X' -> {
+          at++;
+          return token(Kind.BITS, first + string(false));
+        }
         default -> {}
       }
     }

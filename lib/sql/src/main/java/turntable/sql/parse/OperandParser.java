@@ -1,7 +1,5 @@
 package turntable.sql.parse;
 
-import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +26,8 @@ import turntable.sql.syntax.Expression.Subquery;
 import turntable.sql.syntax.Expression.Subscript;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * Expressions that need no precedence: literals, names, parentheses, CASE, CAST and the
@@ -43,7 +43,12 @@ final class OperandParser {
     Token token = in.peek();
     return switch (token.kind()) {
       case NUMBER -> new Literal(LiteralKind.NUMBER, in.next().text(), token.position());
-      case STRING -> string(in); case BITS -> new Expression.Cast(new Literal(LiteralKind.STRING, in.next().text(), token.position()), TypeName.of(SqlType.of(TypeKind.BIT)), token.position());
+      case STRING -> string(in);
+      case BITS ->
+          new Expression.Cast(
+              new Literal(LiteralKind.STRING, in.next().text(), token.position()),
+              TypeName.of(SqlType.of(TypeKind.BIT)),
+              token.position());
       case PARAMETER -> indirections(in, placeholder(in.next()));
       case WORD -> keywordOrName(in);
       case QUOTED_NAME -> named(in);

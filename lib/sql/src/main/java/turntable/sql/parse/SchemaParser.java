@@ -49,6 +49,12 @@ final class SchemaParser {
     if (in.at("function") || in.at("procedure")) {
       return RoutineParser.create(in, orReplace);
     }
+    if (!orReplace && in.accept("extension")) {
+      return ExtensionParser.create(in);
+    }
+    if (in.accept("language") || in.accept("procedural", "language")) {
+      return ExtensionParser.language(in, orReplace);
+    }
     boolean scoped = !in.acceptAny("global", "local").isEmpty();
     boolean temporary =
         !(scoped ? in.expectAny("temp", "temporary") : in.acceptAny("temp", "temporary")).isEmpty();
@@ -286,6 +292,9 @@ final class SchemaParser {
     if (RoutineParser.atKind(in)) {
       return RoutineParser.drop(in);
     }
+    if (in.accept("extension")) {
+      return ExtensionParser.drop(in);
+    }
     ObjectKind kind = kind(in, "DROP");
     boolean concurrently = kind == ObjectKind.INDEX && in.accept("concurrently");
     boolean ifExists = ifExists(in);
@@ -312,6 +321,9 @@ final class SchemaParser {
     in.expect("on");
     if (RoutineParser.atKind(in)) {
       return RoutineParser.comment(in);
+    }
+    if (in.accept("extension")) {
+      return new SchemaChange.CommentOnExtension(in.name(), commentText(in));
     }
     if (!in.accept("column")) {
       ObjectKind kind = kind(in, "COMMENT ON");

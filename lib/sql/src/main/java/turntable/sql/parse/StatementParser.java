@@ -44,6 +44,9 @@ final class StatementParser {
     if (DEFINING.contains(word) && in.accept("subscription")) {
       return SubscriptionParser.parse(in, word);
     }
+    if (word.equals("alter") && in.accept("default", "privileges")) {
+      return AccessParser.defaults(in);
+    }
     boolean role = ROLE_WORDS.contains(in.peek().symbol()) && !in.peek(1).is("mapping");
     return switch (word) {
       case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->

@@ -11,7 +11,9 @@ record Token(Kind kind, String text, int start, int end, int position) {
   enum Kind {
     WORD,
     QUOTED_NAME,
-    STRING, BITS, NUMBER,
+    STRING,
+    BITS,
+    NUMBER,
     PARAMETER,
     OPERATOR,
     PUNCTUATION,

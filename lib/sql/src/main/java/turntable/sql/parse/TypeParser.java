@@ -74,8 +74,14 @@ final class TypeParser {
           case "double" -> in.accept("precision") ? builtIn("float8", List.of(), position) : null;
           case "float" -> builtIn(floatOfPrecision(modifiers(in)), List.of(), position);
           case "dec", "decimal", "numeric" -> builtIn("numeric", modifiers(in), position);
-          case "bit" -> { boolean varying = in.accept("varying"); List<Integer> length = modifiers(in);
- yield builtIn(varying ? "varbit" : "bit", length.isEmpty() && !varying && !literal ? List.of(1) : length, position); }
+          case "bit" -> {
+            boolean varying = in.accept("varying");
+            List<Integer> length = modifiers(in);
+            yield builtIn(
+                varying ? "varbit" : "bit",
+                length.isEmpty() && !varying && !literal ? List.of(1) : length,
+                position);
+          }
           case "varchar" -> builtIn("varchar", modifiers(in), position);
           case "char", "character", "nchar" -> character(in, literal, position);
           case "national" ->

@@ -27,6 +27,12 @@ public record Access(long owner, List<Grant> grants) {
 
   public record Grant(long grantee, Privilege privilege) {}
 
+  /**
+   * What is granted on the objects of one kind that a role creates. {@code kind} is as in
+   * pg_default_acl.
+   */
+  public record Default(long id, long role, String kind, List<Grant> grants) {}
+
   /** What was granted to the former owner passes to the new one. */
   public Access withOwner(long next) {
     return new Access(

@@ -28,7 +28,9 @@ public record Routine(
 
   public enum Language {
     SQL,
-    PLPGSQL
+    PLPGSQL,
+    /** A function of an {@link Extension}, which the engines compute as they do a built-in one. */
+    C
   }
 
   public enum Volatility {

@@ -16,7 +16,33 @@ import turntable.sql.type.Texts;
 
 /** What a catalog entry's bytes say. docs/formats/definitions.md gives the layout. */
 public sealed interface StoredObject {
-  record Schema(Access access, @Nullable String comment) implements StoredObject {
+  /** A schema, or a database. */
+  record Schema(
+      Access access,
+      @Nullable String comment,
+      @Since(9) List<Extension> extensions,
+      @Since(9) List<Access.Default> defaults)
+      implements StoredObject {
+    public Schema(Access access, @Nullable String comment) {
+      this(access, comment, List.of(), List.of());
+    }
+
+    public Schema with(Access changed) {
+      return new Schema(changed, comment, extensions, defaults);
+    }
+
+    public Schema withComment(@Nullable String changed) {
+      return new Schema(access, changed, extensions, defaults);
+    }
+
+    public Schema withExtensions(List<Extension> changed) {
+      return new Schema(access, comment, changed, defaults);
+    }
+
+    public Schema withDefaults(List<Access.Default> changed) {
+      return new Schema(access, comment, extensions, changed);
+    }
+
     public static Schema standardPublic(long owner) {
       return new Schema(
           new Access(owner, List.of(new Access.Grant(Access.PUBLIC, Access.Privilege.USAGE))),

@@ -94,7 +94,8 @@ final class TreeFormat {
           Map.entry(60, Statement.Option.class),
           Map.entry(61, Expression.ColumnName.class),
           Map.entry(62, Expression.Star.class),
-          Map.entry(63, Expression.FieldOf.class), Map.entry(64, Expression.Inlined.class));
+          Map.entry(63, Expression.FieldOf.class),
+          Map.entry(64, Expression.Inlined.class));
 
   private static final Map<Class<?>, Integer> NUMBERS =
       KINDS.entrySet().stream().collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));

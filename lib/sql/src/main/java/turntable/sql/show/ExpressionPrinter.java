@@ -97,8 +97,13 @@ record ExpressionPrinter(Level level, int indent) {
               SqlType.of(TypeKind.RECORD),
               Form.CLOSED);
       case Expression.Subscript subscript -> subscript(subscript);
-      case Expression.Inlined(var call, var body, _) -> show(style.mode() == Style.Mode.PORTABLE || style.namespace().find(call.name().id()) == null ? body : call);
-case Expression.Collate collate -> {
+      case Expression.Inlined(var call, var body, _) ->
+          show(
+              style.mode() == Style.Mode.PORTABLE
+                      || style.namespace().find(call.name().id()) == null
+                  ? body
+                  : call);
+      case Expression.Collate collate -> {
         Shown operand = style.typed(show(collate.operand()), SqlType.TEXT);
         yield style.compound(
             style.operand(operand) + " COLLATE " + Identifiers.quote(collate.collation()),

@@ -186,8 +186,7 @@ public record Style(
           ? Types.displayName(type)
           : Types.sqlName(type);
     }
-    String name =
-        Types.exactName(type);
+    String name = Types.exactName(type);
     boolean sure =
         mode == Mode.PORTABLE
             ? Parser.parseTypeName(name).name().schema() != null

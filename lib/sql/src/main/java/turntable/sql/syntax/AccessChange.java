@@ -45,6 +45,12 @@ public sealed interface AccessChange extends Statement {
   record GrantOnRoutines(Grant grant, RoutineChange.Kind kind, List<RoutineChange.Target> routines)
       implements AccessChange {}
 
+  /**
+   * ALTER DEFAULT PRIVILEGES. The objects of {@code grant} are schemas. With no roles, it is for
+   * the current one.
+   */
+  record GrantByDefault(List<String> roles, Grant grant) implements AccessChange {}
+
   record GrantRole(boolean revoke, List<String> roles, List<String> grantees)
       implements AccessChange {}
 }

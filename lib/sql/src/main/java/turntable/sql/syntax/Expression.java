@@ -122,9 +122,9 @@ public sealed interface Expression {
   record Junction(boolean and, List<Expression> terms, int position) implements Expression {}
 
   /** In an index, a call of a stored function with the expression that storage computes for it. */
-record Inlined(FunctionCall call, Expression body, int position) implements Expression {}
+  record Inlined(FunctionCall call, Expression body, int position) implements Expression {}
 
-record Negation(Expression operand, int position) implements Expression {}
+  record Negation(Expression operand, int position) implements Expression {}
 
   enum Tested {
     NULL,

@@ -25,6 +25,9 @@ public record IndexShape(
 
   public static final String BTREE = "btree";
 
+  /** Ends the names of the operator classes of pg_trgm. */
+  public static final String TRIGRAMS = "_trgm_ops";
+
   /** A column or an expression, and how it is sorted. */
   public record Key(
       Expression value,
@@ -126,7 +129,7 @@ public record IndexShape(
       case ColumnId id -> table.column(id.column()).name();
       case Expression.FunctionCall call -> call.name().name();
       case Expression.Inlined inlined -> label(inlined.call(), table);
-case Expression.SpecialForm form -> form.form().name().toLowerCase(Locale.ROOT);
+      case Expression.SpecialForm form -> form.form().name().toLowerCase(Locale.ROOT);
       case Expression.Cast cast -> {
         String inner = label(cast.operand(), table);
         Relation declared = Namespace.ofTypes(table.columns()).find(cast.type().name().id());
@@ -140,8 +143,15 @@ case Expression.SpecialForm form -> form.form().name().toLowerCase(Locale.ROOT);
 
   /** The functions give the text of a key or an included column, and that of the condition. */
   public String text(Function<Expression, String> key, Function<Expression, String> condition) {
+    return text(key, condition, Identifiers::quote);
+  }
+
+  public String text(
+      Function<Expression, String> key,
+      Function<Expression, String> condition,
+      UnaryOperator<String> operatorClass) {
     return keys.stream()
-            .map(each -> key.apply(each.value()) + sorting(each))
+            .map(each -> key.apply(each.value()) + sorting(each, operatorClass))
             .collect(Collectors.joining(", ", "USING " + method + " (", ")"))
         + includeClause(key)
         + storageClause()
@@ -168,9 +178,9 @@ case Expression.SpecialForm form -> form.form().name().toLowerCase(Locale.ROOT);
             .collect(Collectors.joining(", ", " WITH (", ")"));
   }
 
-  private static String sorting(Key key) {
+  private static String sorting(Key key, UnaryOperator<String> operatorClass) {
     return (key.collation() == null ? "" : " COLLATE " + Identifiers.quote(key.collation()))
-        + (key.operatorClass() == null ? "" : " " + Identifiers.quote(key.operatorClass()))
+        + (key.operatorClass() == null ? "" : " " + operatorClass.apply(key.operatorClass()))
         + (key.descending() ? " DESC" : "")
         + (key.descending() == key.nullsFirst()
             ? ""

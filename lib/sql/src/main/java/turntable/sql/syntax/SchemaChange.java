@@ -178,6 +178,17 @@ public sealed interface SchemaChange extends Statement {
       @Nullable ColumnOf owner)
       implements SchemaChange {}
 
+  sealed interface OfExtensions extends SchemaChange {}
+
+  record CreateExtension(
+      String name, boolean ifNotExists, @Nullable String schema, @Nullable String version)
+      implements OfExtensions {}
+
+  record DropExtensions(List<String> names, boolean ifExists, boolean cascade)
+      implements OfExtensions {}
+
+  record CommentOnExtension(String name, @Nullable String text) implements OfExtensions {}
+
   record OfRoutines(RoutineChange change) implements SchemaChange {}
 
   record CreateComposite(QualifiedName name, List<FromItem.TypedColumn> fields)

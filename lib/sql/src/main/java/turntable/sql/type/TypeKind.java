@@ -12,7 +12,8 @@ package turntable.sql.type;
  *       NonFinite} for numeric;
  *   <li>{@code String} for the text types, json and jsonb (in its canonical text); {@code byte[]}
  *       for bytea; {@code UUID}; {@link Interval};
- *   <li>for timetz, inet and bit strings, what {@link ZonedTimeCodec}, {@link InetCodec} and {@link BitCodec} describe;
+ *   <li>for timetz, inet and bit strings, what {@link ZonedTimeCodec}, {@link InetCodec} and {@link
+ *       BitCodec} describe;
  *   <li>an unmodifiable {@code List} for an array, and a {@link RowValue} for a record.
  * </ul>
  */
@@ -47,4 +48,8 @@ public enum TypeKind {
   RECORD,
   UNKNOWN,
   ENUM,
-  TIMETZ, INET, BIT, VARBIT }
+  TIMETZ,
+  INET,
+  BIT,
+  VARBIT
+}

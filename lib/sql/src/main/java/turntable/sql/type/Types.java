@@ -41,7 +41,6 @@ public final class Types {
   private static final Set<String> KNOWN_BUT_MISSING =
       Set.of(
           "money",
-          
           "cidr",
           "macaddr",
           "macaddr8",
@@ -195,7 +194,7 @@ public final class Types {
       case VARCHAR, BPCHAR -> name + "(" + type.length() + ")";
       case TIME, TIMESTAMP, TIMESTAMPTZ -> name.replaceFirst(" ", "(" + type.typmod() + ") ");
       case BIT, VARBIT -> name + "(" + type.typmod() + ")";
-case INTERVAL -> name + IntervalModifier.of(type.typmod());
+      case INTERVAL -> name + IntervalModifier.of(type.typmod());
       default -> name;
     };
   }
@@ -209,12 +208,16 @@ case INTERVAL -> name + IntervalModifier.of(type.typmod());
 
   /** As {@link #sqlName}, without a modifier. A bare "character" would have a length of one. */
   public static String sqlNameOfAnyLength(SqlType type) {
-    return type.named() == null ? exactName(type.unmodified()) : sqlName(type.unmodified()); }
+    return type.named() == null ? exactName(type.unmodified()) : sqlName(type.unmodified());
+  }
 
-/** As {@link #displayName}, but for the names that would imply a length which the type lacks. */
-public static String exactName(SqlType type) {
- String suffix = type.array() ? "[]" : "";
- return type.element().equals(SqlType.of(TypeKind.BPCHAR)) ? "bpchar" + suffix : type.element().equals(SqlType.of(TypeKind.BIT)) ? "\"bit\"" + suffix : displayName(type); }
+  /** As {@link #displayName}, but for the names that would imply a length which the type lacks. */
+  public static String exactName(SqlType type) {
+    String suffix = type.array() ? "[]" : "";
+    return type.element().equals(SqlType.of(TypeKind.BPCHAR))
+        ? "bpchar" + suffix
+        : type.element().equals(SqlType.of(TypeKind.BIT)) ? "\"bit\"" + suffix : displayName(type);
+  }
 
   /** The modifier as the catalogs show it. That of a domain's base belongs to the domain. */
   public static int modifier(SqlType type) {
@@ -254,7 +257,8 @@ public static String exactName(SqlType type) {
     return switch (type.kind()) {
       case NUMERIC -> numeric(first, modifiers.size() > 1 ? modifiers.get(1) : 0);
       case TIMETZ -> throw SqlException.unsupported("a precision for time with time zone");
-      case VARCHAR, BPCHAR, BIT, VARBIT -> { String subject =
+      case VARCHAR, BPCHAR, BIT, VARBIT -> {
+        String subject =
             "length for type " + (type.kind() == TypeKind.BPCHAR ? "char" : catalogName(type));
         if (first < 1) {
           throw invalidModifier(subject + " must be at least 1");
@@ -262,7 +266,9 @@ public static String exactName(SqlType type) {
         if (first > MAX_DECLARED_LENGTH) {
           throw invalidModifier(subject + " cannot exceed " + MAX_DECLARED_LENGTH);
         }
-        yield BitCodec.holds(type.kind()) ? new SqlType(type.kind(), first, false) : SqlType.ofLength(type.kind(), first);
+        yield BitCodec.holds(type.kind())
+            ? new SqlType(type.kind(), first, false)
+            : SqlType.ofLength(type.kind(), first);
       }
       case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
         if (first < 0) {
@@ -333,7 +339,9 @@ public static String exactName(SqlType type) {
       case RECORD -> new Facts(2249, 2287, -1, 'P', "record");
       case UNKNOWN -> new Facts(705, 0, -2, 'X', "unknown");
       case TIMETZ -> new Facts(1266, 1270, 12, 'D', "time with time zone");
-      case INET -> new Facts(869, 1041, -1, 'I', "inet"); case BIT -> new Facts(1560, 1561, -1, 'V', "bit"); case VARBIT -> new Facts(1562, 1563, -1, 'V', "bit varying");
+      case INET -> new Facts(869, 1041, -1, 'I', "inet");
+      case BIT -> new Facts(1560, 1561, -1, 'V', "bit");
+      case VARBIT -> new Facts(1562, 1563, -1, 'V', "bit varying");
       case ENUM -> new Facts(3500, 0, 4, 'E', "anyenum");
     };
   }
@@ -354,7 +362,8 @@ public static String exactName(SqlType type) {
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> new ObjectIdCodec(type.kind());
       case RECORD -> new RecordCodec(null);
       case TIMETZ -> new ZonedTimeCodec();
-      case INET -> new InetCodec(); case BIT, VARBIT -> new BitCodec(type);
+      case INET -> new InetCodec();
+      case BIT, VARBIT -> new BitCodec(type);
       case ENUM ->
           new EnumCodec(
               type.named() instanceof NamedType.Enumeration labels

@@ -1,18 +1,20 @@
 package turntable.proxy.ddl;
 
-import turntable.proxy.ddl.table.InlinedCalls;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.metadata.InstalledExtension;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.edit.NewAccess;
 import turntable.proxy.ddl.edit.RoutineSlots;
 import turntable.proxy.ddl.routine.NewRoutine;
 import turntable.proxy.ddl.routine.RoutineTargets;
 import turntable.proxy.ddl.table.Drops;
+import turntable.proxy.ddl.table.InlinedCalls;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RoutineTypes;
@@ -39,7 +41,9 @@ record RoutineChanges(Editor editor) {
               SqlState.SYNTAX_ERROR, "ALTER cannot change a routine's body or language");
         }
         Item item = owned(target);
-        Routine changed = NewRoutine.withOptions(item.routine(), options, editor); requireSameInIndexes(item, changed); editor.replace(item, item.rel().with(new Definition.Callable(changed)));
+        Routine changed = NewRoutine.withOptions(item.routine(), options, editor);
+        requireSameInIndexes(item, changed);
+        editor.replace(item, item.rel().with(new Definition.Callable(changed)));
         yield "ALTER " + target.kind();
       }
       case RoutineChange.Alter(var target, var alteration) -> {
@@ -78,6 +82,16 @@ record RoutineChanges(Editor editor) {
       if (!editor.rights().actsAs(editor.get(item.parent()).access().owner())) {
         editor.rights().requireOwner(item);
       }
+      InstalledExtension.of(item, editor.entries())
+          .ifPresent(owner -> {
+            throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop function "
+                    + item.name()
+                    + " because extension "
+                    + owner.extension().name()
+                    + " requires it");
+          });
       return Stream.of(item);
     } catch (SqlException error) {
       editor.skip(
@@ -99,35 +113,42 @@ record RoutineChanges(Editor editor) {
     Definition definition = new Definition.Callable(routine);
     Item old = sameSignature(schema.id(), name, routine);
     Item made;
-    if (old == null) {
-      Access access =
-          new Access(
-              editor.rights().roleId(),
-              List.of(new Access.Grant(Access.PUBLIC, Access.Privilege.EXECUTE)));
-      made =
-          editor.create(
-              new RoutineSlots(editor).next(schema.id(), name),
-              Entry.Kind.ROUTINE,
-              new StoredObject.Rel(definition, access, Map.of(), List.of()));
-    } else if (create.orReplace()) {
-      editor.rights().requireOwner(old);
-      requireReplaceable(old.routine(), routine); requireSameInIndexes(old, routine);
-      made = editor.replace(old, old.rel().with(definition));
+    if (old == null || !create.orReplace()) {
+      made = add(schema, name, routine);
     } else {
-      throw new SqlException(
-          SqlState.DUPLICATE_FUNCTION,
-          "function \"" + name + "\" already exists with same argument types");
+      editor.rights().requireOwner(old);
+      requireReplaceable(old.routine(), routine);
+      requireSameInIndexes(old, routine);
+      made = editor.replace(old, old.rel().with(definition));
     }
     if ("on".equals(editor.workspace().session().setting("check_function_bodies"))) {
       editor.workspace().checkBody(made);
     }
   }
 
-  private void requireSameInIndexes(Item old, Routine next) {
- if (!old.routine().equals(next) && InlinedCalls.of(old, editor.entries()).findAny().isPresent()) {
-  throw SqlException.unsupported("changing a function that an index uses").with('H', "Drop the index first, and make it again."); } }
+  Item add(Item schema, String name, Routine routine) {
+    if (sameSignature(schema.id(), name, routine) != null) {
+      throw new SqlException(
+          SqlState.DUPLICATE_FUNCTION,
+          "function \"" + name + "\" already exists with same argument types");
+    }
+    Access access =
+        NewAccess.of(Entry.Kind.ROUTINE, editor.rights().roleId(), schema, editor.entries());
+    return editor.create(
+        new RoutineSlots(editor).next(schema.id(), name),
+        Entry.Kind.ROUTINE,
+        new StoredObject.Rel(new Definition.Callable(routine), access, Map.of(), List.of()));
+  }
 
-private @Nullable Item sameSignature(long schemaId, String name, Routine routine) {
+  private void requireSameInIndexes(Item old, Routine next) {
+    if (!old.routine().equals(next)
+        && InlinedCalls.of(old, editor.entries()).findAny().isPresent()) {
+      throw SqlException.unsupported("changing a function that an index uses")
+          .with('H', "Drop the index first, and make it again.");
+    }
+  }
+
+  private @Nullable Item sameSignature(long schemaId, String name, Routine routine) {
     return new RoutineSlots(editor)
         .named(schemaId, name).stream()
             .filter(each -> each.routine().signature().equals(routine.signature()))

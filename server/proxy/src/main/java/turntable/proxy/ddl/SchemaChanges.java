@@ -13,6 +13,7 @@ import turntable.proxy.ddl.access.Databases;
 import turntable.proxy.ddl.access.Grants;
 import turntable.proxy.ddl.access.Roles;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.edit.NewAccess;
 import turntable.proxy.ddl.edit.TableLocks;
 import turntable.proxy.ddl.sequence.StoredSequences;
 import turntable.proxy.ddl.table.Drops;
@@ -30,7 +31,6 @@ import turntable.proxy.ddl.view.Views;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.QualifiedName;
@@ -81,6 +81,7 @@ public final class SchemaChanges {
         yield "CREATE SEQUENCE";
       }
       case SchemaChange.OfRoutines(var routines) -> new RoutineChanges(editor).apply(routines);
+      case SchemaChange.OfExtensions extensions -> new Extensions(editor).apply(extensions);
       case SchemaChange.CreateComposite create -> {
         new UserTypes(editor).create(create);
         yield "CREATE TYPE";
@@ -178,7 +179,8 @@ public final class SchemaChanges {
       editor.create(
           editor.entries().schemaEntry(name),
           Entry.Kind.SCHEMA,
-          new StoredObject.Schema(Access.ownedBy(owner.id()), null));
+          new StoredObject.Schema(
+              NewAccess.of(Entry.Kind.SCHEMA, owner.id(), null, editor.entries()), null));
     }
   }
 
@@ -220,7 +222,7 @@ public final class SchemaChanges {
     editor.rights().requireOwner(item);
     String text = "".equals(comment.text()) ? null : comment.text();
     if (item.object() instanceof StoredObject.Schema schema) {
-      editor.replace(item, new StoredObject.Schema(schema.access(), text));
+      editor.replace(item, schema.withComment(text));
     } else if (item.object() instanceof StoredObject.Rel rel
         && (comment.column() == null || item.kind() != Entry.Kind.SEQUENCE)) {
       Map<Integer, String> comments = new HashMap<>(rel.comments());

@@ -128,7 +128,7 @@ final class EdgeValues {
       case TIMETZ -> List.of("00:00:00+00", "01:00:00+01", "23:59:59.5-08");
       case INET -> List.of("10.0.0.1", "10.0.0.0/8", "9.255.0.1", "::1");
       case BIT, VARBIT -> List.of("0", "1", "01", "10100101");
-case BYTEA -> List.of("\\x", "\\x00ff", "\\x61");
+      case BYTEA -> List.of("\\x", "\\x00ff", "\\x61");
       case UUID ->
           List.of("00000000-0000-0000-0000-000000000001", "ffffffff-0000-4000-8000-00000000000a");
       case JSON, JSONB -> List.of("{\"a\": 1.50, \"b\": [null, \"x\"]}", "[]", "null");
@@ -164,7 +164,10 @@ case BYTEA -> List.of("\\x", "\\x00ff", "\\x61");
           VOID,
           RECORD,
           ENUM,
-          TIMETZ, INET, BIT, VARBIT ->
+          TIMETZ,
+          INET,
+          BIT,
+          VARBIT ->
           ordinary(kind);
     };
   }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.InstalledExtension;
 import turntable.metadata.Link;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
@@ -24,7 +25,7 @@ final class Dependencies {
   private static final long DEFAULT_CATALOG = 2604;
   private static final long CONSTRAINT_CATALOG = 2606;
   private static final long RULE_CATALOG = 2618;
-  private static final long EXTENSION_CATALOG = 3079;
+  static final long EXTENSION_CATALOG = 3079;
 
   /**
    * Turntable's own schema is shown as part of a built-in extension, which keeps it out of a dump.
@@ -34,6 +35,8 @@ final class Dependencies {
   private static final long EXTENSION_ID = 14_999;
 
   private record Row(long catalog, long id, long onCatalog, long onId, int onColumn, char kind) {}
+
+  private record ExtensionRow(long id, String name, long owner, long schema, String version) {}
 
   private Dependencies() {}
 
@@ -61,12 +64,30 @@ final class Dependencies {
             .constant("is_instead", true));
     add.accept(
         "pg_extension",
-        new Contents<>(1, _ -> Stream.of(EXTENSION_ID))
-            .with("oid", id -> id)
-            .constant("extname", EXTENSION)
-            .constant("extowner", Directory.SYSTEM_ROLE)
-            .constant("extnamespace", SchemaInfo.CATALOG_ID)
-            .constant("extversion", "1"));
+        new Contents<>(Contents.FEW, seek -> extensions(seek.directory()))
+            .with("oid", ExtensionRow::id)
+            .with("extname", ExtensionRow::name)
+            .with("extowner", ExtensionRow::owner)
+            .with("extnamespace", ExtensionRow::schema)
+            .with("extrelocatable", row -> row.schema() != SchemaInfo.CATALOG_ID)
+            .with("extversion", ExtensionRow::version));
+  }
+
+  private static Stream<ExtensionRow> extensions(Directory directory) {
+    return Stream.concat(
+        Stream.of(
+            new ExtensionRow(
+                EXTENSION_ID - 1, "plpgsql", Directory.SYSTEM_ROLE, SchemaInfo.CATALOG_ID, "1.0"),
+            new ExtensionRow(
+                EXTENSION_ID, EXTENSION, Directory.SYSTEM_ROLE, SchemaInfo.CATALOG_ID, "1")),
+        InstalledExtension.all(directory.entries())
+            .map(each ->
+                new ExtensionRow(
+                    each.extension().id(),
+                    each.extension().name(),
+                    each.extension().owner(),
+                    each.schema().id(),
+                    each.extension().offer().version())));
   }
 
   private static long ruleOf(RelationInfo view) {
@@ -228,6 +249,15 @@ final class Dependencies {
                         item.parent(),
                         0,
                         'n')),
+                InstalledExtension.of(item, directory.entries()).stream()
+                    .map(owner ->
+                        new Row(
+                            StoredRoutines.CATALOG,
+                            item.id(),
+                            EXTENSION_CATALOG,
+                            owner.extension().id(),
+                            0,
+                            'e')),
                 item.routine()
                     .types()
                     .distinct()

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.InstalledExtension;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.Expression;
@@ -24,7 +25,16 @@ record IndexText(RelationInfo index, boolean pretty, Directory directory) {
         + (PartitionCatalogs.kind(index, directory) == 'I' && !pretty ? " ON ONLY " : " ON ")
         + tableName
         + " "
-        + index.shape().text(this::key, this::expression);
+        + index.shape().text(this::key, this::expression, this::operatorClass);
+  }
+
+  private String operatorClass(String name) {
+    return InstalledExtension.named("pg_trgm", directory.entries())
+        .map(found -> found.schema().name())
+        .filter(schema ->
+            name.endsWith(IndexShape.TRIGRAMS) && !directory.session().schemas().contains(schema))
+        .map(schema -> Identifiers.quote(schema, name))
+        .orElse(Identifiers.quote(name));
   }
 
   /** A key or an included column, counted from one; empty if there is no such. */
@@ -55,7 +65,8 @@ record IndexText(RelationInfo index, boolean pretty, Directory directory) {
   private String key(Expression key) {
     boolean bare =
         key instanceof ColumnId
-            || key instanceof Expression.FunctionCall || key instanceof Expression.Inlined
+            || key instanceof Expression.FunctionCall
+            || key instanceof Expression.Inlined
             || key instanceof Expression.SpecialForm;
     String text = expression(key);
     return bare ? text : "(" + text + ")";

@@ -25,6 +25,7 @@ import turntable.proxy.spi.SessionInfo;
 import turntable.sql.bind.Binder;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.BitCodec;
 import turntable.sql.type.IntervalModifier;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
@@ -419,6 +420,9 @@ final class InformationSchema {
   }
 
   static @Nullable Integer maxLength(SqlType type) {
+    if (BitCodec.holds(type.kind()) && !type.array() && type.hasModifier()) {
+      return type.typmod();
+    }
     return isText(type) && type.hasModifier() ? Integer.valueOf(type.length()) : null;
   }
 

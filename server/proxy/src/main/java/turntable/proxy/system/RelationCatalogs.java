@@ -7,6 +7,7 @@ import static turntable.proxy.system.Contents.PER_RELATION;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import turntable.metadata.InstalledExtension;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.sql.schema.Definition;
@@ -48,7 +49,12 @@ final class RelationCatalogs {
         "pg_description",
         new Contents<>(
                 PER_RELATION,
-                seek -> Stream.concat(comments(seek), routineComments(seek.directory())))
+                seek ->
+                    Stream.concat(
+                        comments(seek),
+                        Stream.concat(
+                            routineComments(seek.directory()),
+                            extensionComments(seek.directory()))))
             .key("objoid", Seek.Key.ID, Comment::objectId)
             .with("classoid", Comment::catalogId)
             .with("objsubid", Comment::columnId)
@@ -346,5 +352,13 @@ final class RelationCatalogs {
 
   static List<Long> longs(List<Integer> numbers) {
     return numbers.stream().map(Integer::longValue).toList();
+  }
+
+  private static Stream<Comment> extensionComments(Directory directory) {
+    return InstalledExtension.all(directory.entries())
+        .map(InstalledExtension::extension)
+        .flatMap(each ->
+            Stream.ofNullable(each.comment())
+                .map(text -> new Comment(each.id(), Dependencies.EXTENSION_CATALOG, 0, text)));
   }
 }

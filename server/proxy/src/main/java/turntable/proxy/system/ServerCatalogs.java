@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.metadata.Rights;
 import turntable.proxy.settings.Kind;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.spi.Activity;
@@ -38,16 +39,16 @@ final class ServerCatalogs {
   static void register(BiConsumer<String, Contents<?>> add) {
     add.accept(
         "pg_roles",
-        new Contents<>(Contents.FEW, seek -> Stream.concat(Stream.of(SYSTEM_ROLE), roles(seek)))
-            .with("oid", RoleInfo::id)
-            .with("rolname", RoleInfo::name)
-            .with("rolsuper rolcreaterole rolbypassrls", r -> r.role().administrator())
-            .with("rolcanlogin", r -> r.role().login())
-            .with("rolconnlimit", r -> r.role().connectionLimit())
+        roleColumns(
+                new Contents<>(
+                    Contents.FEW, seek -> Stream.concat(Stream.of(SYSTEM_ROLE), roles(seek))))
             .with("rolconfig", ServerCatalogs::configuration)
-            .constant("rolinherit", true)
-            .constant("rolcreatedb rolreplication", false)
             .constant("rolpassword", "********"));
+    add.accept(
+        "pg_authid",
+        roleColumns(new Contents<>(Contents.FEW, ServerCatalogs::rolesWithSecrets))
+            .with("rolpassword", r -> r.role().verifier()));
+    add.accept("pg_default_acl", DefaultAcl.contents());
     add.accept(
         "pg_user",
         new Contents<>(Contents.FEW, seek -> roles(seek).filter(r -> r.role().login()))
@@ -162,6 +163,13 @@ final class ServerCatalogs {
     };
   }
 
+  private static Stream<RoleInfo> rolesWithSecrets(Seek seek) {
+    if (!seek.directory().rights().administrator()) {
+      throw Rights.denied("permission denied for table pg_authid");
+    }
+    return roles(seek);
+  }
+
   private static Stream<RoleInfo> roles(Seek seek) {
     return seek.directory()
         .entries()
@@ -181,5 +189,16 @@ final class ServerCatalogs {
 
   private static @Nullable Long timeOrNull(long micros) {
     return micros == 0 ? null : Long.valueOf(micros);
+  }
+
+  private static Contents<RoleInfo> roleColumns(Contents<RoleInfo> roles) {
+    return roles
+        .with("oid", RoleInfo::id)
+        .with("rolname", RoleInfo::name)
+        .with("rolsuper rolcreaterole rolbypassrls", r -> r.role().administrator())
+        .with("rolcanlogin", r -> r.role().login())
+        .with("rolconnlimit", r -> r.role().connectionLimit())
+        .constant("rolinherit", true)
+        .constant("rolcreatedb rolreplication", false);
   }
 }

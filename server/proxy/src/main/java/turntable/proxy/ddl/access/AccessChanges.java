@@ -22,6 +22,7 @@ public final class AccessChanges {
       case AccessChange.CreateRole _ -> "CREATE ROLE";
       case AccessChange.AlterRole _, AccessChange.AlterRoleSetting _ -> "ALTER ROLE";
       case AccessChange.DropRole _ -> "DROP ROLE";
+      case AccessChange.GrantByDefault _ -> "ALTER DEFAULT PRIVILEGES";
       case AccessChange.GrantRole grant -> grant.revoke() ? "REVOKE ROLE" : "GRANT ROLE";
       case AccessChange.Grant grant -> grant.revoke() ? "REVOKE" : "GRANT";
       case AccessChange.GrantOnRoutines on -> on.grant().revoke() ? "REVOKE" : "GRANT";
@@ -35,6 +36,7 @@ public final class AccessChanges {
       case AccessChange.GrantRole grant -> grant.revoke();
       case AccessChange.GrantOnRoutines on -> on.grant().revoke();
       case AccessChange.DropRole _ -> true;
+      case AccessChange.GrantByDefault by -> by.grant().revoke();
       case AccessChange.AlterRole alter ->
           alter.options().stream().allMatch(AccessChanges::isShort);
       case AccessChange.CreateRole _, AccessChange.AlterRoleSetting _ -> false;
@@ -54,6 +56,7 @@ public final class AccessChanges {
       case AccessChange.AlterRole alter -> roles.alter(alter);
       case AccessChange.AlterRoleSetting alter -> roles.alterSetting(alter);
       case AccessChange.DropRole drop -> roles.drop(drop);
+      case AccessChange.GrantByDefault by -> new DefaultGrants(editor).apply(by);
       case AccessChange.GrantRole grant -> roles.grant(grant);
       case AccessChange.Grant grant -> new Grants(editor).apply(grant);
       case AccessChange.GrantOnRoutines grant -> new Grants(editor).apply(grant);

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,8 +34,7 @@ import turntable.sql.syntax.QualifiedName;
  */
 public final class Grants {
 
-  private static final Set<Privilege> ON_TABLES =
-      EnumSet.range(Privilege.SELECT, Privilege.TRIGGER);
+  static final Set<Privilege> ON_TABLES = EnumSet.range(Privilege.SELECT, Privilege.TRIGGER);
   private static final Set<Privilege> ON_SEQUENCES =
       EnumSet.of(Privilege.SELECT, Privilege.UPDATE, Privilege.USAGE);
   private static final Set<Privilege> ON_SCHEMAS = EnumSet.of(Privilege.USAGE, Privilege.CREATE);
@@ -55,7 +55,7 @@ public final class Grants {
 
   private final Editor editor;
 
-  Grants(Editor editor) {
+  public Grants(Editor editor) {
     this.editor = editor;
   }
 
@@ -71,7 +71,7 @@ public final class Grants {
 
   private static StoredObject with(Item item, Access access) {
     return item.object() instanceof StoredObject.Schema schema
-        ? new StoredObject.Schema(access, schema.comment())
+        ? schema.with(access)
         : item.rel().with(access);
   }
 
@@ -91,10 +91,7 @@ public final class Grants {
 
   private void apply(AccessChange.Grant grant, Stream<Item> items) {
     List<Long> objects = items.map(Item::id).toList();
-    List<Long> grantees =
-        grant.grantees().stream()
-            .map(name -> name.equals("public") ? Access.PUBLIC : editor.role(name).id())
-            .toList();
+    List<Long> grantees = grantees(grant);
     Set<Privilege> named = named(grant);
     for (long id : objects) {
       Item item = editor.get(id);
@@ -113,6 +110,12 @@ public final class Grants {
         warnOfNoChange(grant, nameOf(item));
       }
     }
+  }
+
+  List<Long> grantees(AccessChange.Grant grant) {
+    return grant.grantees().stream()
+        .map(name -> name.equals("public") ? Access.PUBLIC : editor.role(name).id())
+        .toList();
   }
 
   private void change(Item item, boolean revoke, Set<Privilege> privileges, List<Long> grantees) {
@@ -225,6 +228,16 @@ public final class Grants {
       warnOfNoChange(grant, name);
       return null;
     }
+    return newFirstDatabase();
+  }
+
+  /** The entry that holds what belongs to the session's database as a whole. */
+  public Item currentDatabase() {
+    return Objects.requireNonNullElseGet(
+        DatabaseRights.holder(editor.entries()), this::newFirstDatabase);
+  }
+
+  private Item newFirstDatabase() {
     return editor.create(
         DatabaseRights.ENTRY,
         Entry.Kind.SETTING,
@@ -263,7 +276,7 @@ public final class Grants {
     return fitting;
   }
 
-  private static Set<Privilege> named(AccessChange.Grant grant) {
+  static Set<Privilege> named(AccessChange.Grant grant) {
     return switch (grant.scope()) {
       case TABLE, ALL_TABLES_IN_SCHEMA -> named(grant, ON_RELATIONS, "relation");
       case SEQUENCE, ALL_SEQUENCES_IN_SCHEMA -> named(grant, ON_SEQUENCES, "sequence");
@@ -273,8 +286,7 @@ public final class Grants {
     };
   }
 
-  private static Set<Privilege> named(
-      AccessChange.Grant grant, Set<Privilege> possible, String noun) {
+  static Set<Privilege> named(AccessChange.Grant grant, Set<Privilege> possible, String noun) {
     if (isAll(grant)) {
       return possible;
     }

@@ -161,9 +161,14 @@ public final class Roles {
         case "connection limit" -> limit = connectionLimit(Long.parseLong(Options.text(option)));
         case "in role" -> option.values().forEach(name -> groups.add(editor.role(name).id()));
         case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
-        default ->
+        default -> {
+          // An administrator has them all, and pg_dumpall says so.
+          if (options.stream().noneMatch(other -> other.name().equals("superuser"))
+              || option.name().matches("noinherit|valid until")) {
             throw SqlException.unsupported(
                 "the role option " + option.name().toUpperCase(Locale.ROOT));
+          }
+        }
       }
     }
     return new Role(administrator, login, verifier, limit, List.copyOf(groups), role.settings());

@@ -21,7 +21,6 @@ import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Resolver;
-import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
@@ -343,7 +342,11 @@ public final class Editor {
     return create(
         relationName(schemaId, name),
         kind,
-        new StoredObject.Rel(definition, Access.ownedBy(owner), Map.of(), options));
+        new StoredObject.Rel(
+            definition,
+            NewAccess.of(kind, owner, entries().byId(schemaId), entries()),
+            Map.of(),
+            options));
   }
 
   public Item create(Entry.Name name, Entry.Kind kind, StoredObject object) {

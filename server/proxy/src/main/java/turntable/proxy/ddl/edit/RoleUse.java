@@ -13,6 +13,7 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.Extension;
 import turntable.sql.schema.StoredObject;
 
 /** Keeps every owner, grantee and group a role that exists. */
@@ -99,9 +100,20 @@ public final class RoleUse {
             && (item.object() instanceof StoredObject.Schema
                 || item.object() instanceof StoredObject.Rel)
         ? Stream.concat(
-                Stream.of(item.access().owner()),
+                Stream.concat(Stream.of(item.access().owner()), namedIn(item.object())),
                 item.access().grants().stream().map(Access.Grant::grantee))
             .filter(id -> id != Access.PUBLIC && id != Access.NO_ROLE)
+        : Stream.empty();
+  }
+
+  private static Stream<Long> namedIn(StoredObject object) {
+    return object instanceof StoredObject.Schema schema
+        ? Stream.concat(
+            schema.extensions().stream().map(Extension::owner),
+            schema.defaults().stream()
+                .flatMap(each ->
+                    Stream.concat(
+                        Stream.of(each.role()), each.grants().stream().map(Access.Grant::grantee))))
         : Stream.empty();
   }
 }

@@ -227,7 +227,11 @@ public final class Rebase {
       case Schema schema -> {
         Versions<Schema> all = new Versions<>((Schema) base, schema, (Schema) theirs);
         require(all.base().access().owner() == all.theirs().access().owner());
-        yield new Schema(all.merge(Schema::access), all.merge(Schema::comment));
+        yield new Schema(
+            all.merge(Schema::access),
+            all.merge(Schema::comment),
+            all.merge(Schema::extensions),
+            all.merge(Schema::defaults));
       }
       case Rel rel -> {
         Versions<Rel> all = new Versions<>((Rel) base, rel, (Rel) theirs);

@@ -183,7 +183,10 @@ final class DropSet {
         visitType(whole);
         visitNamers(whole);
       }
-      case ROUTINE -> { visitNamers(whole); need(InlinedCalls.of(item, entries), whole); }
+      case ROUTINE -> {
+        visitNamers(whole);
+        need(InlinedCalls.of(item, entries), whole);
+      }
       case INDEX -> visitIndex(whole);
       case TABLE, VIEW, SEQUENCE -> visitRelation(whole);
       case CONSTRAINT, DATABASE, ROLE, SETTING, RECORD -> {}

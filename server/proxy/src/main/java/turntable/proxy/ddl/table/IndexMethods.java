@@ -1,6 +1,9 @@
 package turntable.proxy.ddl.table;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.metadata.InstalledExtension;
 import turntable.proxy.ddl.option.StorageOptions;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -42,13 +45,36 @@ final class IndexMethods {
         "sorting options");
   }
 
-  static void checkKey(String method, IndexShape.Key key, SqlType type) {
+  /** The extension whose operator class a key has, if any. */
+  static @Nullable String extensionFor(String method, IndexShape.Key key, SqlType type) {
+    if (!Set.of("gin", "gist").contains(method) || type.array()) {
+      return null;
+    }
+    if (key.operatorClass() != null) {
+      return key.operatorClass().equals(method + IndexShape.TRIGRAMS) && TEXTS.contains(type.kind())
+          ? "pg_trgm"
+          : null;
+    }
+    return type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB ? null : "btree_" + method;
+  }
+
+  static void checkKey(String method, IndexShape.Key key, SqlType type, Entries entries) {
     if (key.collation() != null && Types.category(type.element()) != 'S') {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "collations are not supported by type " + Types.displayName(type));
     }
+    String extension = extensionFor(method, key, type);
+    if (extension != null && InstalledExtension.named(extension, entries).isPresent()) {
+      return;
+    }
     String operatorClass = key.operatorClass();
+    if (extension != null && operatorClass != null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "operator class \"%s\" does not exist for access method \"%s\""
+              .formatted(operatorClass, method));
+    }
     if (operatorClass == null && !hasDefaultClass(method, type)) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,

@@ -264,7 +264,8 @@ public final class Indexes {
     IndexShape shape =
         old.where(null)
             .map(key -> stated.in(key, SqlType.TEXT, row))
-            .where(old.where() == null ? null : stated.in(old.where(), SqlType.BOOL, row)).map(new InlinedCalls(editor, table)::in);
+            .where(old.where() == null ? null : stated.in(old.where(), SqlType.BOOL, row))
+            .map(new InlinedCalls(editor, table)::in);
     List<String> labels = shape.labels(table.table());
     if (old.computes() || !labels.equals(index.labels())) {
       editor.replace(
@@ -290,6 +291,19 @@ public final class Indexes {
     return shape.map(part -> stored(part, table));
   }
 
+  /** The extensions whose operator classes it has. A partition's copy goes with its table's. */
+  public Stream<String> extensionsOf(Item index) {
+    IndexShape shape = shape(index);
+    Item table = editor.get(index(index).tableId());
+    return shape.isBuilt() || table.kind() != Entry.Kind.TABLE
+        ? Stream.empty()
+        : shape.keys().stream()
+            .flatMap(key ->
+                Stream.ofNullable(
+                    IndexMethods.extensionFor(
+                        shape.method(), key, bind(key.value(), false, table).value().type())));
+  }
+
   void requireSound(IndexShape shape, Item table) {
     TableDraft.requireFewKeys(shape);
     for (IndexShape.Key key : shape.keys()) {
@@ -297,7 +311,7 @@ public final class Indexes {
       if (type.kind() == TypeKind.RECORD) {
         UsedTypes.storable("expr", type);
       }
-      IndexMethods.checkKey(shape.method(), key, type);
+      IndexMethods.checkKey(shape.method(), key, type, editor.entries());
     }
     shape.included().forEach(column -> bind(column, false, table));
     if (shape.where() != null) {
@@ -308,7 +322,8 @@ public final class Indexes {
   /** Storage binds it with no more than the table's definition. */
   private Expression stored(Expression part, Item table) {
     Expression resolved =
-        new InlinedCalls(editor, table).in(editor.resolver().expression(part, editor.entries().asRelation(table), null));
+        new InlinedCalls(editor, table)
+            .in(editor.resolver().expression(part, editor.entries().asRelation(table), null));
     StoredTree tree = StoredTree.of(resolved);
     if (tree.names(ColumnId.WHOLE)) {
       throw SqlException.unsupported("an index that reads a whole row");

@@ -1,46 +1,61 @@
 package turntable.proxy.ddl.table;
 
+import java.util.List;
+import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.SqlException;
-import turntable.sql.syntax.Query;
+import turntable.sql.bind.RoutineTypes;
+import turntable.sql.bind.RowExpression;
+import turntable.sql.parse.Parser;
+import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.Relation;
-import turntable.metadata.Entries;
-import turntable.sql.schema.Namespace;
-import turntable.sql.syntax.Nodes;
-import turntable.sql.bind.RowExpression;
-import turntable.metadata.Item;
-import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.TypeName;
-import turntable.catalog.api.Entry;
-import turntable.sql.bind.RoutineTypes;
-import turntable.proxy.ddl.edit.Editor;
-import java.util.stream.Stream;
-import turntable.sql.type.PseudoType;
-import java.util.List;
-import turntable.sql.parse.Parser;
 import turntable.sql.schema.Routine;
-/** Storage cannot call a stored function, so an index holds a copy of its body. That must be one expression in SQL. */
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Nodes;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.TypeName;
+import turntable.sql.type.PseudoType;
+
+/**
+ * Storage cannot call a stored function, so an index holds a copy of its body. That must be one
+ * expression in SQL.
+ */
 public record InlinedCalls(Editor editor, Item table) {
   /** Deeper calls are taken for a recursion. */
   private static final int MAX_DEPTH = 4;
 
   /** The indexes that hold a copy of a function. */
   public static Stream<Item> of(Item function, Entries entries) {
-    return function.routine().language() != Routine.Language.SQL ? Stream.empty()
-        : entries.ofKind(Entry.Kind.INDEX).filter(index -> Indexes.index(index).tree().routines().anyMatch(id -> id == function.id()));
+    return function.routine().language() != Routine.Language.SQL
+        ? Stream.empty()
+        : entries
+            .ofKind(Entry.Kind.INDEX)
+            .filter(index ->
+                Indexes.index(index).tree().routines().anyMatch(id -> id == function.id()));
   }
 
-  Expression in(Expression resolved) { return in(Nodes.map(resolved, Expression.Inlined.class, Expression.Inlined::call), 0); }
+  Expression in(Expression resolved) {
+    return in(Nodes.map(resolved, Expression.Inlined.class, Expression.Inlined::call), 0);
+  }
 
   private Expression in(Expression resolved, int depth) {
-    return Nodes.map(resolved, Expression.FunctionCall.class, call -> call.name().id() == 0 ? call : new Expression.Inlined(call, body(call, depth), 0));
+    return Nodes.map(
+        resolved,
+        Expression.FunctionCall.class,
+        call -> call.name().id() == 0 ? call : new Expression.Inlined(call, body(call, depth), 0));
   }
 
   private Expression body(Expression.FunctionCall call, int depth) {
     Item function = editor.get(call.name().id());
     editor.relyOn(function);
     Routine routine = function.routine();
-    if (depth > MAX_DEPTH || routine.types().anyMatch(type -> PseudoType.of(type) != null) || !routine.settings().isEmpty()
+    if (depth > MAX_DEPTH
+        || routine.types().anyMatch(type -> PseudoType.of(type) != null)
+        || !routine.settings().isEmpty()
         || routine.parameters().stream().anyMatch(each -> each.mode() != Routine.Mode.IN)
         || call.arguments().size() != routine.parameters().size()
         || call.arguments().stream().anyMatch(Expression.NamedArgument.class::isInstance)) {
@@ -48,16 +63,32 @@ public record InlinedCalls(Editor editor, Item table) {
     }
     Namespace names = editor.workspace().names();
     Relation inputs = RoutineTypes.inputsAsRow(function.name(), routine, names);
-    Expression value = new Expression.Cast(valueOf(routine, inputs), TypeName.of(RoutineTypes.resolve(routine.result(), names)), 0);
+    Expression value =
+        new Expression.Cast(
+            valueOf(routine, inputs),
+            TypeName.of(RoutineTypes.resolve(routine.result(), names)),
+            0);
     if (routine.traits().strict() && !call.arguments().isEmpty()) {
-      Expression given = Partition.all(inputs.definition().columns().stream().map(input -> new Expression.Is(Expression.ColumnId.own(input.id()), Expression.Tested.NULL, true, 0)));
+      Expression given =
+          Partition.all(
+              inputs.definition().columns().stream()
+                  .map(input ->
+                      new Expression.Is(
+                          Expression.ColumnId.own(input.id()), Expression.Tested.NULL, true, 0)));
       value = new Expression.CaseWhen(null, List.of(new Expression.Branch(given, value)), null, 0);
     }
     value = in(value, depth + 1);
     if (!RowExpression.isFixed(RowExpression.of(value, false, inputs, names).value())) {
       throw refusal();
     }
-    return Nodes.map(value, Expression.ColumnId.class, input -> new Expression.Cast(call.arguments().get(input.column() - 1), TypeName.of(inputs.definition().columns().get(input.column() - 1).type()), 0));
+    return Nodes.map(
+        value,
+        Expression.ColumnId.class,
+        input ->
+            new Expression.Cast(
+                call.arguments().get(input.column() - 1),
+                TypeName.of(inputs.definition().columns().get(input.column() - 1).type()),
+                0));
   }
 
   /** Over the function's inputs. */
@@ -69,14 +100,21 @@ public record InlinedCalls(Editor editor, Item table) {
         query = editor.resolver().body(written, inputs).query();
       }
     }
-    if (query != null && query.body() instanceof Query.Select select && query.equals(Query.of(select)) && select.items().size() == 1
-        && select.from().isEmpty() && select.where() == null && select.having() == null && Nodes.all(Query.class, select).findAny().isEmpty()) {
+    if (query != null
+        && query.body() instanceof Query.Select select
+        && query.equals(Query.of(select))
+        && select.items().size() == 1
+        && select.from().isEmpty()
+        && select.where() == null
+        && select.having() == null
+        && Nodes.all(Query.class, select).findAny().isEmpty()) {
       return select.items().getFirst().value();
     }
     throw refusal();
   }
 
   private static SqlException refusal() {
-    return SqlException.unsupported("a stored function in an index, unless it is one immutable expression in SQL and gets each argument by its place,");
+    return SqlException.unsupported(
+        "a stored function in an index, unless it is one immutable expression in SQL and gets each argument by its place,");
   }
 }

@@ -14,6 +14,7 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.edit.NewAccess;
 import turntable.proxy.ddl.option.StatisticsTargets;
 import turntable.proxy.ddl.option.StorageOptions;
 import turntable.proxy.ddl.sequence.StoredSequences;
@@ -21,7 +22,6 @@ import turntable.proxy.ddl.view.Views;
 import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.StoredObject;
@@ -91,7 +91,7 @@ final class Partitions {
         bound,
         new StoredObject.Rel(
                 parent.rel().definition(),
-                Access.ownedBy(editor.rights().roleId()),
+                NewAccess.of(Entry.Kind.TABLE, editor.rights().roleId(), schema, editor.entries()),
                 Map.of(),
                 StorageOptions.of(header, create.partitionBy() != null))
             .withPartitioning(

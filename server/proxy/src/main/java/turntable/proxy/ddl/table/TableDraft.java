@@ -16,6 +16,7 @@ import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Defaults;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.GeneratedNames;
+import turntable.proxy.ddl.edit.NewAccess;
 import turntable.proxy.ddl.edit.UsedTypes;
 import turntable.proxy.ddl.option.StorageOptions;
 import turntable.proxy.ddl.sequence.StoredSequences;
@@ -121,7 +122,11 @@ public final class TableDraft {
         id,
         Editor.relationName(schema.id(), name),
         Entry.Kind.TABLE,
-        new StoredObject.Rel(definition(), Access.ownedBy(owner), Map.of(), options));
+        new StoredObject.Rel(
+            definition(),
+            NewAccess.of(Entry.Kind.TABLE, owner, schema, editor.entries()),
+            Map.of(),
+            options));
   }
 
   public Item save() {
