@@ -7,7 +7,9 @@ hold grew further, so a queue fed itself.
 ## Counting
 
 `RoundTrips` runs the real nodes in the simulation with 10 ms on every link. Its first counts equalled those that had been measured on real sockets.
-Rounding a transaction's whole time gave 11 or 12 beside other writers, from one commit to the next, because of waits for a batch. It now counts each request's whole trips.
+Rounding a transaction's whole time gave 11 or 12 beside other writers, from one commit to the next, because of waits for a batch. For a while it rounded each request
+down and took the median after a warm-up. That hid any one-way message, every sync and all first runs. It now takes the chance out of the network instead, reports tenths, and counts syncs
+by making one last a trip. A doubled sync and an added read point each moved their figure by exactly one.
 
 It soon showed that no transaction was committed in one piece any more, after two changes had met. That was hidden for some minutes by pasting the new counts over
 the old ones. A count that rises must be explained before it is changed.

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import turntable.catalog.api.Member;
 import turntable.catalog.host.Disk;
 import turntable.catalog.raft.Machine;
@@ -33,7 +34,7 @@ final class CatalogMember implements Box.Program {
   private final Consumer<Throwable> onStop;
   private final List<SimulatedDisk> backups = new ArrayList<>();
   private SimulatedDisk disk = new SimulatedDisk();
-  private Duration longestSync = USUAL_SYNC;
+  private LongSupplier syncNanos;
   private Replica replica;
   private boolean lostData;
 
@@ -42,6 +43,7 @@ final class CatalogMember implements Box.Program {
     this.seeds = seeds;
     this.tuning = tuning;
     this.onStop = onStop;
+    syncWithin(USUAL_SYNC);
     try {
       Startup.create(disk, seeds);
     } catch (IOException e) {
@@ -104,7 +106,11 @@ final class CatalogMember implements Box.Program {
   }
 
   void syncWithin(Duration longest) {
-    longestSync = longest;
+    syncNanos = () -> world.random.nextLong(longest.toNanos() / 2, longest.toNanos());
+  }
+
+  void syncIn(long nanos) {
+    syncNanos = () -> nanos;
   }
 
   void loseData() {
@@ -159,7 +165,7 @@ final class CatalogMember implements Box.Program {
 
         @Override
         public void sync() throws IOException {
-          Pause.of(world.random.nextLong(longestSync.toNanos() / 2, longestSync.toNanos()));
+          Pause.of(syncNanos.getAsLong());
           file.sync();
         }
 

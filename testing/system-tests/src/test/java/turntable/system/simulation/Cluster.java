@@ -76,17 +76,21 @@ final class Cluster {
     this.journal = journal;
     wires = new Wires(world, weather);
     store = new SlowStore(world, weather);
-    seeds = addresses(Role.CATALOG, world.oneIn(5) ? 5 : 3);
+    // What is timed must not depend on the sizes that a seed picks.
+    boolean usual = weather.equals(Weather.STILL);
+    seeds = addresses(Role.CATALOG, !usual && world.oneIn(5) ? 5 : 3);
     relays = addresses(Role.RELAY, shape.relays() ? 2 : 0);
     storage =
-        new StoredTables.Settings(
-            world.anyOf(List.of(shape.large() ? 1 << 20 : 20_000, 16 << 20)),
-            world.oneIn(8) ? 0 : 128,
-            256 << 10,
-            world.anyOf(List.of(1_000, 1 << 20)));
+        usual
+            ? StoredTables.Settings.defaults(16 << 20)
+            : new StoredTables.Settings(
+                world.anyOf(List.of(shape.large() ? 1 << 20 : 20_000, 16 << 20)),
+                world.oneIn(8) ? 0 : 128,
+                256 << 10,
+                world.anyOf(List.of(1_000, 1 << 20)));
     Tuning tuning =
         new Tuning(
-            !shape.cramped()
+            usual || !shape.cramped()
                 ? new Limits(5_000, 1_000, 1 << 20, 4 << 20)
                 : new Limits(150, 6, 8_000, 20_000),
             world.anyOf(List.of(60, 2_000)),

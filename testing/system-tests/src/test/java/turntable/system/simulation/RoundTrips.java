@@ -1,8 +1,10 @@
 package turntable.system.simulation;
 
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ObjIntConsumer;
@@ -12,16 +14,24 @@ import java.util.stream.IntStream;
 /**
  * Counts the round trips in sequence that common transactions take. Every link has the same delay
  * and nothing else takes time, so a count is a time divided by that of one trip. The client's own
- * trips are added, except that of a lone BEGIN.
+ * trips are added, except that of a lone BEGIN. Nothing is rounded to whole trips, and no run of a
+ * lone client is left out. docs/simulation.md explains the figures.
  */
 public final class RoundTrips {
   private static final int ONE_WAY_MILLIS = 5;
-  private static final double TRIP_NANOS = 2e6 * ONE_WAY_MILLIS + Weather.FAIR.latencyNanos();
+
+  /** What the simulated threads take, on average, for the two messages of a trip. */
+  private static final double THREADS_NANOS = 180_000;
+
+  private static final double TRIP_NANOS = 2e6 * ONE_WAY_MILLIS + THREADS_NANOS;
 
   /** The driver prepares a statement at its fifth run. */
-  private static final int WARM_UP = 8;
+  private static final int UNPREPARED = 5;
 
-  private static final int RUNS = 9;
+  private static final int RUNS = 6;
+
+  /** Beside writers a request may wait for a batch, so only the mean of many runs is steady. */
+  private static final int CROWDED_RUNS = 40;
 
   /** Enough for each table to get a new version in every round trip. */
   private static final int OTHER_WRITERS = 8;
@@ -85,20 +95,44 @@ public final class RoundTrips {
   public static void main(String[] arguments) {
     for (Work work : WORKS) {
       if (work.name().matches(System.getProperty("simulation.only", ".*"))) {
-        Scenarios.play(arguments, work.name(), bed -> new RoundTrips(bed, work).count());
+        Scenarios.play(
+            arguments, work.name(), Weather.STILL, bed -> new RoundTrips(bed, work).count());
       }
     }
   }
 
   private String count() {
     prepare();
+    List<Double> cold = runs(UNPREPARED + RUNS);
     // Tables that are written together get one writer, and the definitions settle.
-    var _ = alone();
     bed.pause(2_000);
-    String trips = alone() + " trips, " + besideWriters(this::alone) + " beside writers";
+    List<Double> settled = runs(UNPREPARED + RUNS);
+    syncIn((long) TRIP_NANOS);
+    // The least, since now and then a member syncs a new file of its log too.
+    double syncs = prepared(runs(UNPREPARED + RUNS)).getMin() - prepared(settled).getMin();
+    syncIn(1);
+    double crowded = besideWriters(() -> prepared(runs(UNPREPARED + CROWDED_RUNS)).getAverage());
+    String trips =
+        String.format(
+            Locale.ROOT,
+            "%.1f trips, %.1f syncs; crowded %.1f, unprepared %.1f, rested %.1f, new tables %.1f",
+            prepared(settled).getMax(),
+            Math.abs(syncs),
+            crowded,
+            Collections.max(settled.subList(1, UNPREPARED)),
+            settled.getFirst(),
+            cold.stream().mapToDouble(each -> each).average().orElseThrow());
     return work.holds()
-        ? trips + ", held for " + held(3) + ", or " + held(LONG_QUEUE) + " in a long queue"
+        ? String.format(Locale.ROOT, "%s; held %.1f, queue %.1f", trips, held(3), held(LONG_QUEUE))
         : trips;
+  }
+
+  private static DoubleSummaryStatistics prepared(List<Double> runs) {
+    return runs.stream().skip(UNPREPARED).mapToDouble(each -> each).summaryStatistics();
+  }
+
+  private void syncIn(long nanos) {
+    bed.cluster().members.values().forEach(member -> member.syncIn(nanos));
   }
 
   private void prepare() {
@@ -110,33 +144,28 @@ public final class RoundTrips {
     client.run(
         "CREATE TABLE entries (id bigserial PRIMARY KEY, account bigint REFERENCES accounts, amount bigint)");
     Cluster cluster = bed.cluster();
-    cluster.members.values().forEach(member -> member.syncWithin(Duration.ofNanos(2)));
+    syncIn(1);
     for (Box from : cluster.boxes) {
       cluster.boxes.forEach(to -> bed.delay(from.address, to.address, ONE_WAY_MILLIS));
     }
   }
 
-  /** The median of one client. No key comes twice, so the result cache has no answer. */
-  private long alone() {
+  /** The trips of each run of a new client. No key comes twice, so no result is cached. */
+  private List<Double> runs(int count) {
     Client client = bed.client(1);
-    List<Long> counts = new ArrayList<>();
-    for (int run = 0; run < WARM_UP + RUNS; run++) {
+    List<Double> trips = new ArrayList<>();
+    for (int run = 0; run < count; run++) {
       Pause.upTo(bed.world(), 4 * ONE_WAY_MILLIS);
       keysUsed++;
-      counts.add(work.requests().stream().mapToLong(sql -> wholeTrips(client, sql)).sum());
+      long start = bed.world().now();
+      work.run(client, keysUsed, 100 + keysUsed);
+      trips.add(work.clientTrips() + (bed.world().now() - start) / TRIP_NANOS);
     }
-    return work.clientTrips() + counts.stream().skip(WARM_UP).sorted().toList().get(RUNS / 2);
-  }
-
-  /** What is left over is a wait for the next batch to leave, which differs from run to run. */
-  private long wholeTrips(Client client, String sql) {
-    long start = bed.world().now();
-    client.run(sql, keysUsed, 100 + keysUsed);
-    return Duration.ofNanos(bed.world().now() - start).toMillis() / (2L * ONE_WAY_MILLIS);
+    return trips;
   }
 
   /** Meanwhile another proxy's clients update other rows. */
-  private long besideWriters(Supplier<Long> measure) {
+  private double besideWriters(Supplier<Double> measure) {
     AtomicBoolean over = new AtomicBoolean();
     List<CompletableFuture<String>> writers = new ArrayList<>();
     for (int i = 0; i < OTHER_WRITERS; i++) {
@@ -152,14 +181,14 @@ public final class RoundTrips {
           }));
       bed.pause(ONE_WAY_MILLIS - 1);
     }
-    long trips = measure.get();
+    double trips = measure.get();
     over.set(true);
     requireDone(writers);
     return trips;
   }
 
   /** The trips from one commit to the next, while this many clients queue for the same row. */
-  private long held(int clients) {
+  private double held(int clients) {
     List<Long> ends = new ArrayList<>();
     int measured = LONG_QUEUE;
     List<Client> sessions =
@@ -167,7 +196,7 @@ public final class RoundTrips {
     together(
         sessions,
         (client, own) ->
-            IntStream.range(0, WARM_UP).forEach(_ -> work.run(client, own, 100 + own)));
+            IntStream.range(0, UNPREPARED + 1).forEach(_ -> work.run(client, own, 100 + own)));
     together(
         sessions,
         (client, own) -> {
@@ -176,7 +205,7 @@ public final class RoundTrips {
             ends.add(bed.world().now());
           }
         });
-    return Math.round((ends.get(clients + measured) - ends.get(clients)) / TRIP_NANOS / measured);
+    return (ends.get(clients + measured) - ends.get(clients)) / TRIP_NANOS / measured;
   }
 
   private void together(List<Client> sessions, ObjIntConsumer<Client> task) {

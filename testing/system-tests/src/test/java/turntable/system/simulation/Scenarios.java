@@ -58,12 +58,17 @@ public final class Scenarios {
   }
 
   static void play(String[] arguments, String name, Function<Testbed, String> scenario) {
+    play(arguments, name, Weather.FAIR, scenario);
+  }
+
+  static void play(
+      String[] arguments, String name, Weather weather, Function<Testbed, String> scenario) {
     long first = Long.parseLong(arguments[0]);
     Set<String> outcomes = new TreeSet<>();
     for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
       World world = new World(seed);
       Cluster.Shape shape = new Cluster.Shape(false, false, false, Duration.ofMinutes(1));
-      Cluster cluster = new Cluster(world, Weather.FAIR, new Journal(), shape, (_, _) -> {});
+      Cluster cluster = new Cluster(world, weather, new Journal(), shape, (_, _) -> {});
       cluster.boxes.forEach(Box::startIfDown);
       world.runFor(JOINING);
       CompletableFuture<String> outcome = new CompletableFuture<>();

@@ -14,6 +14,9 @@ record Weather(
   private static final int NEVER = Integer.MAX_VALUE;
   static final Weather FAIR = new Weather(200_000, NEVER, NEVER, NEVER, NEVER, NEVER);
 
+  /** Nothing takes time but what a scenario delays. */
+  static final Weather STILL = new Weather(1, NEVER, NEVER, NEVER, NEVER, NEVER);
+
   /** Threads race, but nothing is so late that a node is taken for dead. */
   static Weather mild(World world) {
     return new Weather(
