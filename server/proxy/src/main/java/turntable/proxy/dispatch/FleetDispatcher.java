@@ -423,15 +423,16 @@ public final class FleetDispatcher implements Dispatcher {
                   .writer(head.route().engine() == Engine.A ? Engine.B : Engine.A, tableId);
       try {
         if (node != null) {
-          return Overdue.await(
-                  links
-                      .transport()
-                      .call(
-                          node.address(),
-                          EngineProtocol.HISTORY,
-                          new EngineProtocol.HistoryOf(tableId, point.position()),
-                          budget.deadline()))
-              .versions();
+          CompletableFuture<EngineProtocol.History> answer =
+              links
+                  .transport()
+                  .call(
+                      node.address(),
+                      EngineProtocol.HISTORY,
+                      new EngineProtocol.HistoryOf(tableId, point.position()),
+                      budget.deadline());
+          links.nodes().failIfSilent(node, answer);
+          return Overdue.await(answer).versions();
         }
       } catch (RpcException _) {
         links.nodes().suspect(requireNonNull(node));

@@ -1,6 +1,7 @@
 package turntable.system.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -223,7 +225,9 @@ class ClusterSimulationTest {
             "many tables, another row: 1",
             "many tables, its row: 40001",
             "young holder: 1 after one silence",
-            "young holder and a flip: 1 after one silence");
+            "young holder and a flip: 1 after one silence",
+            "history at a frozen node: 1 after one silence",
+            "history at a node that is cut off: 1 after one silence");
   }
 
   @Test
@@ -273,17 +277,21 @@ class ClusterSimulationTest {
   @Test
   void transactionsTakeNoMoreRoundTrips() throws Exception {
     assertThat(simulate(RoundTrips.class, 0, 1))
-        .containsExactly(
-            "key read: 2 trips, 2 beside writers",
-            "read in a transaction: 3 trips, 3 beside writers",
-            "keyed write: 4 trips, 4 beside writers",
-            "insert with a serial and a foreign key: 6 trips, 6 beside writers",
-            "that insert in a transaction: 9 trips, 9 beside writers",
-            "transfer: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
-            "transfer between tables: 7 trips, 7 beside writers, held for 4, or 4 in a long queue",
-            "transfer in one piece: 4 trips, 4 beside writers, held for 1, or 0 in a long queue",
-            "lock, insert and update: 11 trips, 11 beside writers, held for 7, or 7 in a long queue",
-            "read, lock, insert and update: 13 trips, 13 beside writers, held for 7, or 7 in a long queue");
+        .zipSatisfy(
+            Files.readAllLines(Path.of("src/test/round-trips.txt")),
+            (counted, expected) ->
+                // Less than one message's way. Waits for a batch move a mean by a tenth or two.
+                assertThat(figuresOf(counted))
+                    .as("%s%nin place of%n%s", counted, expected)
+                    .containsExactly(figuresOf(expected), within(0.35)));
+  }
+
+  private static double[] figuresOf(String line) {
+    return Pattern.compile("[0-9.]+")
+        .matcher(line)
+        .results()
+        .mapToDouble(found -> Double.parseDouble(found.group()))
+        .toArray();
   }
 
   private List<String> simulate(Class<?> main, long first, long count)

@@ -3,9 +3,13 @@ package turntable.system.simulation;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member.Role;
 
-/** A proxy stands still while its client has locks. They are played as {@link Scenarios} are. */
+/**
+ * A node stands still, mostly a proxy whose client has locks. They are played as {@link Scenarios}
+ * are.
+ */
 public final class Silences {
   private static final String LOCK = "SELECT n FROM t WHERE k = $1 FOR UPDATE";
   private static final int SILENT_MILLIS = 2_000;
@@ -35,6 +39,23 @@ public final class Silences {
     Scenarios.play(arguments, "many tables, its row", bed -> loseOneOfMany(bed, "1"));
     Scenarios.play(arguments, "young holder", bed -> waitBehindYoungHolder(bed, false));
     Scenarios.play(arguments, "young holder and a flip", bed -> waitBehindYoungHolder(bed, true));
+    Scenarios.play(arguments, "history at a frozen node", bed -> readHistory(bed, true));
+    Scenarios.play(arguments, "history at a node that is cut off", bed -> readHistory(bed, false));
+  }
+
+  private static String readHistory(Testbed bed, boolean frozen) {
+    Client client = bed.client(1);
+    Scenarios.createCounter(client, "t");
+    Box writer = bed.writerOf(client, "t", Engine.A);
+    if (frozen) {
+      writer.process().freeze();
+    } else {
+      bed.cluster().wires.cut(bed.proxy(1), writer.address);
+    }
+    long start = bed.world().now();
+    String count =
+        bed.meanwhile(() -> client.run("SELECT count(*) FROM turntable.commits").number()).join();
+    return count + (bed.world().now() - start < 2_000_000_000 ? " after one silence" : " late");
   }
 
   /**

@@ -297,6 +297,32 @@ public final class Nodes {
     }
   }
 
+  /**
+   * For a question that may take long, and that another node could answer. The node is probed
+   * meanwhile, and the answer fails as soon as a probe does.
+   */
+  public void failIfSilent(Member node, CompletableFuture<?> answer) {
+    CompletableFuture.delayedExecutor(TimeLimits.PROBE_EVERY.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> {
+          if (!answer.isDone()) {
+            var _ =
+                probe(node, Deadline.after(TimeLimits.SILENCE))
+                    .whenComplete((_, failure) -> {
+                      if (failure == null) {
+                        failIfSilent(node, answer);
+                      } else {
+                        answer.completeExceptionally(failure);
+                      }
+                    });
+          }
+        });
+  }
+
+  private CompletableFuture<?> probe(Member node, Deadline deadline) {
+    return transport.call(
+        node.address(), EngineProtocol.PROBE, new EngineProtocol.Probe(0, 0, false), deadline);
+  }
+
   public boolean isSuspect(Member node) {
     return suspects.contains(node);
   }
@@ -304,12 +330,7 @@ public final class Nodes {
   private void recheck(Member node, Set<Member> avoided) {
     Deadline deadline = Deadline.after(RECHECK_WAIT);
     var _ =
-        transport
-            .call(
-                node.address(),
-                EngineProtocol.PROBE,
-                new EngineProtocol.Probe(0, 0, false),
-                deadline)
+        probe(node, deadline)
             .whenComplete((_, failure) -> {
               if (failure == null || !isInFleet(node)) {
                 avoided.remove(node);
