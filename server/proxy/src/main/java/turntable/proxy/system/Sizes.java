@@ -8,6 +8,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.metadata.Rights;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -39,10 +40,13 @@ record Sizes(Directory directory, Catalog catalog) {
 
   private @Nullable RelationInfo open(long oid) {
     RelationInfo relation = directory.relation(oid);
-    return relation == null
-            || (relation.isStoredTable() && !directory.session().awaitReadable(relation.id()))
-        ? null
-        : relation;
+    Item item = relation == null ? null : relation.item();
+    if (item == null) {
+      return relation;
+    }
+    Item locked =
+        item.partition() == null ? item : PartitionTree.of(item, directory.entries()).table();
+    return directory.session().awaitReadable(locked.id()) ? relation : null;
   }
 
   @Nullable Long ofDatabase(Object nameOrId) {
