@@ -83,6 +83,9 @@ public sealed interface Reply {
   /** The locks are held under this tenure, and were kept through this position and version. */
   record Reclaimed(long tenure, long position, long version) implements Reply {}
 
+  /** For a request that has nothing more to tell. */
+  record Done() implements Reply {}
+
   /** The request had no effect, and may be sent again. */
   record Again(Why why) implements Reply {}
 
@@ -109,6 +112,7 @@ public sealed interface Reply {
       case Drafted _ -> "drafted";
       case TableWasLocked _ -> "the table was locked";
       case Sealed _ -> "sealed";
+      case Done _ -> "done";
       case Reclaimed _ -> "reclaimed";
       case Waited waited -> waited.reply().summary();
       case Drew drew -> drew.reply().summary();

@@ -6,6 +6,8 @@ import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.TableHead;
 import turntable.net.Address;
 import turntable.net.TimeLimits;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.PartitionBounds;
 
@@ -49,6 +51,8 @@ public record Request(
           case RunPiece run -> "run a piece of " + run.piece().steps().size() + " steps";
           case Recall _ -> "recall an answer";
           case LockTable _ -> "lock a table";
+          case CheckReads check -> "check reads through position " + check.target().position();
+          case TakeGate _ -> "take a table's gate";
           case Reclaim _ -> "reclaim locks";
           case Fold fold -> "fold " + fold.parts().size() + " parts";
           case Seal seal -> "seal in epoch " + seal.target().head().route().epoch();
@@ -198,6 +202,30 @@ public record Request(
       long tenure,
       List<StagedPart> parts,
       int step)
+      implements Work {}
+
+  /**
+   * Fails with 40001 if a commit up to the target has changed any of these {@link RowRegion}s. Any
+   * node can tell.
+   *
+   * @param version up to which they are known to be unchanged, or {@link Call.Table#AT_POSITION}
+   */
+  public record CheckReads(
+      Target target, Definition.Table definition, long position, long version, byte[] regions)
+      implements Work {
+    public static SqlException conflict() {
+      return new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not serialize access due to read/write dependencies among transactions")
+          .with('D', "Another transaction has changed rows that this one has read.");
+    }
+  }
+
+  /**
+   * Takes the turn at a table that its seal would. With {@code alone}, other commits are held back
+   * until the transaction's next release. That only spares it rejections.
+   */
+  public record TakeGate(Target target, Definition.Table definition, boolean alone)
       implements Work {}
 
   /**

@@ -22,6 +22,7 @@ import turntable.engine.run.StagedViews;
 import turntable.engine.write.Writer;
 import turntable.engine.write.apply.Preview;
 import turntable.engine.write.piece.Assistant;
+import turntable.engine.write.seal.ReadValidation;
 import turntable.engine.write.table.Transactions;
 import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.Call;
@@ -192,7 +193,13 @@ public final class EngineNode implements AutoCloseable {
       case Request.RunPiece run ->
           run.piece().steps().stream().anyMatch(step -> startsHeavily(step.call()));
       case Request.Seal seal -> isLarge(seal.parts());
-      case Request.Recall _, Request.LockTable _, Request.Reclaim _, Request.Fold _ -> true;
+      case Request.Recall _,
+          Request.LockTable _,
+          Request.Reclaim _,
+          Request.Fold _,
+          Request.CheckReads _,
+          Request.TakeGate _ ->
+          true;
     };
   }
 
@@ -276,6 +283,9 @@ public final class EngineNode implements AutoCloseable {
       case Request.LockTable lock -> CompletableFuture.completedFuture(writer.lockTable(job, lock));
       case Request.Reclaim reclaim ->
           CompletableFuture.completedFuture(writer.reclaim(job, reclaim));
+      case Request.CheckReads check ->
+          CompletableFuture.completedFuture(ReadValidation.run(services.tables(), job, check));
+      case Request.TakeGate gate -> CompletableFuture.completedFuture(writer.takeGate(job, gate));
       case Request.Fold fold -> CompletableFuture.completedFuture(writer.fold(job, fold));
       case Request.Seal seal -> CompletableFuture.completedFuture(writer.seal(job, seal));
     };

@@ -30,6 +30,13 @@ public final class ChangedColumns {
     };
   }
 
+  /**
+   * In a write's changes, the new row follows the action, the row id, the stamp and the old key.
+   */
+  public static int firstOfNewRow(Definition.Table table) {
+    return 3 + (table.primaryKey() == null ? 0 : table.primaryKey().columnIds().size());
+  }
+
   private static boolean keeps(
       Program.Write<Plan> write, Definition.Table table, List<Integer> columns) {
     if (!(write.changes() instanceof Plan.Project project)) {
@@ -45,8 +52,7 @@ public final class ChangedColumns {
             }
           }
         });
-    // The new row follows the action, the row id, the stamp and the old key.
-    int first = 3 + (table.primaryKey() == null ? 0 : table.primaryKey().columnIds().size());
+    int first = firstOfNewRow(table);
     return columns.stream()
         .allMatch(
             column -> project.assignments().get(first + column).value().equals(old.get(column)));

@@ -377,6 +377,26 @@ public final class Writer {
     }
   }
 
+  public Reply takeGate(Job job, Request.TakeGate request) {
+    TableWriter writer = transactions.writers().of(request.target(), request.definition());
+    // A transaction leaves the gates of the tables in which it has a holder.
+    OpenTransaction transaction = transactions.of(job.owner(), job.caller());
+    transaction.holderIn(writer);
+    try {
+      if (request.alone()) {
+        writer.gate().close(job.owner());
+        writer.head().drain();
+      } else {
+        writer.gate().enter(job.owner());
+      }
+      transaction.holderIn(writer); // It throws if the transaction has ended meanwhile.
+      return new Reply.Done();
+    } catch (RuntimeException failure) {
+      writer.gate().leave(job.owner());
+      throw failure;
+    }
+  }
+
   /** Reads a committed write's answer back from the table's history, where that holds all of it. */
   public Reply recall(Request.Recall request, Execution execution) {
     Program.Write<PlannedQuery> program = programOf(execution);

@@ -414,13 +414,7 @@ public final class FleetDispatcher implements Dispatcher {
       if (head == null) {
         return List.of();
       }
-      Member node = links.nodes().writer(head.route().engine(), tableId);
-      node =
-          node != null
-              ? node
-              : links
-                  .nodes()
-                  .writer(head.route().engine() == Engine.A ? Engine.B : Engine.A, tableId);
+      Member node = links.nodes().writerOnEitherEngine(head);
       try {
         if (node != null) {
           CompletableFuture<EngineProtocol.History> answer =

@@ -26,6 +26,7 @@ import turntable.proxy.dispatch.call.PickedRows;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.call.Scope;
 import turntable.proxy.dispatch.commit.Committing;
+import turntable.proxy.dispatch.commit.ReadCheck;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.LockOwner;
@@ -35,6 +36,7 @@ import turntable.proxy.dispatch.lock.Marks;
 import turntable.proxy.dispatch.lock.Readers;
 import turntable.proxy.dispatch.lock.TableGrantedException;
 import turntable.proxy.dispatch.read.Reading;
+import turntable.proxy.dispatch.readset.ReadSet;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RerunException;
@@ -82,8 +84,8 @@ public final class StagedTransaction implements Transaction {
   StagedTransaction(Links links, Readers readers, Isolation isolation, LockOwner owner) {
     this.readers = readers;
     this.links = links;
-    this.repeatable = isolation == Isolation.REPEATABLE_READ;
     this.owner = owner;
+    setIsolation(isolation);
   }
 
   @Override
@@ -148,9 +150,16 @@ public final class StagedTransaction implements Transaction {
               statement,
               invocation,
               point,
-              writing -> picked == null ? writing.run(mode) : writing.lock(picked, mode));
+              writing -> picked == null ? writing.run(mode) : lock(writing, picked, mode));
     }
     return result;
+  }
+
+  private Writing.Done lock(Writing writing, PickedRows picked, Request.Mode mode) {
+    ReadSet reads = work.reads();
+    return reads == null
+        ? writing.lock(picked, mode)
+        : reads.onFoundRows(() -> writing.lock(picked, mode));
   }
 
   @Override
@@ -236,6 +245,14 @@ public final class StagedTransaction implements Transaction {
         stage(done.target(), done.definition(), done.staged(), done.writer())
             .sealedAhead(done.sealed());
       }
+      ReadSet reads = work.reads();
+      if (reads != null) {
+        reads.noteSkipped(
+            statement.bound(),
+            invocation.parameters(),
+            scopeAt(point).snapshot(),
+            done.result().count());
+      }
       return done.result();
     } catch (TableGrantedException late) {
       keepOnly(late.granted, before.step());
@@ -245,7 +262,20 @@ public final class StagedTransaction implements Transaction {
       if (failure instanceof SqlException error && tellsOfRows(error) && holdsLocks()) {
         readPoint(new long[0]);
       }
+      if (failure instanceof SqlException error && error.state() == SqlState.UNIQUE_VIOLATION) {
+        // As in PostgreSQL, one that has seen the key free is told to try again.
+        requireReadsUnchanged();
+      }
       throw failure instanceof LockLostException lost ? lost.error() : failure;
+    }
+  }
+
+  private void requireReadsUnchanged() {
+    ReadSet reads = work.reads();
+    if (reads != null) {
+      try (RetryBudget budget = RetryBudget.resume()) {
+        new ReadCheck(links, owner, reads, budget).requireUnchanged();
+      }
     }
   }
 
@@ -462,7 +492,7 @@ public final class StagedTransaction implements Transaction {
     } catch (LockLostException lost) {
       throw lost.error();
     }
-    lastSavepoint = owner.step();
+    setLastSavepoint(owner.step());
     return new Savepoint(lastSavepoint);
   }
 
@@ -476,22 +506,38 @@ public final class StagedTransaction implements Transaction {
       undoAfter(before);
       throw failure;
     } finally {
-      lastSavepoint = outer;
+      setLastSavepoint(outer);
     }
   }
 
   @Override
   public void setIsolation(Isolation isolation) {
-    repeatable = isolation == Isolation.REPEATABLE_READ;
+    if (isolation == Isolation.SERIALIZABLE) {
+      links.requireVersion(5, "SERIALIZABLE");
+    }
+    repeatable = isolation != Isolation.READ_COMMITTED;
+    work.keepReads(isolation == Isolation.SERIALIZABLE);
   }
 
   @Override
   public void releaseAfter(@Nullable Savepoint kept) {
-    lastSavepoint = kept == null ? 0 : kept.step();
+    setLastSavepoint(kept == null ? 0 : kept.step());
+  }
+
+  private void setLastSavepoint(int step) {
+    lastSavepoint = step;
+    ReadSet reads = work.reads();
+    if (reads != null) {
+      reads.setLastSavepoint(step);
+    }
   }
 
   @Override
   public Runnable rollbackKeepingLocks(Savepoint savepoint) {
+    ReadSet reads = work.reads();
+    if (reads != null) {
+      reads.noteRollbackTo(savepoint.step());
+    }
     work.forgetDrawn();
     work.undoAfter(savepoint.step());
     int last = owner.step();
@@ -507,6 +553,13 @@ public final class StagedTransaction implements Transaction {
   public long commit(ReadGuard reads, Runnable rebase) {
 
     try (RetryBudget budget = RetryBudget.resume()) {
+      ReadSet read = work.reads();
+      if (read != null && !hasChanges()) {
+        if (read.sawNewerRows()) {
+          requireReadsUnchanged();
+        }
+        work.keepReads(false);
+      }
       NamedLocks guard = work.guard();
       if (over || (work.isEmpty() && (guard == null || !guard.needTrace()))) {
         return 0;

@@ -26,7 +26,9 @@ import turntable.sql.schema.Relation;
 public interface Transaction extends Runner, RerunException.TableWasLocked.Holder {
   enum Isolation {
     READ_COMMITTED,
-    REPEATABLE_READ
+    REPEATABLE_READ,
+    /** As REPEATABLE_READ, and it commits only if what it has read is still so. */
+    SERIALIZABLE
   }
 
   /** A state that the transaction can go back to, any number of times. */

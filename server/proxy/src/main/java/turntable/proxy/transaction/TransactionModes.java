@@ -50,7 +50,7 @@ public final class TransactionModes {
   }
 
   public boolean repeatable() {
-    return isolation.equals("repeatable read");
+    return isolationOfWork() != Transaction.Isolation.READ_COMMITTED;
   }
 
   public void setIsolation(String level) {
@@ -71,7 +71,7 @@ public final class TransactionModes {
     readOnly = value;
   }
 
-  /** It matters only to SERIALIZABLE transactions, so it is merely shown. */
+  /** Every snapshot is safe for a read-only transaction, so it is merely shown. */
   public void setDeferrable(boolean value) {
     requireModesOpen("SET TRANSACTION [NOT] DEFERRABLE must be called");
     deferrable = value;
@@ -97,9 +97,11 @@ public final class TransactionModes {
   }
 
   Transaction.Isolation isolationOfWork() {
-    return repeatable()
-        ? Transaction.Isolation.REPEATABLE_READ
-        : Transaction.Isolation.READ_COMMITTED;
+    return switch (isolation) {
+      case "serializable" -> Transaction.Isolation.SERIALIZABLE;
+      case "repeatable read" -> Transaction.Isolation.REPEATABLE_READ;
+      default -> Transaction.Isolation.READ_COMMITTED;
+    };
   }
 
   public boolean areFixed() {

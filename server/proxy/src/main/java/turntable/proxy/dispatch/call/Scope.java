@@ -10,6 +10,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Call;
 import turntable.engineapi.Values;
+import turntable.proxy.dispatch.readset.ReadSet;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.staged.StagedTable;
 import turntable.proxy.dispatch.staged.StagedWork;
@@ -141,6 +142,11 @@ public record Scope(
       Member node,
       boolean resend,
       List<Call.Table> tables) {
+    // Every statement of a transaction reaches an engine through here.
+    ReadSet reads = work == null ? null : work.reads();
+    if (reads != null) {
+      reads.note(statement.bound(), invocation.parameters(), snapshot, pinned);
+    }
     return new Call(
         shipment.hash(),
         resend || !shipment.isCachedOn(node) ? shipment.textOf(statement) : null,

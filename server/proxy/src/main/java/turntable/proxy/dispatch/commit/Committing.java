@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Entry;
@@ -20,6 +21,7 @@ import turntable.net.RpcException;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.LockLostException;
 import turntable.proxy.dispatch.lock.LockOwner;
+import turntable.proxy.dispatch.readset.ReadSet;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.staged.LockCheck;
@@ -43,6 +45,7 @@ public final class Committing {
   private final RetryBudget budget;
   private final List<StagedTable> tables;
   private final List<StagedTable> locked;
+  private final @Nullable ReadCheck reads;
   private List<EntryChange> changes;
 
   public Committing(Links links, LockOwner owner, StagedWork work, RetryBudget budget) {
@@ -53,6 +56,8 @@ public final class Committing {
 
     this.tables = work.written();
     this.locked = work.locked();
+    ReadSet read = work.reads();
+    this.reads = read == null ? null : new ReadCheck(links, owner, read, budget);
     this.changes = RoomExemption.settle(work.changes());
   }
 
@@ -64,14 +69,17 @@ public final class Committing {
       refresh();
     }
     while (true) {
+      if (reads != null) {
+        reads.quietenBusyTables(tables);
+      }
       int unsealed = owner.step();
       boolean someAhead = tables.stream().anyMatch(StagedTable::isSealedAhead);
       List<Reply.Sealed> seals = new Sealer(links, owner, work, budget).seal(tables);
-      long position = links.positions().fresh();
       if (seals != null) {
-        // A seal that stores files may outlast any position that was fresh before it.
-        position = position != 0 ? position : links.readPoint(new long[0], budget).position();
-        Outcome outcome = submit(seals, position);
+        Outcome outcome =
+            reads == null
+                ? submit(seals, List.of())
+                : reads.submit(conditions -> submit(seals, conditions));
         if (outcome instanceof Outcome.Committed committed) {
           Map<Long, EngineProtocol.Made> made = made(seals, committed);
           owner.committed(
@@ -107,12 +115,16 @@ public final class Committing {
     return made;
   }
 
-  private Outcome submit(List<Reply.Sealed> seals, long position) {
+  private Outcome submit(List<Reply.Sealed> seals, List<EntryChange> unwritten) {
+    // A seal that stores files may outlast any position that was fresh before it.
+    long position = links.positions().fresh();
+    position = position != 0 ? position : links.readPoint(new long[0], budget).position();
     Commit commit =
         new Commit(
             new CommitId(position, links.newId()),
             seals.stream().map(Reply.Sealed::part).toList(),
-            Stream.of(changes, work.requirements(), work.premises(), work.readConditions())
+            Stream.of(
+                    changes, work.requirements(), work.premises(), work.readConditions(), unwritten)
                 .flatMap(List::stream)
                 .toList());
     NamedLocks guard = work.guard();

@@ -18,6 +18,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.TableHead;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -255,6 +256,13 @@ public final class Nodes {
   private static int crowding() {
     Loop loop = Loop.current();
     return loop == null ? 1 : loop.crowding();
+  }
+
+  /** For work on a table's history, which needs no particular engine. */
+  public @Nullable Member writerOnEitherEngine(TableHead table) {
+    Engine own = table.route().engine();
+    Member node = writer(own, table.id());
+    return node != null ? node : writer(own == Engine.A ? Engine.B : Engine.A, table.id());
   }
 
   /** Avoids a node until it answers again or leaves the fleet. */

@@ -21,6 +21,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.proxy.dispatch.readset.ReadSet;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
@@ -70,6 +71,7 @@ public final class StagedWork {
 
   private @Nullable NamedLocks guard;
   private @Nullable ReadPoint lastWritePoint;
+  private @Nullable ReadSet reads;
 
   private record Drawn(Statement statement, List<Reply.LastValue> values) {}
 
@@ -95,6 +97,18 @@ public final class StagedWork {
 
   public @Nullable ReadPoint lastWritePoint() {
     return lastWritePoint;
+  }
+
+  public void keepReads(boolean wanted) {
+    if (reads != null) {
+      reads.close();
+    }
+    reads = wanted ? new ReadSet(created::containsKey) : null;
+  }
+
+  /** Null unless it is SERIALIZABLE. */
+  public @Nullable ReadSet reads() {
+    return reads;
   }
 
   public void guardWith(NamedLocks locks) {
@@ -337,6 +351,7 @@ public final class StagedWork {
 
   public void releaseMemory() {
     memory.close();
+    keepReads(false);
   }
 
   public void add(int step, EntryChange change) {
