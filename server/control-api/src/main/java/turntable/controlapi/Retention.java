@@ -12,6 +12,7 @@ import turntable.sql.memory.Overdue;
 public record Retention(long minutes) {
   private static final RecordType<Retention> TYPE = new RecordType<>("retention", Retention.class);
   private static final String KEY = "fleet";
+  public static final Entry.Name NAME = TYPE.name(KEY);
   private static final long MAX_MINUTES = Duration.ofDays(3650).toMinutes();
   private static final Retention DEFAULT = new Retention(60);
 
@@ -23,7 +24,11 @@ public record Retention(long minutes) {
   }
 
   public static Retention of(Catalog catalog) {
-    return stored(catalog).map(TYPE::read).orElse(DEFAULT);
+    return in(stored(catalog));
+  }
+
+  public static Retention in(Optional<Entry> stored) {
+    return stored.map(TYPE::read).orElse(DEFAULT);
   }
 
   public Duration duration() {
@@ -40,6 +45,6 @@ public record Retention(long minutes) {
   }
 
   private static Optional<Entry> stored(Catalog catalog) {
-    return Overdue.await(catalog.entry(TYPE.name(KEY), Deadline.after(Duration.ofSeconds(8))));
+    return Overdue.await(catalog.entry(NAME, Deadline.after(Duration.ofSeconds(8))));
   }
 }

@@ -76,6 +76,9 @@ public record Call(
     /** For an early read: whichever version the node has last seen, at no position. */
     public static final long NEWEST = -3;
 
+    /** As AT_POSITION, for a statement that is bound to the definitions of then. */
+    public static final long AS_IT_WAS = -4;
+
     /** Runs of parts up to this length are sent each time, so short transactions churn no cache. */
     public static final int UNCACHED_PARTS = 2;
   }

@@ -441,6 +441,40 @@ public final class Entries {
     return result;
   }
 
+  /**
+   * These entries with the definitions of an earlier position, given those that have since been
+   * replaced.
+   */
+  public Entries rewound(long position, List<Entry> former) {
+    Entries result = this;
+    for (Item item : byId.values()) {
+      if (item.kind().isDefinition() && item.entry().definedAt() > position) {
+        result = result.remove(item.id());
+      }
+    }
+    for (Entry entry : former) {
+      result = result.put(Item.of(entry));
+    }
+    return result;
+  }
+
+  /** The same definitions, with the roles and all else of {@code today}. */
+  public Entries withClusterOf(Entries today) {
+    Entries result = this;
+    for (Entry.Kind kind : Entry.Kind.values()) {
+      if (!kind.isDefinition()) {
+        for (Item item : Stream.concat(ofKind(kind), today.ofKind(kind)).toList()) {
+          Item now = today.byId(item.id());
+          result =
+              now == null
+                  ? result.remove(item.id())
+                  : now.equals(result.byId(item.id())) ? result : result.put(now);
+        }
+      }
+    }
+    return result;
+  }
+
   private Item itemOf(Entry entry) {
     Item known = byId(entry.id());
     return known != null && known.entry().equals(entry)

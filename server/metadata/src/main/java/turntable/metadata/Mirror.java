@@ -1,7 +1,9 @@
 package turntable.metadata;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -81,6 +83,21 @@ public final class Mirror {
   public Entries confirmedWithQuiet(Deadline deadline) {
     return fetch(Overdue.await(catalog.readPoint(new long[0], deadline)).position(), deadline)
         .in(database);
+  }
+
+  /** See {@link Catalog#positionBefore}. */
+  public long positionBefore(Instant time, Deadline deadline) {
+    return Overdue.await(catalog.positionBefore(time.toEpochMilli(), deadline));
+  }
+
+  /**
+   * Entries with the definitions of an earlier position, unless the catalog has forgotten those.
+   */
+  public Optional<Entries> asAt(long position, Deadline deadline) {
+    // These come first, so that the answer covers every change that they have.
+    Entries today = confirmed(deadline);
+    return Overdue.await(catalog.formerEntries(position, deadline))
+        .map(former -> today.rewound(position, former));
   }
 
   private void pull(long position, CountDownLatch ended, Deadline deadline) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Announcements;
@@ -141,9 +142,34 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
 
   @Override
   public CompletableFuture<Optional<Entry>> entry(Entry.Name name, Deadline deadline) {
-    return readPoint(new long[0], deadline)
-        .thenCompose(point -> link.ask(new Request.FindEntry(name, point.position()), deadline))
+    return askConfirmed(now -> new Request.FindEntry(name, now), deadline)
         .thenApply(reply -> Optional.ofNullable(((Reply.Found) reply).entry()));
+  }
+
+  @Override
+  public CompletableFuture<Long> positionBefore(long millis, Deadline deadline) {
+    return askConfirmed(now -> new Request.PositionBefore(millis, now), deadline)
+        .thenApply(reply -> ((Reply.Position) reply).position());
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<Entry>>> formerEntries(long position, Deadline deadline) {
+    return askConfirmed(now -> new Request.FormerEntries(position, now), deadline)
+        .thenApply(reply -> Optional.ofNullable(((Reply.FormerEntries) reply).entries()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<TableLog>> formerLog(
+      long tableId, long position, Deadline deadline) {
+    return askConfirmed(now -> new Request.FormerLog(tableId, position, now), deadline)
+        .thenApply(reply -> Optional.ofNullable(((Reply.Log) reply).log()));
+  }
+
+  /** Asks a member that has applied all that was acknowledged before this call. */
+  private CompletableFuture<Reply> askConfirmed(
+      LongFunction<Request> fromPosition, Deadline deadline) {
+    return readPoint(new long[0], deadline)
+        .thenCompose(point -> link.ask(fromPosition.apply(point.position()), deadline));
   }
 
   @Override

@@ -76,6 +76,22 @@ public class LocalCatalog extends CommandCatalog {
   }
 
   @Override
+  public CompletableFuture<Long> positionBefore(long millis, Deadline deadline) {
+    return completedFuture(state.positionBefore(millis));
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<Entry>>> formerEntries(long position, Deadline deadline) {
+    return completedFuture(state.formerEntries(position));
+  }
+
+  @Override
+  public CompletableFuture<Optional<TableLog>> formerLog(
+      long tableId, long position, Deadline deadline) {
+    return completedFuture(state.formerLog(tableId, position));
+  }
+
+  @Override
   public CompletableFuture<Tails> largestTails(int limit, Deadline deadline) {
     return completedFuture(state.largestTails(limit));
   }

@@ -130,6 +130,13 @@ public final class StoredTables implements Tables, AutoCloseable {
   }
 
   @Override
+  public Snapshot asItWas(long tableId, long position, Definition.Table definition) {
+    Contents contents = Failures.translate(() -> versions.asItWas(tableId, position));
+    Base base = new Base(tableId, -position, contents, () -> versions.reload(tableId, -position));
+    return new LayeredSnapshot(store, base, schemas.of(definition), Contents.EMPTY);
+  }
+
+  @Override
   public Split renew(Split split) {
     return split.in(Failures.translate(() -> versions.reload(split.tableId(), split.version())));
   }

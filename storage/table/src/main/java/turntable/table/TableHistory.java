@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import turntable.blob.BlobException;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.TableLog;
@@ -41,7 +42,10 @@ public record TableHistory(Catalog catalog, FileStore store) {
 
   /** Builds a version from the newest checkpoint that is not past it. */
   public Contents contentsAt(long tableId, long version, long position) {
-    TableLog log = requireVersion(log(tableId, 0, position), version);
+    return contentsAt(requireVersion(log(tableId, 0, position), version), version);
+  }
+
+  private Contents contentsAt(TableLog log, long version) {
     Checkpoint checkpoint = Checkpoint.of(log);
     History after = null;
     while (checkpoint.version() > version) {
@@ -56,8 +60,33 @@ public record TableHistory(Catalog catalog, FileStore store) {
         .with(slice(after == null ? log.tail() : after.commits(store), 0, version));
   }
 
+  /** Whatever has since become of the table. */
+  public Contents contentsAsTheyWere(long tableId, long position) {
+    TableLog log = logAsDefinedAt(tableId, position);
+    return contentsAt(log, versionAt(log, position));
+  }
+
+  /** A log that reaches the position, and whose files have all the columns of then. */
+  private TableLog logAsDefinedAt(long tableId, long position) {
+    Predicate<TableLog> fits = log -> log.head().definedAt() <= position;
+    return findLog(tableId, 0, position())
+        .filter(fits)
+        .or(() -> formerLog(tableId, position).filter(fits))
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "a table has since been dropped or redefined, and its earlier rows are no longer kept"));
+  }
+
+  public Optional<TableLog> formerLog(long tableId, long position) {
+    return Transport.await(catalog.formerLog(tableId, position, deadline()));
+  }
+
   long versionAt(long tableId, long position) {
-    TableLog log = log(tableId, 0, position);
+    return versionAt(log(tableId, 0, position), position);
+  }
+
+  private long versionAt(TableLog log, long position) {
     Checkpoint checkpoint = Checkpoint.of(log);
     History after = null;
     while (checkpoint.position() > position) {

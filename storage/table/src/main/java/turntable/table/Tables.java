@@ -26,6 +26,12 @@ public interface Tables {
   /** The version that was the head at an earlier position. */
   Snapshot atPosition(long tableId, long position, Definition.Table definition);
 
+  /**
+   * The same for the definition of that position, even if the table has since been redefined or
+   * dropped. Its version is the position, negated.
+   */
+  Snapshot asItWas(long tableId, long position, Definition.Table definition);
+
   /** A split with the same rows, in the files that hold its version now. */
   Split renew(Split split);
 

@@ -270,6 +270,9 @@ public final class Execution {
     if (table.version() == Call.Table.UNCOMMITTED) {
       return services.tables().empty(table.id(), definition);
     }
+    if (table.version() == Call.Table.AS_IT_WAS) {
+      return services.tables().asItWas(table.id(), table.position(), definition);
+    }
     return table.version() == Call.Table.AT_POSITION
         ? services.tables().atPosition(table.id(), table.position(), definition)
         : services.tables().at(table.id(), table.version(), table.position(), definition);

@@ -91,6 +91,7 @@ public final class SchemaCommands {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
+
     Reruns.runUntilCurrent(() -> TableLocks.lock(lock, editor(call, LockMode.ACCESS_EXCLUSIVE)));
     transaction.view().requireReadsIntact();
     return Answer.done("LOCK TABLE");

@@ -224,6 +224,9 @@ public final class Statements {
         if (!onlyRunsItsQuery(utility.tree())) {
           transaction.showOwnWrites();
         }
+        if (transaction.past().isWanted()) {
+          PastCommands.admit(utility.tree(), transaction.past());
+        }
         if (countsAsQuery(utility.tree())) {
           transaction.modes().noteQueried();
         }

@@ -74,6 +74,9 @@ public final class StagedTransaction implements Transaction {
   private @Nullable HiddenWrites hidden;
   private boolean over;
 
+  /** The position in the past at which it reads, or zero. */
+  private long readsAt;
+
   /** The step of the latest savepoint that may still be gone back to. */
   private int lastSavepoint;
 
@@ -91,7 +94,8 @@ public final class StagedTransaction implements Transaction {
   @Override
   public ReadPoint readPoint(long[] tableIds) {
     try (RetryBudget budget = RetryBudget.resume()) {
-      return new LockCheck(links, owner, work).readPoint(tableIds, budget);
+      ReadPoint now = new LockCheck(links, owner, work).readPoint(tableIds, budget);
+      return readsAt == 0 ? now : Scope.rewound(now, tableIds, readsAt);
     } catch (LockLostException lost) {
       throw lost.error();
     }
@@ -226,6 +230,9 @@ public final class StagedTransaction implements Transaction {
       Invocation invocation,
       ReadPoint point,
       Function<Writing, Writing.Done> how) {
+    if (readsAt != 0) {
+      throw new IllegalStateException("the past cannot be written");
+    }
     Savepoint before = new Savepoint(owner.step());
     try (RetryBudget budget = RetryBudget.resume()) {
       new Folder(links, owner, work, budget)
@@ -313,6 +320,12 @@ public final class StagedTransaction implements Transaction {
   @Override
   public void pin(ReadPoint point) {
     scopeAt(point);
+  }
+
+  @Override
+  public void readAt(long position) {
+    readsAt = position;
+    owner.open(position);
   }
 
   @Override

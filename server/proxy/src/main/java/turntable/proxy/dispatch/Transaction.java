@@ -37,6 +37,9 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   /** Under REPEATABLE READ, takes the snapshot here unless it has been taken. */
   void pin(ReadPoint point);
 
+  /** From now on it reads the tables as they were at that position, and cannot write. */
+  void readAt(long position);
+
   /** Keeps what a query would see at this point, for steps that run later. */
   QueryView viewFor(Statement query, ReadPoint point);
 

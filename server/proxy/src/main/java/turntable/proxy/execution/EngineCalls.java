@@ -82,7 +82,7 @@ public final class EngineCalls {
           statement,
           invocation,
           requireNonNull(confirmed.point()),
-          !session.transaction().changesSchema());
+          !session.transaction().changesSchema() && !session.transaction().past().isEntered());
     } catch (RerunException.TableWasLocked locked) {
       if (locked.holder() instanceof Transaction holder) {
         session.transaction().adopt(holder);

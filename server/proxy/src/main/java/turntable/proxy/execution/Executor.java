@@ -329,6 +329,13 @@ public final class Executor {
   }
 
   private void requireRights(Authority authority, Confirmed confirmed) {
+    if (transaction.past().isEntered()) {
+      if (!confirmed.plan().steps().isEmpty()) {
+        transaction.past().requireAbsent("change or lock rows");
+      }
+      transaction.past().requireRights(session.roles().currentUser().id(), confirmed.plan());
+      return;
+    }
     List<BoundStatement.Use> uses = confirmed.plan().bound().uses();
     Entries entries = confirmed.entries();
     switch (authority) {

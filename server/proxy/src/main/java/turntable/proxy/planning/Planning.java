@@ -362,6 +362,7 @@ public final class Planning {
 
   /** The statement's plan under the newest entries heard of. */
   public CachedPlan current(Planned statement) {
+    transaction.past().followSetting();
     Entries known = transaction.entries();
     try {
       return underKnownEntries(statement);
@@ -420,6 +421,7 @@ public final class Planning {
 
   /** An error is believed only if it also comes from entries that a read point has confirmed. */
   private CachedPlan bind(Recipe recipe, Statement.@Nullable Plannable tree) {
+    transaction.past().followSetting();
     Entries known = transaction.entries();
     try {
       return bind(recipe, tree, known);

@@ -205,6 +205,13 @@ public final class RoutineRunner implements RoutineCall.Runner {
     if (routine == null) {
       throw Conflicts.definitionChanged();
     }
+    if (session.transaction().past().isEntered()) {
+      // Its owner may have replaced it since, because it gave too much away.
+      session
+          .roles()
+          .rights(entries)
+          .requireAdministrator("call a SECURITY DEFINER routine in the past");
+    }
     return session.roles().asDefinerOf(routine, entries, work);
   }
 

@@ -2,6 +2,7 @@ package turntable.proxy.settings;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class Values {
   private final List<String> searchPath;
   private final @Nullable Engine forcedEngine;
   private final boolean resultCache;
+  private final @Nullable Instant asOf;
   private final long statementMillis;
   private final long timeLimitMillis;
   private final long idleMillis;
@@ -56,6 +58,8 @@ public final class Values {
           default -> Long.parseLong(get(Settings.BATCH_ROWS));
         };
     resultCache = isOn(Settings.RESULT_CACHE) && batchRows != Terms.ALWAYS_BATCH;
+    String moment = find(Settings.AS_OF);
+    asOf = moment == null || moment.isEmpty() ? null : Instant.parse(moment);
     timeLimitMillis = amount(Settings.TIME_LIMIT);
     statementMillis =
         LongStream.of(amount(Settings.STATEMENT_TIMEOUT), timeLimitMillis)
@@ -116,6 +120,11 @@ public final class Values {
 
   public boolean isReplica() {
     return get(Settings.REPLICATION_ROLE).equals("replica");
+  }
+
+  /** Null for the present. */
+  public @Nullable Instant asOf() {
+    return asOf;
   }
 
   public boolean resultCache() {

@@ -97,6 +97,9 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
       @Nullable ReadPoint point,
       Place place,
       Cancellation cancellation) {
+    if (transaction.past().isEntered()) {
+      return false;
+    }
     Map<Item, LockMode> missing = missing(plan, entries);
     if (missing.isEmpty()) {
       return false;
@@ -124,6 +127,13 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
       boolean nowait,
       @Nullable ReadPoint known,
       Cancellation cancellation) {
+    if (transaction.past().isEntered()) {
+      if (!mode.onlyReads()) {
+        transaction.past().requireAbsent("take a lock");
+      }
+      // Nobody can change the past, so its readers need no lock.
+      return false;
+    }
     if (nowait
         && isShared(item, entries)
         && transaction.hasTaken(item.id(), mode)

@@ -56,6 +56,9 @@ public final class StagedChanges {
   }
 
   public void add(EntryChange change) {
+    if (transaction.past().isEntered()) {
+      transaction.past().requireAbsent("change a definition");
+    }
     transaction.memory().chargeStaged(Rebase.entryOf(change));
     Entries committed = cluster.mirror().current();
     transaction.work().stage(change);

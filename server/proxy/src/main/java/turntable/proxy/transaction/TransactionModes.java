@@ -41,12 +41,16 @@ public final class TransactionModes {
     queried = true;
   }
 
+  boolean hasQueried() {
+    return queried;
+  }
+
   public boolean deferrable() {
     return deferrable;
   }
 
   public boolean readOnly() {
-    return readOnly;
+    return readOnly || transaction.past().isWanted();
   }
 
   public boolean repeatable() {
@@ -89,6 +93,9 @@ public final class TransactionModes {
   }
 
   public void requireWritable(String command) {
+    if (transaction.past().isEntered()) {
+      transaction.past().requireAbsent("execute " + command);
+    }
     if (readOnly) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,

@@ -37,6 +37,7 @@ public final class TransactionState {
   private final TransactionView view;
   private final StagedChanges staged;
   private final Savepoints savepoints;
+  private final PastReading past;
 
   private DeferredChecks checks = DeferredChecks.NONE;
 
@@ -80,6 +81,7 @@ public final class TransactionState {
     this.definitionLocks = new DefinitionLocks(cluster, this);
     this.memory = new SessionMemory(account, settings);
     this.modes = new TransactionModes(this);
+    this.past = new PastReading(cluster, this, settings);
     this.view = new TransactionView(cluster, this);
     this.staged = new StagedChanges(cluster, this);
     this.savepoints = new Savepoints(this, settings, cursors, memory);
@@ -100,6 +102,10 @@ public final class TransactionState {
 
   public TransactionView view() {
     return view;
+  }
+
+  public PastReading past() {
+    return past;
   }
 
   public StagedChanges staged() {
@@ -322,6 +328,12 @@ public final class TransactionState {
   /** What runs a statement. */
   public Runner runner(boolean writes, Place place) {
     modes.noteQueried();
+    if (past.isEntered()) {
+      if (writes) {
+        past.requireAbsent("change or lock rows");
+      }
+      return work();
+    }
     boolean alone = place.isLast() && block == Block.NONE;
     boolean needsWork = modes.repeatable() ? writes || !alone : writes && !alone;
     // Readers' locks make no difference to a read, which may then start early or be cached.
@@ -342,6 +354,7 @@ public final class TransactionState {
 
   private Transaction use(Transaction begun) {
     work = begun;
+    past.applyTo(begun);
     if (advisory != null) {
       begun.guardWith(advisory.locks());
     }
@@ -372,7 +385,7 @@ public final class TransactionState {
 
   /** The newest entries heard of, with this transaction's changes. */
   public Entries entries() {
-    return staged.entries();
+    return past.isEntered() ? past.entries() : staged.entries();
   }
 
   ModesTaken modesTaken() {
@@ -436,6 +449,7 @@ public final class TransactionState {
     cursors.endTransaction(committed);
     discardWork();
     settings.endTransaction(committed);
+    past.endTransaction();
     memory.endTransaction();
     savepoints.clear();
     staged.endTransaction();

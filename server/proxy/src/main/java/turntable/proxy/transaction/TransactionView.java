@@ -112,7 +112,7 @@ public final class TransactionView {
 
   /** Refuses a plan that is right for the newest entries, but not for what this has seen. */
   public void requireSuitable(CachedPlan plan) {
-    if (onNewestRows) {
+    if (onNewestRows || transaction.past().isEntered()) {
       return;
     }
     if (!readsSuit(plan)) {
@@ -187,6 +187,7 @@ public final class TransactionView {
 
   private boolean needsSnapshot() {
     return snapshot == null
+        && !transaction.past().isEntered()
         && transaction.workIfBegun() != null
         && transaction.modes().repeatable();
   }

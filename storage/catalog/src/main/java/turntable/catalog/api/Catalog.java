@@ -33,6 +33,21 @@ public interface Catalog {
   CompletableFuture<Optional<TableLog>> tableLog(
       long tableId, long afterVersion, long minPosition, Deadline deadline);
 
+  /** The last position before this time, or one up to a second earlier. Zero if it is forgotten. */
+  CompletableFuture<Long> positionBefore(long millis, Deadline deadline);
+
+  /**
+   * The definitions of that position which have since been replaced or dropped. Empty if they are
+   * forgotten.
+   */
+  CompletableFuture<Optional<List<Entry>>> formerEntries(long position, Deadline deadline);
+
+  /**
+   * The table's log, without its definition, just before the first remembered drop or redefinition
+   * after that position.
+   */
+  CompletableFuture<Optional<TableLog>> formerLog(long tableId, long position, Deadline deadline);
+
   /**
    * Except on a proxy, commits from one thread reach the log in order. Never fails: past the
    * deadline the outcome is Unknown.

@@ -34,7 +34,12 @@ public record Entry(Name name, long id, Kind kind, long definedAt, byte[] defini
     DATABASE,
     /** A function or a procedure. */
     @Since(4)
-    ROUTINE
+    ROUTINE;
+
+    /** Whether it is part of a database's schemas, rather than of the cluster. */
+    public boolean isDefinition() {
+      return this != ROLE && this != SETTING && this != RECORD && this != DATABASE;
+    }
   }
 
   /**

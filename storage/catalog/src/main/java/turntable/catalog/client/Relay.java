@@ -69,6 +69,9 @@ public final class Relay {
       case Request.EntriesSince _, Request.EntryPage _ -> entries.pull(request, deadline);
       case Request.ReadLogs _,
           Request.FindEntry _,
+          Request.PositionBefore _,
+          Request.FormerEntries _,
+          Request.FormerLog _,
           Request.Export _,
           Request.ExportedChunk _,
           Request.LargestTails _,

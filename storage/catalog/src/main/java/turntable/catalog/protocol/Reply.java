@@ -32,6 +32,8 @@ public sealed interface Reply {
 
   record Found(@Nullable Entry entry) implements Reply {}
 
+  record FormerEntries(@Nullable List<Entry> entries) implements Reply {}
+
   record Log(@Nullable TableLog log) implements Reply {}
 
   /** A log of so many versions that neither end's network thread may encode or decode them. */

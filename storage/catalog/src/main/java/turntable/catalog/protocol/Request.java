@@ -88,6 +88,13 @@ public sealed interface Request {
   /** Asks that these tables share a writer. The reply says nothing. */
   record OneWriter(long[] tableIds) implements Request {}
 
+  record PositionBefore(long millis, long minPosition) implements Request {}
+
+  record FormerEntries(long position, long minPosition) implements Request {}
+
+  /** Answered by Log. */
+  record FormerLog(long tableId, long position, long minPosition) implements Request {}
+
   /** Stored in the log as it is. */
   record Commands(List<Command> list) {
     public static final Codec<Commands> CODEC = Codec.of(Commands.class);

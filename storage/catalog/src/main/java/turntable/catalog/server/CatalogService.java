@@ -101,6 +101,13 @@ public final class CatalogService {
       }
       case Request.ReadLogs(long min, List<Request.ReadLog> pulls) ->
           completedFuture(from(min, _ -> logs(pulls)));
+      case Request.PositionBefore(long millis, long min) ->
+          slowly(() -> from(min, state -> new Reply.Position(state.positionBefore(millis))));
+      case Request.FormerEntries(long at, long min) ->
+          slowly(() ->
+              from(min, state -> new Reply.FormerEntries(state.formerEntries(at).orElse(null))));
+      case Request.FormerLog(long table, long at, long min) ->
+          slowly(() -> from(min, state -> new Reply.Log(state.formerLog(table, at).orElse(null))));
       case Request.Export(long min) -> slowly(() -> from(min, state -> exports.begin(state, min)));
       case Request.ExportedChunk(long position, int index) ->
           slowly(() -> exports.chunk(position, index));

@@ -2,6 +2,7 @@ package turntable.catalog.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +58,7 @@ public final class CatalogState {
   private final LockHistories locks = new LockHistories();
   private final Map<Long, Long> counters;
   private final Sequences sequences = new Sequences();
+  private final Past past = new Past();
   private final RecentAnnouncements announcements = new RecentAnnouncements();
   private final Map<Reason, Long> rejections = new EnumMap<>(Reason.class);
   private long position;
@@ -83,6 +86,10 @@ public final class CatalogState {
     for (StateChunk chunk : snapshot) {
       switch (chunk) {
         case StateChunk.Header _ -> {}
+        case StateChunk.PastBounds bounds -> past.restore(bounds);
+        case StateChunk.TickRun run -> past.restore(run);
+        case StateChunk.FormerEntryRun run -> run.entries().forEach(past::add);
+        case StateChunk.FormerTableRun run -> run.tables().forEach(past::add);
         case StateChunk.Bounds bounds -> room = bounds.room();
         case StateChunk.InForce inForce -> {
           edition = inForce.edition();
@@ -126,6 +133,9 @@ public final class CatalogState {
 
   private synchronized Result apply(Command command, Supplier<Outcome> flip, long timeMillis) {
     position++;
+    if (edition.version() >= Past.SINCE_VERSION) {
+      past.advance(position, timeMillis);
+    }
     return switch (command) {
       case Command.Write(Commit commit) ->
           new Result.Ended(write(commit, List.of(), List.of(), timeMillis));
@@ -175,6 +185,7 @@ public final class CatalogState {
         if (wanted > horizon) {
           horizon = Math.clamp(wanted, horizon, position - 1);
           sequences.forgetDroppedBefore(horizon);
+          past.forgetBefore(horizon);
         }
         yield new Result.Value(horizon);
       }
@@ -236,6 +247,7 @@ public final class CatalogState {
     if (rejected == null) {
       rejected = sequences.check(commit.changes());
     }
+    Collection<Entry> replaced = entries.replacedBy(commit.changes());
     if (rejected == null) {
       rejected = entries.apply(commit.changes(), position, room);
     }
@@ -248,18 +260,27 @@ public final class CatalogState {
         tables.put(TableState.created(entry.id(), engine, position));
       }
     }
-    locks.note(commit.parts(), traces, position);
-    sequences.commit(commit.changes(), position);
-    long[] versions = new long[commit.parts().size()];
-    for (int i = 0; i < versions.length; i++) {
-      versions[i] = tables.commit(commit.parts().get(i), additions, position, timeMillis);
-    }
     Set<EntryChange> sameRows =
         commit.changes().isEmpty()
             ? Set.of()
             : commit.changes().stream()
                 .filter(EntryChange.SameRows.class::isInstance)
                 .collect(Collectors.toSet());
+    for (Entry old : replaced) {
+      past.noteReplaced(
+          old,
+          entries.get(old.id()) != null && sameRows.contains(new EntryChange.SameRows(old.id()))
+              ? null
+              : tables.get(old.id()),
+          position);
+    }
+    locks.note(commit.parts(), traces, position);
+    sequences.commit(commit.changes(), position);
+    long[] versions = new long[commit.parts().size()];
+    for (int i = 0; i < versions.length; i++) {
+      versions[i] = tables.commit(commit.parts().get(i), additions, position, timeMillis);
+    }
+
     for (EntryChange change : commit.changes()) {
       switch (change) {
         case EntryChange.Replace(Entry entry, long _) -> {
@@ -456,6 +477,43 @@ public final class CatalogState {
 
   public synchronized Announcements announcementsAfter(long after) {
     return announcements.between(after, position);
+  }
+
+  /** These three are as in {@link turntable.catalog.api.Catalog}. */
+  public long positionBefore(long millis) {
+    LongSupplier found;
+    synchronized (this) {
+      found = past.positionBefore(millis, position);
+    }
+    return found.getAsLong();
+  }
+
+  public Optional<List<Entry>> formerEntries(long at) {
+    Supplier<Optional<List<Entry>>> found;
+    synchronized (this) {
+      found = past.entriesAt(at);
+    }
+    return found.get();
+  }
+
+  public Optional<TableLog> formerLog(long tableId, long at) {
+    Supplier<Optional<Past.FormerTable>> found;
+    synchronized (this) {
+      found = past.tableAfter(tableId, at);
+    }
+    return found
+        .get()
+        .map(former -> {
+          TableState table = former.table();
+          return new TableLog(
+              table.head(),
+              former.until() - 1,
+              new byte[0],
+              table.checkpointVersion(),
+              table.checkpoint(),
+              table.tailAfter(0),
+              table.tailBytes());
+        });
   }
 
   public Tails largestTails(int limit) {

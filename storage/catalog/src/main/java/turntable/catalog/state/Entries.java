@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,6 +58,21 @@ final class Entries {
 
   Stream<Entry> all() {
     return byId.copy();
+  }
+
+  Collection<Entry> replacedBy(List<EntryChange> changes) {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    Map<Long, Entry> replaced = new LinkedHashMap<>();
+    for (EntryChange change : changes) {
+      if (change instanceof EntryChange.Replace replace) {
+        replaced.computeIfAbsent(replace.entry().id(), this::get);
+      } else if (change instanceof EntryChange.Drop drop) {
+        replaced.computeIfAbsent(drop.id(), this::get);
+      }
+    }
+    return replaced.values();
   }
 
   /** Applies all the changes, or none of them and says why. */

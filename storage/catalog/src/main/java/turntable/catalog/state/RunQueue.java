@@ -14,7 +14,14 @@ final class RunQueue<T> {
 
   private final Deque<AppendList<T>> runs = new ArrayDeque<>();
 
+  private int size;
+
+  int size() {
+    return size;
+  }
+
   void add(T element) {
+    size++;
     AppendList<T> last =
         runs.isEmpty() || runs.getLast().size() == RUN_LENGTH
             ? AppendList.of(List.of())
@@ -27,6 +34,7 @@ final class RunQueue<T> {
   }
 
   T removeFirst() {
+    size--;
     AppendList<T> run = runs.removeFirst();
     if (run.size() > 1) {
       runs.addFirst(run.skip(1));

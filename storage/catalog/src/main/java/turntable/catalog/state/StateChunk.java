@@ -67,6 +67,18 @@ public sealed interface StateChunk {
   @Since(5)
   record LastAnnounced(long position) implements StateChunk {}
 
+  @Since(Past.SINCE_VERSION)
+  record PastBounds(long knownFrom, long newestMillis) implements StateChunk {}
+
+  @Since(Past.SINCE_VERSION)
+  record TickRun(boolean thinned, List<Timeline.Tick> ticks) implements StateChunk {}
+
+  @Since(Past.SINCE_VERSION)
+  record FormerEntryRun(List<Past.FormerEntry> entries) implements StateChunk {}
+
+  @Since(Past.SINCE_VERSION)
+  record FormerTableRun(List<Past.FormerTable> tables) implements StateChunk {}
+
   /** This, in pieces that are quick to send, unless one element alone is larger. */
   default List<StateChunk> cut() {
     return switch (this) {
@@ -76,6 +88,10 @@ public sealed interface StateChunk {
           cut(tables, table -> table.tailBytes() + table.checkpoint().length)
               .<StateChunk>map(TableRun::new)
               .toList();
+      case FormerEntryRun(List<Past.FormerEntry> entries) ->
+          cut(entries, Past.FormerEntry::bytes).<StateChunk>map(FormerEntryRun::new).toList();
+      case FormerTableRun(List<Past.FormerTable> tables) ->
+          cut(tables, Past.FormerTable::bytes).<StateChunk>map(FormerTableRun::new).toList();
       default -> List.of(this);
     };
   }

@@ -27,6 +27,10 @@ public final class StateCopy {
     uncut.add(() -> runs.stream().map(chunkOf));
   }
 
+  synchronized void add(StateChunk chunk) {
+    uncut.add(() -> Stream.of(chunk));
+  }
+
   public synchronized List<StateChunk> chunks() {
     uncut.forEach(runs -> runs.get().forEach(run -> chunks.addAll(run.cut())));
     uncut.clear();

@@ -58,11 +58,25 @@ public final class VersionCache {
             .contents();
   }
 
+  /** These go by the negated position, in place of a version. */
+  public Contents asItWas(long tableId, long position) {
+    return cache
+        .get(
+            new OldKey(tableId, -position),
+            Old.class,
+            () -> new Old(history.contentsAsTheyWere(tableId, position)))
+        .contents();
+  }
+
   /** A version's contents under the catalog's present checkpoint, whatever is cached. */
   public Contents reload(long tableId, long version) {
+    cache.remove(new OldKey(tableId, version));
+    if (version < 0) {
+
+      return asItWas(tableId, -version);
+    }
     // At an older position, a member that has missed the swap of the files could answer.
     long position = history.position();
-    cache.remove(new OldKey(tableId, version));
     refresh(tableId, position);
     return history.contentsAt(tableId, version, position);
   }

@@ -188,6 +188,17 @@ public final class TableCleanUp {
     }
 
     private Set<FileName> needed(TableLog log) {
+      Set<FileName> files = reachable(log);
+      // A read of the past needs files that still have the columns of then.
+      for (long from = horizon; from < log.head().definedAt(); ) {
+        Optional<TableLog> former = history.formerLog(log.head().id(), from);
+        former.map(this::reachable).ifPresent(files::addAll);
+        from = former.map(each -> each.position() + 1).orElse(Long.MAX_VALUE);
+      }
+      return files;
+    }
+
+    private Set<FileName> reachable(TableLog log) {
       return new Reachable(history.store(), log, horizon).files(history.store());
     }
   }

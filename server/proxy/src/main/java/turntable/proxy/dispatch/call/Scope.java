@@ -2,11 +2,14 @@ package turntable.proxy.dispatch.call;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.Route;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Call;
 import turntable.engineapi.Values;
@@ -57,7 +60,8 @@ public record Scope(
   }
 
   private Call.Table committed(TableHead head) {
-    TableHead seen = snapshot.tables().get(head.id());
+    TableHead seen =
+        head.version() == Call.Table.AS_IT_WAS ? head : snapshot.tables().get(head.id());
     long version =
         head.definedAt() == 0
             ? Call.Table.UNCOMMITTED
@@ -76,6 +80,26 @@ public record Scope(
   private static long definedAt(ReadPoint point, long tableId) {
     TableHead head = point.tables().get(tableId);
     return head == null ? 0 : head.definedAt();
+  }
+
+  /**
+   * A read point for these tables as they were at a position. The routes are those of {@code now}.
+   */
+  public static ReadPoint rewound(ReadPoint now, long[] tableIds, long position) {
+    Map<Long, TableHead> heads = new HashMap<>();
+    for (long id : tableIds) {
+      TableHead head = now.tables().get(id);
+      // Any engine can read a table that has been dropped.
+      heads.put(
+          id,
+          new TableHead(
+              id,
+              Call.Table.AS_IT_WAS,
+              1,
+              head == null ? new Route(Engine.A, 1, 1) : head.route(),
+              head == null ? 0 : head.rows()));
+    }
+    return new ReadPoint(position, now.definitionsAt(), heads);
   }
 
   public static Scope of(ReadPoint point) {

@@ -1,0 +1,193 @@
+package turntable.proxy.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Retention;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Rights;
+import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.settings.Settings;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.BoundStatement;
+
+/**
+ * Lets a session's transactions read the rows and definitions of an earlier position. Roles and
+ * rights stay today's.
+ */
+public final class PastReading {
+  /** The clocks of the client, this proxy and the catalog may differ by this much. */
+  private static final Duration CLOCK_SKEW = Duration.ofSeconds(1);
+
+  /** {@code entries} have the roles of the committed entries whose stamp is {@code today}. */
+  private record Moment(@Nullable Instant time, long position, Entries entries, Object today) {}
+
+  private final ClusterAccess cluster;
+  private final TransactionState transaction;
+  private final Settings settings;
+
+  /** Kept between transactions, so that one setting always means the same position. */
+  private @Nullable Moment named;
+
+  /** What the present transaction reads at; null for the present. */
+  private @Nullable Moment entered;
+
+  PastReading(ClusterAccess cluster, TransactionState transaction, Settings settings) {
+    this.cluster = cluster;
+    this.transaction = transaction;
+    this.settings = settings;
+  }
+
+  public boolean isEntered() {
+    return entered != null;
+  }
+
+  /** Whether it is entered, or will be at the next query. */
+  public boolean isWanted() {
+    return entered != null || settings.values().asOf() != null;
+  }
+
+  /** Called before each query. The first of a transaction fixes its moment. */
+  public void followSetting() {
+    Instant wanted = settings.values().asOf();
+    if (!Objects.equals(wanted, entered == null ? null : entered.time())) {
+      requireNoQueryYet();
+      enter(momentOf(requireNonNull(wanted)));
+    }
+  }
+
+  /** Has the rest of this transaction read at a position that another has open. */
+  public void readAt(long position) {
+    requireNoQueryYet();
+    enter(momentAt(null, position));
+  }
+
+  /** Throws unless that time can be read. */
+  public void prepare(Instant time) {
+    RetryBudget.waitFor(cluster.mirror()::confirmed);
+    var _ = momentOf(time);
+  }
+
+  private void requireNoQueryYet() {
+    if (entered != null || transaction.modes().hasQueried()) {
+      throw new SqlException(
+              SqlState.ACTIVE_SQL_TRANSACTION, "a transaction can read as of only one moment")
+          .with('H', "Choose the moment before the transaction's first query.");
+    }
+  }
+
+  private void enter(Moment moment) {
+    entered = moment;
+    transaction.work().readAt(moment.position());
+  }
+
+  private Moment momentOf(Instant time) {
+    Instant now = Instant.now();
+    if (time.isAfter(now.plus(CLOCK_SKEW))) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "cannot read as of " + time + ", which is in the future");
+    }
+    Item stored = cluster.mirror().current().byName(Retention.NAME);
+    Retention retention = Retention.in(Optional.ofNullable(stored).map(Item::entry));
+    if (time.isBefore(now.minus(retention.duration()))) {
+      throw new SqlException(
+          SqlState.SNAPSHOT_TOO_OLD,
+          "cannot read as of "
+              + time
+              + ", which is past the retention of "
+              + retention.minutes()
+              + " minutes");
+    }
+    if (named == null || !time.equals(named.time())) {
+      named =
+          momentAt(
+              time,
+              RetryBudget.waitFor(deadline -> cluster.mirror().positionBefore(time, deadline)));
+    }
+    return named;
+  }
+
+  private Moment momentAt(@Nullable Instant time, long position) {
+    Entries entries =
+        RetryBudget.waitFor(deadline -> cluster.mirror().asAt(position, deadline))
+            .orElseThrow(() ->
+                new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD,
+                        "the cluster's history does not reach back to that moment")
+                    .with(
+                        'H',
+                        "It starts when the cluster is made or restored, or its upgrade is finalized."));
+    return new Moment(time, position, entries, entries.stamp());
+  }
+
+  /** For work that is begun again, as after an error. */
+  void applyTo(Transaction work) {
+    if (entered != null) {
+      work.readAt(entered.position());
+    }
+  }
+
+  Entries entries() {
+    Moment moment = requireNonNull(entered);
+    Entries today = cluster.mirror().current();
+    if (!today.stamp().equals(moment.today())) {
+      boolean isNamed = moment.equals(named);
+      entered =
+          moment =
+              new Moment(
+                  moment.time(),
+                  moment.position(),
+                  moment.entries().withClusterOf(today),
+                  today.stamp());
+      named = isNamed ? moment : named;
+    }
+    return moment.entries();
+  }
+
+  /**
+   * A time of one's own choice shows rows that were deleted on purpose, so it takes a table's
+   * owner.
+   */
+  public void requireRights(long roleId, CachedPlan plan) {
+    Entries today = cluster.mirror().current();
+    Rights rights = new Rights(today, roleId);
+    rights.requireAll(plan.bound().uses());
+    for (BoundStatement.Use use : plan.bound().uses()) {
+      if (today.byId(use.relationId()) == null && entries().byId(use.relationId()) != null) {
+        rights.requireAdministrator("read what has since been dropped");
+      }
+    }
+    for (long id : plan.statement().tableIds()) {
+      Item table = today.byId(id);
+      if (table == null) {
+        rights.requireAdministrator("read what has since been dropped");
+      } else if (requireNonNull(entered).time() != null) {
+        rights.requireOwner(table);
+      }
+    }
+  }
+
+  public void requireAbsent(String action) {
+    if (isWanted()) {
+      throw new SqlException(
+              SqlState.READ_ONLY_SQL_TRANSACTION, "cannot " + action + " while reading the past")
+          .with('H', "RESET turntable.as_of, and start a new transaction.");
+    }
+  }
+
+  void endTransaction() {
+    entered = null;
+    if (settings.values().asOf() == null) {
+      named = null;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package turntable.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import turntable.catalog.api.Entry;
+
+class PastTest {
+  private final Past past = new Past();
+
+  private long before(long millis, long newest) {
+    return past.positionBefore(millis, newest).getAsLong();
+  }
+
+  @Test
+  void recentTimesAreExactAndOlderOnesAtMostASecondEarly() {
+    int last = 3 * Timeline.MAX_FINE;
+    for (int position = 1; position <= last; position++) {
+      past.advance(position, position);
+    }
+    assertThat(before(last - 1_234, last)).isEqualTo(last - 1_235);
+    assertThat(before(last + 99, last)).isEqualTo(last);
+    new Random(1)
+        .ints(50, 1_001, last)
+        .forEach(time -> assertThat(before(time, last)).isBetween(time - 1_000L, time - 1L));
+    past.forgetBefore(5_000);
+    assertThat(before(4_500, last)).isZero();
+  }
+
+  @Test
+  void aLeaderWithAWrongClockSpoilsOnlyItsOwnTerm() {
+    long[] times = {100, 200, 9_000_000, 300, 7, 400};
+    for (int i = 0; i < times.length; i++) {
+      past.advance(i + 1, times[i]);
+    }
+    assertThat(LongStream.of(150, 250, 350, 450).map(time -> before(time, 6)))
+        .containsExactly(1L, 2L, 4L, 6L);
+  }
+
+  @Test
+  void definitionsPastTheBoundAreForgottenWithTheirPositions() {
+    byte[] large = new byte[(int) (Past.MAX_ENTRY_BYTES / 4)];
+    for (int position = 1; position <= 6; position++) {
+      past.advance(position, position);
+      past.noteReplaced(
+          new Entry(
+              new Entry.Name(Entry.Space.RELATION, 1, "v"),
+              2,
+              Entry.Kind.VIEW,
+              position - 1,
+              large),
+          null,
+          position);
+    }
+    assertThat(past.entriesAt(2).get()).isEmpty();
+    assertThat(past.entriesAt(3).get().orElseThrow())
+        .extracting(Entry::definedAt)
+        .containsExactly(3L);
+    assertThat(past.entriesAt(6).get().orElseThrow()).isEmpty();
+  }
+}
