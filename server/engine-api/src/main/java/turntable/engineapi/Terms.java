@@ -19,6 +19,7 @@ import turntable.sql.SqlState;
  *     or zero
  * @param session the process id of the client's session, or zero
  * @param batchRows a statement that scans this many rows goes to the Spark cluster
+ * @param profile the id under which engines keep its plans with their rows and times, or zero
  */
 public record Terms(
     int lockTimeoutMillis,
@@ -26,7 +27,8 @@ public record Terms(
     @Nullable String trace,
     long companion,
     int session,
-    long batchRows) {
+    long batchRows,
+    long profile) {
   public static final long NEVER_BATCH = 0;
   public static final long ALWAYS_BATCH = -1;
 
@@ -35,19 +37,24 @@ public record Terms(
   private static final Logger LOG = LoggerFactory.getLogger("Trace");
 
   public Terms(int lockTimeoutMillis, long memoryBytes, @Nullable String trace) {
-    this(lockTimeoutMillis, memoryBytes, trace, 0, 0, NEVER_BATCH);
+    this(lockTimeoutMillis, memoryBytes, trace, 0, 0, NEVER_BATCH, 0);
   }
 
   public Terms withBatchRows(long rows) {
-    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, session, rows);
+    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, session, rows, profile);
   }
 
   public Terms forSession(int processId) {
-    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, processId, batchRows);
+    return new Terms(
+        lockTimeoutMillis, memoryBytes, trace, companion, processId, batchRows, profile);
+  }
+
+  public Terms profiledAs(long id) {
+    return new Terms(lockTimeoutMillis, memoryBytes, trace, companion, session, batchRows, id);
   }
 
   public Terms tracedAs(String name) {
-    return new Terms(lockTimeoutMillis, memoryBytes, name, companion, session, batchRows);
+    return new Terms(lockTimeoutMillis, memoryBytes, name, companion, session, batchRows, profile);
   }
 
   public Terms withLockTimeoutAtMost(int millis) {
@@ -57,13 +64,14 @@ public record Terms(
         trace,
         companion,
         session,
-        batchRows);
+        batchRows,
+        profile);
   }
 
   public Terms withCompanion(long owner) {
     return owner == companion
         ? this
-        : new Terms(lockTimeoutMillis, memoryBytes, trace, owner, session, batchRows);
+        : new Terms(lockTimeoutMillis, memoryBytes, trace, owner, session, batchRows, profile);
   }
 
   public boolean traced() {

@@ -32,6 +32,7 @@ import turntable.engineapi.Input;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Partnership;
 import turntable.engineapi.Piece;
+import turntable.engineapi.RanPlans;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.SequenceProtocol;
@@ -118,6 +119,7 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(
         EngineProtocol.RUN,
         request -> jobs.start(request, costs.timerFor(request), job -> run(job, request)));
+    transport.serveBlocking(RanPlans.TAKE, services.profiles()::take);
     transport.serve(EngineProtocol.LASTING_WORK, _ -> jobs.countLasting());
     transport.serve(EngineProtocol.FETCH, id -> jobs.fetch(id.request()));
     transport.serve(

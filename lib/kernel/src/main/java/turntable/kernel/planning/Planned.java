@@ -10,6 +10,10 @@ import turntable.sql.type.SqlType;
 
 /** An operator, the columns of its rows, and what is known about them. */
 record Planned(Operator operator, List<Column> layout, Traits traits) {
+  Planned {
+    operator = OperatorNames.shown(operator);
+  }
+
   Planned over(Operator outer) {
     return new Planned(outer, layout, traits);
   }

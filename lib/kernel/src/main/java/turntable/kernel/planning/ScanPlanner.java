@@ -86,7 +86,10 @@ final class ScanPlanner {
     List<Column> layout = layout(needed);
     Compiler compiler = planner.compiler(layout);
     return new Planned(
-        NodePlanner.filter(new HintFilter(operator(terms, layout, compiler)), terms, compiler),
+        NodePlanner.filter(
+            OperatorNames.shown(new HintFilter(operator(terms, layout, compiler))),
+            terms,
+            compiler),
         layout,
         traits);
   }

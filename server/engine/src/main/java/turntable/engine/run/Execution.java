@@ -331,7 +331,10 @@ public final class Execution {
 
   public BatchStream open(
       PlannedQuery query, IntFunction<DataSource> data, Environment environment) {
-    return query.open(data, parameters, environment);
+    long profile = job.terms().profile();
+
+    return (profile == 0 ? query : services.profiles().watched(profile, query, data))
+        .open(data, parameters, environment);
   }
 
   /** The environment in which this engine runs queries. */

@@ -1,6 +1,8 @@
 package turntable.engine.run;
 
 import java.util.List;
+import java.util.function.IntFunction;
+import turntable.kernel.DataSource;
 import turntable.kernel.PreparedQuery;
 import turntable.sql.type.SqlType;
 
@@ -16,6 +18,11 @@ public interface PlannedQuery extends PreparedQuery {
 
   /** Whether one source row may give several rows. It is always safe to say so. */
   boolean joins();
+
+  /** A plan for these sources that no other run shares, so that it can be profiled. */
+  default PreparedQuery plannedAnew(IntFunction<DataSource> slots) {
+    return this;
+  }
 
   /**
    * For the query that gives a write's rows: whether a later query draws from a sequence that it or

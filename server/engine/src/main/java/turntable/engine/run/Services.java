@@ -23,7 +23,19 @@ public record Services(
     IdSource ids,
     PlanCache plans,
     StagedViews staged,
-    @Nullable Resources batchAnswers) {
+    @Nullable Resources batchAnswers,
+    Profiles profiles) {
+  public Services(
+      Engine engine,
+      Transport transport,
+      Catalog catalog,
+      Tables tables,
+      IdSource ids,
+      PlanCache plans,
+      StagedViews staged,
+      @Nullable Resources batchAnswers) {
+    this(engine, transport, catalog, tables, ids, plans, staged, batchAnswers, new Profiles());
+  }
 
   public static Deadline catalogDeadline() {
     return Deadline.after(TimeLimits.ENGINE_TO_CATALOG);

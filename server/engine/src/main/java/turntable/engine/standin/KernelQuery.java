@@ -109,26 +109,30 @@ final class KernelQuery implements PlannedQuery {
     }
     PreparedQuery prepared = bySizes.get(sizes);
     if (prepared == null) {
-      Map<Integer, IndexOffer> offers = new HashMap<>();
-      prepared =
-          Planner.prepare(
-              plan,
-              sources,
-              slot ->
-                  Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
-                      ? data.apply(slot).estimatedRows()
-                      : 1,
-              slot ->
-                  offers.computeIfAbsent(
-                      slot, _ -> spelling.of(sources.get(slot), data.apply(slot).indexes())),
-              readSingly,
-              resources);
+      prepared = plannedAnew(data);
       if (bySizes.size() >= MAX_PLANS) {
         bySizes.clear();
       }
       bySizes.put(sizes, prepared);
     }
     return prepared;
+  }
+
+  @Override
+  public PreparedQuery plannedAnew(IntFunction<DataSource> data) {
+    Map<Integer, IndexOffer> offers = new HashMap<>();
+    return Planner.prepare(
+        plan,
+        sources,
+        slot ->
+            Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
+                ? data.apply(slot).estimatedRows()
+                : 1,
+        slot ->
+            offers.computeIfAbsent(
+                slot, _ -> spelling.of(sources.get(slot), data.apply(slot).indexes())),
+        readSingly,
+        resources);
   }
 
   /** Sizes within a factor of eight share a plan. */

@@ -2,6 +2,7 @@ package turntable.engine.standin;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.dialectb.DialectB;
 import turntable.engine.run.Compiled;
@@ -12,6 +13,7 @@ import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
 import turntable.kernel.DataSource;
 import turntable.kernel.Planner;
+import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.SqlException;
@@ -63,8 +65,17 @@ public record StandInB(Resources resources) implements QueryEngine {
     @Override
     public BatchStream open(
         IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
+      return planning(() -> query.open(slots, parameters, environment));
+    }
+
+    @Override
+    public PreparedQuery plannedAnew(IntFunction<DataSource> slots) {
+      return planning(() -> query.plannedAnew(slots));
+    }
+
+    private static <T> T planning(Supplier<T> work) {
       try {
-        return query.open(slots, parameters, environment);
+        return work.get();
       } catch (SqlException e) {
         throw e.state() == SqlState.STATEMENT_TOO_COMPLEX ? tooDeep() : e;
       }

@@ -8,6 +8,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.RanPlans;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.piece.Courier;
@@ -82,6 +83,9 @@ public interface Dispatcher extends Runner {
 
   /** Who is waiting for a lock on the nodes that answer. */
   List<EngineProtocol.LockWait> lockWaits();
+
+  /** See {@link RanPlans}. */
+  List<String> ranPlans(long profile);
 
   /** In order, the ids of the tables that have any lock on the nodes that answer. */
   long[] lockedTables();

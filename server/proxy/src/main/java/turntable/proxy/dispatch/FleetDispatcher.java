@@ -24,6 +24,7 @@ import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.RanPlans;
 import turntable.engineapi.Request;
 import turntable.engineapi.witness.Sample;
 import turntable.metadata.Mirror;
@@ -299,6 +300,16 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
+  public List<String> ranPlans(long profile) {
+    List<Member> nodes =
+        Stream.of(Engine.values()).flatMap(engine -> links.nodes().all(engine).stream()).toList();
+    // The statement has had its effect, so a silent node must not fail it.
+    return askAll(nodes, RanPlans.TAKE, profile, Deadline.after(QUESTION_WAIT)).stream()
+        .flatMap(plans -> plans.lines().stream())
+        .toList();
+  }
+
+  @Override
   public long[] lockedTables() {
     LongStream atWriters =
         Stream.of(Engine.values())
@@ -388,12 +399,17 @@ public final class FleetDispatcher implements Dispatcher {
 
   private <R> List<R> askAll(
       List<Member> nodes, Method<Method.Nothing, R> question, Deadline deadline) {
+    return askAll(nodes, question, Method.NOTHING, deadline);
+  }
+
+  private <Q, R> List<R> askAll(
+      List<Member> nodes, Method<Q, R> question, Q request, Deadline deadline) {
     List<CompletableFuture<Stream<R>>> replies =
         nodes.stream()
             .map(node ->
                 links
                     .transport()
-                    .call(node.address(), question, Method.NOTHING, deadline)
+                    .call(node.address(), question, request, deadline)
                     .thenApply(reply -> Stream.of(reply))
                     .exceptionally(_ -> Stream.empty()))
             .toList();

@@ -36,7 +36,7 @@ public final class EarlyReads {
       CachedPlan plan, List<@Nullable Object> arguments, List<Boolean> binary) {
     end();
     Values values = session.settings().values();
-    if (!suit(plan) || values.traced()) {
+    if (!suit(plan) || values.traced() || session.cancellation().terms().profile() != 0) {
       return null;
     }
     Invocation invocation =

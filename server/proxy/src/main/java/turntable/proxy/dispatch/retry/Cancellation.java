@@ -1,6 +1,7 @@
 package turntable.proxy.dispatch.retry;
 
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Terms;
 import turntable.sql.SqlException;
@@ -28,10 +29,19 @@ public final class Cancellation {
 
   /** Runs a further statement of this one's on engine nodes, whatever turntable.batch says. */
   public long withoutBatch(LongSupplier inner) {
+    return under(terms.withBatchRows(Terms.NEVER_BATCH), inner::getAsLong);
+  }
+
+  /** Has the engines keep the plans that run meanwhile under this id. */
+  public <T> T profiledAs(long id, Supplier<T> inner) {
+    return under(terms.profiledAs(id), inner);
+  }
+
+  private <T> T under(Terms other, Supplier<T> inner) {
     Terms outer = terms;
-    terms = outer.withBatchRows(Terms.NEVER_BATCH);
+    terms = other;
     try {
-      return inner.getAsLong();
+      return inner.get();
     } finally {
       terms = outer;
     }
