@@ -6,6 +6,7 @@
  * Two send that in one piece. The fee row's writer leads, and the accounts' is its partner: the harder case, as with one writer
  * all rows are on chains. Each batch has one piece. A third client goes statement by statement, or changes only the account.
  * Either table may flip, and either writer may crash. Define a NO_... name to take one rule out.
+ * With GUESSING, a piece guesses its serial, and its commit draws it.
  */
 #define PIECES 2
 #define UPSETS 2
@@ -17,7 +18,7 @@
 mtype = { none, committed, rejected };
 
 /* The catalog. For the fee row: the chain that wrote it last, and its value after the last write by another. */
-byte epoch[2], value[3], lastChain, otherAt, serials, lastSerial;
+byte epoch[2], value[3], lastChain, otherAt, serials, lastSerial, drawnElsewhere;
 mtype outcome[PIECES] = none;
 #define outsiderAfter(chain, base) ((chain == lastChain -> otherAt : value[FEE]) > base)
 
@@ -51,6 +52,7 @@ inline free(row) {
 inline payFee(client, by, read, drawn) {
   assert(read == value[FEE]); /* no lost update, and nothing rests on a rejected link */
   assert(drawn > lastSerial); /* serials follow the fee row's order */
+  assert(drawn != drawnElsewhere);
   assert(!paid[client]);
   paid[client] = true; lastSerial = drawn;
   otherAt = (by == lastChain -> otherAt : value[FEE]);
@@ -121,7 +123,9 @@ active [PIECES] proctype piece() {
       holder[FEE] == NOBODY -> holder[FEE] = _pid; feeBorrowed = true; began = term; sawHead = head;
       link[_pid].fee = newestFee; link[_pid].base = (head == NOBODY -> value[FEE] : link[head % PIECES].base)
     }
-#ifndef NO_LATE_DRAW
+#if defined(GUESSING) || defined(NO_CHECK_OF_GUESS)
+    link[_pid].serial = (head == NOBODY -> serials : link[head % PIECES].serial) + 1;
+#elif !defined(NO_LATE_DRAW)
     atomic { serials++; link[_pid].serial = serials }
 #endif
     atomic {
@@ -168,6 +172,9 @@ active proctype interactive() {
   byte fee, account, serial;
   bool paysFee;
   select(paysFee : 0 .. 1);
+#if defined(GUESSING) || defined(NO_CHECK_OF_GUESS)
+  atomic { serials = serials + !paysFee; drawnElsewhere = (paysFee -> 0 : serials) }
+#endif
   stepByStep(0, paysFee)
 }
 
@@ -181,7 +188,11 @@ inline apply(id) {
 #ifndef NO_ROWS
   :: link[id].account != value[id] || outsiderAfter(link[id].inChain, link[id].base) -> outcome[id] = rejected
 #endif
+#ifdef GUESSING
+  :: link[id].serial != serials + 1 -> outcome[id] = rejected
+#endif
   :: else ->
+    serials = (serials < link[id].serial -> link[id].serial : serials);
     assert(link[id].account == value[id]);
     value[id]++;
     payFee(id, link[id].inChain, link[id].fee, link[id].serial);

@@ -81,4 +81,14 @@ public sealed interface EntryChange {
   /** Changes nothing, but adds a message to the {@link Announcements} if the commit applies. */
   @Since(5)
   record Announce(byte[] message) implements EntryChange {}
+
+  /** Changes nothing, but the table must not have flipped since this epoch. */
+  @Since(5)
+  record RequireEpoch(long tableId, long epoch) implements EntryChange {}
+
+  /**
+   * Takes the next values of a sequence, which must stand at {@code from}, unclaimed and unlocked.
+   */
+  @Since(5)
+  record Draw(long sequenceId, SequenceState from, int count) implements EntryChange {}
 }

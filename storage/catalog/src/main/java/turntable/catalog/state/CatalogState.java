@@ -159,7 +159,7 @@ public final class CatalogState {
 
       case Command.UseSequenceIf(SequenceRequest request, List<EntryChange> conditions) ->
           new Result.OfSequence(
-              entries.apply(conditions, position, room) == null
+              checkTables(conditions) == null && entries.apply(conditions, position, room) == null
                   ? use(request, true)
                   : new SequenceReply.Moved());
       case Command.SetRoom set -> {
@@ -301,6 +301,8 @@ public final class CatalogState {
             EntryChange.RequireName _,
             EntryChange.RequireFree _,
             EntryChange.RequireTrusted _,
+            EntryChange.RequireEpoch _,
+            EntryChange.Draw _,
             EntryChange.RequireUnwritten _,
             EntryChange.RequireUnchangedUnder _,
             EntryChange.BeyondRoom _,
@@ -350,6 +352,11 @@ public final class CatalogState {
         TableState table = tables.get(tableId);
         if (table != null && epoch < table.head().route().trustedSince()) {
           return new Rejected(Reason.DISTRUSTED, tableId);
+        }
+      } else if (change instanceof EntryChange.RequireEpoch(long tableId, long epoch)) {
+        TableHead table = headOf(tableId);
+        if (table == null || table.route().epoch() != epoch) {
+          return new Rejected(Reason.FENCE, tableId);
         }
       } else if (change instanceof EntryChange.RequireUnwritten read && !tables.holds(read)) {
         return new Rejected(Reason.READS, read.tableId());

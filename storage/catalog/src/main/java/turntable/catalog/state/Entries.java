@@ -146,6 +146,8 @@ final class Entries {
       case EntryChange.KeepSequence _,
           EntryChange.RequireUnaltered _,
           EntryChange.RequireTrusted _,
+          EntryChange.RequireEpoch _,
+          EntryChange.Draw _,
           EntryChange.RequireUnwritten _,
           EntryChange.Announce _ ->
           null;

@@ -1,5 +1,7 @@
 package turntable.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -239,12 +241,24 @@ final class Sequences {
           return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
         }
       }
+      if (change instanceof EntryChange.Draw draw && !allows(draw)) {
+        return new Outcome.Rejected(Outcome.Reason.SCHEMA, draw.sequenceId());
+      }
       if (change instanceof EntryChange.RequireUnaltered(long id, long seen)
           && alterations(id) != seen) {
         return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
       }
     }
     return null;
+  }
+
+  private boolean allows(EntryChange.Draw draw) {
+    Stored sequence = byId.get(draw.sequenceId());
+    return sequence != null
+        && sequence.altered().isEmpty()
+        && sequence.claim() == null
+        && sequence.committed().equals(draw.from())
+        && draw.from().available(draw.count()) == draw.count();
   }
 
   void commit(List<EntryChange> changes, long position) {
@@ -256,6 +270,8 @@ final class Sequences {
           put(new Origin(id, origin(old, alteration)));
           put(new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt(), old.claim()));
         }
+      } else if (change instanceof EntryChange.Draw(long id, SequenceState from, int count)) {
+        put(requireNonNull(byId.get(id)).with(0, from.after(count)));
       } else if (change instanceof EntryChange.Drop drop) {
         Stored old = byId.get(drop.id());
         if (old != null) {

@@ -52,6 +52,26 @@ class SequencesTest {
   }
 
   @Test
+  void aCommitDrawsOnlyWhereItGuessedAndPassesNoClaim() {
+    SequenceState start = ((SequenceReply.Done) use(0, new SequenceRequest.Draw(0))).state();
+    assertThat(drawsInCommit(start)).isTrue();
+    assertThat(drawsInCommit(start)).isFalse();
+    assertThat(next(0)).isEqualTo(120);
+    use(0, new SequenceRequest.Claim(HOLDER));
+    assertThat(drawsInCommit(start.after(3))).isFalse();
+  }
+
+  private boolean drawsInCommit(SequenceState from) {
+    Commit commit =
+        new Commit(
+            new CommitId(state.position(), state.position()),
+            List.of(),
+            List.of(new EntryChange.Draw(ID, from, 2)));
+    return ((Command.Result.Ended) apply(new Command.Write(commit))).outcome()
+        instanceof Outcome.Committed;
+  }
+
+  @Test
   void itGoesOnFromACounterOfSteps() {
     apply(new Command.Reserve(ID, 3));
     assertThat(List.of(next(0), next(0))).containsExactly(130L, 140L);

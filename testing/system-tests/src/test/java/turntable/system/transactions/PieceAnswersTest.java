@@ -131,12 +131,7 @@ class PieceAnswersTest {
         boolean together = random.nextBoolean();
         for (String table : TABLES) {
           boolean toB = together ? round % 40 == 19 : random.nextBoolean();
-          // The lock tells the old writer of the flip, which would otherwise draw in vain.
-          clients
-              .get(1)
-              .must(
-                  "ALTER TABLE " + table + " SET ENGINE " + (toB ? "b" : "a"),
-                  "BEGIN; LOCK " + table + " IN ROW EXCLUSIVE MODE; COMMIT");
+          clients.get(1).must("ALTER TABLE " + table + " SET ENGINE " + (toB ? "b" : "a"));
         }
       }
       List<String> statements = transaction(random, round);

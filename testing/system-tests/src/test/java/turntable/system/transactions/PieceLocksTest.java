@@ -93,6 +93,9 @@ class PieceLocksTest extends TappedCluster {
     one.must(
         "CREATE TABLE own (id serial PRIMARY KEY, v int)",
         "INSERT INTO own VALUES (-1, -100), (-2, 0)",
+        pay.formatted(-1),
+        // From now on batches draw ahead of their commits.
+        "SELECT nextval('own_id_seq')",
         pay.formatted(-1));
     try (Client blocked = new Client(cluster.connect("proxy-1"), schema);
         Client other = new Client(cluster.connect("proxy-1"), schema)) {
@@ -117,6 +120,23 @@ class PieceLocksTest extends TappedCluster {
       assertThat(two.must("SELECT v FROM own WHERE id > 0 AND v > 0 ORDER BY id"))
           .isEqualTo("1, 2");
     }
+  }
+
+  @Test
+  void aFlipBeforeItsCommitSkipsNoValue() {
+    String add = "INSERT INTO own DEFAULT VALUES RETURNING id; INSERT INTO own DEFAULT VALUES";
+    one.must("CREATE TABLE own (id serial PRIMARY KEY)", add);
+    List<Tap.Trap> traps = holdAnswers();
+    CompletableFuture<String> piece = one.start(add);
+    awaitAny(traps, piece);
+    two.must("ALTER TABLE own SET ENGINE b");
+    traps.forEach(Tap.Trap::open);
+
+    assertThat(piece.join()).isEqualTo("3");
+    assertThat(two.must("SELECT nextval('own_id_seq')")).isEqualTo("5");
+    assertThat(one.must(add)).isEqualTo("6");
+    two.must("ALTER TABLE own SET ENGINE a");
+    assertThat(one.must(add)).isEqualTo("8");
   }
 
   @Test

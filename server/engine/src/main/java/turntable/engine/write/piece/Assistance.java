@@ -45,7 +45,7 @@ final class Assistance {
 
   Assistance(Workshop shop, long id) {
     this.shop = shop;
-    this.batch = new BatchRuns(shop, new Loan(shop, id, null));
+    this.batch = new BatchRuns(shop, new Loan(shop, id, null), false);
   }
 
   /** It takes no monitor, so that the batch's end can interrupt it. */
@@ -72,10 +72,7 @@ final class Assistance {
     }
     boolean runsAgain =
         !turn.draws()
-            || !batch
-                .serials()
-                .drawGuessed(BatchRuns.premisesOfDraws(runs.values()))
-                .getAsBoolean();
+            || !batch.serials().drawGuessed(batch.premisesOfDraws(runs.values())).getAsBoolean();
     if (runsAgain) {
       runs.clear();
       batch.startOver();

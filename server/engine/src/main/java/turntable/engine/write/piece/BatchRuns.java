@@ -7,13 +7,14 @@ import java.util.Set;
 import turntable.catalog.api.EntryChange;
 import turntable.engine.run.Services;
 import turntable.engineapi.Partnership;
+import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.net.EagerThreads;
 
 /** Runs the pieces of one batch on this node, each on the rows that the one before left. */
 record BatchRuns(Services services, Loan loan, Serials serials) {
-  BatchRuns(Workshop shop, Loan loan) {
-    this(shop.services(), loan, new Serials(shop));
+  BatchRuns(Workshop shop, Loan loan, boolean oneWriter) {
+    this(shop.services(), loan, new Serials(shop, oneWriter));
   }
 
   /** Throws away all runs so far. The locks and the drawn values stay. */
@@ -41,6 +42,7 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     }
     if (run.hasAnswers()) {
       run.tables().forEach(PieceTable::publish);
+      run.noteGuesses(serials.sinceMark());
     } else {
       serials.backToMark();
     }
@@ -62,12 +64,18 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
     loan.tables().forEach(table -> table.prepareToCommit(services.ids()::next));
   }
 
-  /** A piece whose plan or rights are out of date must draw nothing. */
-  static List<EntryChange> premisesOfDraws(Collection<PieceRun> runs) {
+  /** A piece whose plan, rights or routes are out of date must draw nothing. */
+  List<EntryChange> premisesOfDraws(Collection<PieceRun> runs) {
     Set<EntryChange> all = new LinkedHashSet<>();
     for (PieceRun run : runs) {
       if (run.hasAnswers() && !run.requirements().isEmpty()) {
         all.addAll(run.arrival().piece().premises());
+        if (Serials.areConditionsKnown(services)) {
+          for (Piece.Table table : run.arrival().piece().tables()) {
+            all.add(
+                new EntryChange.RequireEpoch(table.id(), table.target().head().route().epoch()));
+          }
+        }
       }
     }
     return List.copyOf(all);

@@ -22,6 +22,7 @@ import turntable.engineapi.Reply;
 final class Commits {
   private final Services services;
   private final Loan loan;
+  private final Serials serials;
 
   /** Of all that it has sent. */
   private final List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
@@ -29,7 +30,8 @@ final class Commits {
   /** Of the pieces that write. */
   private final SequencedMap<Arrival, CompletableFuture<Outcome>> writes = new LinkedHashMap<>();
 
-  Commits(Services services, Loan loan) {
+  Commits(Services services, Loan loan, Serials serials) {
+    this.serials = serials;
     this.services = services;
     this.loan = loan;
   }
@@ -48,6 +50,7 @@ final class Commits {
           runs.get(i).arrival().reply().complete(replyTo(new Outcome.Unknown()));
           outcomes.add(CompletableFuture.completedFuture(new Outcome.Unknown()));
         }
+        serials.noteLost(new Outcome.Unknown());
         // The later ones ran on this one's rows.
         runs.subList(i, runs.size())
             .forEach(run -> run.arrival().reply().completeExceptionally(failure));
@@ -88,6 +91,7 @@ final class Commits {
     run.tables().forEach(table -> traces.add(table.trace()));
     List<EntryChange> conditions = new ArrayList<>(run.arrival().piece().premises());
     conditions.addAll(run.requirements());
+    conditions.addAll(serials.leftTo(run));
     conditions.addAll(theirs.conditions());
     return own -> {
       List<Part> parts = new ArrayList<>(own);
@@ -156,6 +160,11 @@ final class Commits {
   }
 
   private void endLoan() {
+    outcomes.stream()
+        .map(CompletableFuture::join)
+        .filter(outcome -> !(outcome instanceof Outcome.Committed))
+        .findFirst()
+        .ifPresent(serials::noteLost);
     loan.tables().forEach(table -> table.writer().head().settleSoon());
     if (isInDoubt() && loan.tables().stream().anyMatch(BorrowedTable::keepsLocks)) {
       loan.endInDoubt();

@@ -81,6 +81,7 @@ final class PieceRun implements Speculation {
   /** Whether a row had a guessed value in its key, which ON CONFLICT may have passed over. */
   private boolean metGuess;
 
+  private List<EntryChange.Draw> guesses = List.of();
   private @Nullable Stop ownStop;
   private @Nullable Throwable refusal;
 
@@ -190,6 +191,14 @@ final class PieceRun implements Speculation {
           .add(new Need.AtPartner(lock.tableId(), ByteBuffer.wrap(lock.key()), lock.mode()));
     }
     return byTime.values().stream().flatMap(List::stream).toList();
+  }
+
+  List<EntryChange.Draw> guesses() {
+    return guesses;
+  }
+
+  void noteGuesses(List<EntryChange.Draw> draws) {
+    guesses = draws;
   }
 
   /** What the commit requires of the sequences that were drawn from here. */
@@ -451,7 +460,7 @@ final class PieceRun implements Speculation {
 
   @Override
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
-    SequenceRef.Drawn values = serials.take(sequence, count);
+    SequenceRef.Drawn values = serials.take(sequence, count, arrival.lead());
     drawn = new ArrayList<>(drawn);
     drawn.removeIf(last -> last.sequenceId() == sequence.id());
     drawn.add(new Reply.LastValue(sequence.id(), values.last(), 0));

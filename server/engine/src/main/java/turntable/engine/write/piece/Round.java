@@ -46,14 +46,14 @@ final class Round {
   /** The pieces must have the loan's partner. */
   Round(Workshop shop, Loan loan, List<Arrival> pieces) {
     this.services = shop.services();
-    this.batch = new BatchRuns(shop, loan);
+    this.batch = new BatchRuns(shop, loan, !loan.partner().exists());
     this.partner = loan.partner();
     this.pieces = pieces;
   }
 
   /** Returns the runs of the pieces that must wait for a lock. All the others get their replies. */
   List<PieceRun> play() {
-    Commits commits = new Commits(services, batch.loan());
+    Commits commits = new Commits(services, batch.loan(), batch.serials());
     try {
       LongSupplier work = EagerThreads.workWatch();
       long start = System.nanoTime() - work.getAsLong();
@@ -143,13 +143,13 @@ final class Round {
     if (partnerDraws || batch.serials().hasGuessed()) {
       batch.loan().noteDraw();
     }
-    BooleanSupplier guessedRight = batch.serials().drawGuessed(BatchRuns.premisesOfDraws(runs));
+    BooleanSupplier guessedRight = batch.serials().drawGuessed(batch.premisesOfDraws(runs));
     BooleanSupplier heard = foretell();
     runs.forEach(
         run -> run.tables().stream().filter(PieceTable::isWritten).forEach(PieceTable::sealer));
     boolean partnerRight = !partnerDraws || !partner.takeTurn(runs, true, true);
     boolean ownRight = guessedRight.getAsBoolean();
-    if (heard.getAsBoolean() && ownRight && partnerRight) {
+    if (heard.getAsBoolean() && ownRight && partnerRight && batch.serials().reserve()) {
       return true;
     }
     runAll();

@@ -10,11 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Outcome;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
+import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
 import turntable.net.Transport;
@@ -24,6 +26,10 @@ import turntable.sql.type.SequenceRef;
  * The sequence values of one batch. Its pieces run on guessed values. It then draws exactly as many
  * as they used, while it still has their locks, and runs again if the guess was wrong. So values
  * follow the order of every locked row, and a piece that fails before its draw leaves no gap.
+ *
+ * <p>While nobody else uses its sequences, it draws nothing ahead. Each commit draws its own
+ * values, and is rejected if the guess was wrong. That saves a commit of the log, and leaves no gap
+ * at a flip.
  */
 final class Serials {
   /** More values than other nodes draw between two batches. */
@@ -31,6 +37,7 @@ final class Serials {
 
   private static final class Supply {
     final SequenceRef sequence;
+    final long writerId;
     final List<SequenceRef.Drawn> drawn = new ArrayList<>(1);
     int drawnCount;
     int used;
@@ -40,7 +47,11 @@ final class Serials {
     /** Where the guesses go on from. Null if another transaction has the sequence. */
     @Nullable SequenceState state;
 
-    Supply(SequenceRef sequence) {
+    /** What this batch last learnt of it, or told the other batches. */
+    KnownSequences.@Nullable Standing known;
+
+    Supply(SequenceRef sequence, long writerId) {
+      this.writerId = writerId;
       this.sequence = sequence;
     }
   }
@@ -51,27 +62,41 @@ final class Serials {
   private boolean guessesFar;
   private boolean knownWrong;
 
-  Serials(Workshop shop) {
+  private boolean mayLeaveToCommits;
+
+  /** Commits draw only if one writer has all their tables. */
+  Serials(Workshop shop, boolean oneWriter) {
+    this.mayLeaveToCommits = oneWriter && areConditionsKnown(shop.services());
     this.shop = shop;
   }
 
-  SequenceRef.Drawn take(SequenceRef sequence, int count) {
+  /** Whether every catalog member knows {@link EntryChange.Draw} and its kin. */
+  static boolean areConditionsKnown(Services services) {
+    return services.catalog().version() >= 5;
+  }
+
+  /** {@code lead} is the writer of the piece's first table. */
+  SequenceRef.Drawn take(SequenceRef sequence, int count, TableWriter lead) {
     if (sequence.cache() != 1) {
       // The values that a session has in hand are at its proxy.
       throw AgainException.stepByStep();
     }
-    Supply supply = supplies.computeIfAbsent(sequence.id(), _ -> open(sequence));
+    Supply supply = supplies.computeIfAbsent(sequence.id(), _ -> open(sequence, lead.id()));
     SequenceRef.Drawn values = next(supply, count);
     supply.used += values.count();
     return values;
   }
 
-  private Supply open(SequenceRef sequence) {
-    Supply supply = new Supply(sequence);
-    supply.state = shop.sequences().getIfPresent(sequence.id());
-    if (supply.state == null) {
+  private Supply open(SequenceRef sequence, long writerId) {
+    Supply supply = new Supply(sequence, writerId);
+    supply.known = shop.sequences().find(sequence.id(), writerId);
+    if (supply.known == null) {
       takeIn(supply, Transport.await(ask(supply, 0, List.of())));
+    } else {
+      supply.state = supply.known.state();
+      supply.alterations = supply.known.alterations();
     }
+    mayLeaveToCommits &= !shop.sequences().isShared(sequence.id());
     return supply;
   }
 
@@ -85,7 +110,7 @@ final class Serials {
     }
     SequenceState state = supply.state;
     if (state == null || state.available((long) skipped + count) < (long) skipped + count) {
-      shop.sequences().invalidate(supply.sequence.id());
+      shop.sequences().forget(supply.sequence.id());
       throw new AgainException(Reply.Why.WOULD_WAIT);
     }
     SequenceState after = state.after((long) skipped + count);
@@ -133,13 +158,64 @@ final class Serials {
     return supplies.containsKey(sequenceId);
   }
 
+  private boolean leavesToCommits() {
+    return mayLeaveToCommits && !knownWrong && !guessesFar;
+  }
+
+  /** Whether it has values to draw before it commits. */
   boolean hasGuessed() {
-    return supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount);
+    return !leavesToCommits()
+        && supplies.values().stream().anyMatch(supply -> supply.used > supply.drawnCount);
   }
 
   boolean hasGuessedSinceMark() {
     return supplies.values().stream()
         .anyMatch(supply -> supply.used > Math.max(supply.usedAtMark, supply.drawnCount));
+  }
+
+  /** The guessed values of the last piece. */
+  List<EntryChange.Draw> sinceMark() {
+    List<EntryChange.Draw> draws = new ArrayList<>(supplies.size());
+    supplies.forEach((id, supply) -> {
+      if (mayLeaveToCommits && supply.used > supply.usedAtMark) {
+        draws.add(
+            new EntryChange.Draw(
+                id,
+                requireNonNull(supply.state).after(supply.usedAtMark),
+                supply.used - supply.usedAtMark));
+      }
+    });
+    return draws;
+  }
+
+  /**
+   * Call it last before the commits are sent. False if another batch has guessed the same values.
+   * This one must then draw ahead.
+   */
+  boolean reserve() {
+    for (Supply supply : supplies.values()) {
+      mayLeaveToCommits =
+          mayLeaveToCommits
+              && (supply.used == 0
+                  || shop.sequences()
+                      .advance(supply.sequence.id(), requireNonNull(supply.known), supply.used));
+    }
+    return !hasGuessed();
+  }
+
+  /** What a run's commit must draw. */
+  List<EntryChange.Draw> leftTo(PieceRun run) {
+    return mayLeaveToCommits ? run.guesses() : List.of();
+  }
+
+  /** For a commit that has not applied, or may not have. Any thread may call it. */
+  void noteLost(Outcome outcome) {
+    for (long id : supplies.keySet()) {
+      shop.sequences().forget(id);
+      if (outcome instanceof Outcome.Rejected(var _, long blamed) && blamed == id) {
+        shop.sequences().noteShared(id);
+      }
+    }
   }
 
   /** Leaves the last piece's values to the next. */
@@ -162,6 +238,10 @@ final class Serials {
 
   /** Starts to draw the values that were guessed. The result waits, and tells if all were right. */
   BooleanSupplier drawGuessed(List<EntryChange> premises) {
+    mayLeaveToCommits = leavesToCommits();
+    if (mayLeaveToCommits) {
+      return () -> true;
+    }
     Map<Supply, CompletableFuture<SequenceReply>> asked = new HashMap<>(2);
     for (Supply supply : supplies.values()) {
       if (supply.used > supply.drawnCount && supply.state != null) {
@@ -174,6 +254,9 @@ final class Serials {
         Supply supply = each.getKey();
         SequenceState guessed = requireNonNull(supply.state).after(supply.used - supply.drawnCount);
         takeIn(supply, Transport.await(each.getValue()));
+        if (!guessed.equals(supply.state)) {
+          shop.sequences().noteShared(supply.sequence.id());
+        }
         right &= guessed.equals(supply.state) && supply.used == supply.drawnCount;
       }
       return right;
@@ -202,7 +285,8 @@ final class Serials {
       supply.state = done.state();
       supply.drawn.add(endingAt(done.state(), done.drawn()));
       supply.drawnCount += done.drawn();
-      shop.sequences().put(supply.sequence.id(), done.state());
+      supply.known = new KnownSequences.Standing(done.state(), done.alterations(), supply.writerId);
+      shop.sequences().put(supply.sequence.id(), supply.known);
     }
   }
 

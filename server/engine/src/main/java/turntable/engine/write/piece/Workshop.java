@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import turntable.catalog.api.SequenceState;
 import turntable.engine.run.Services;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.table.TableWriter;
@@ -18,7 +17,6 @@ import turntable.net.Address;
  * What all the lanes of a node share.
  *
  * @param borrowers the ids under which locks are borrowed now
- * @param sequences where each sequence stood when this node last drew from it
  */
 record Workshop(
     Services services,
@@ -26,10 +24,8 @@ record Workshop(
     Waits waits,
     Address self,
     Set<Long> borrowers,
-    Cache<Long, SequenceState> sequences,
+    KnownSequences sequences,
     Cache<TableWriter, Assistance.GuestChain> guestChains) {
-  /** Forgetting one costs a question to the catalog. */
-  private static final int KNOWN_SEQUENCES = 10_000;
 
   Workshop(Services services, Transactions transactions, Waits waits, Address self) {
     this(
@@ -38,7 +34,7 @@ record Workshop(
         waits,
         self,
         ConcurrentHashMap.newKeySet(),
-        Caffeine.newBuilder().maximumSize(KNOWN_SEQUENCES).executor(Runnable::run).build(),
+        new KnownSequences(),
         Caffeine.newBuilder().weakKeys().executor(Runnable::run).build());
   }
 

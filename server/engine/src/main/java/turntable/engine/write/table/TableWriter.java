@@ -72,7 +72,7 @@ public final class TableWriter {
     chainsLost = chainsLost + 1;
   }
 
-  long id() {
+  public long id() {
     return id;
   }
 

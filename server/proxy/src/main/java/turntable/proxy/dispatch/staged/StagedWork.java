@@ -374,6 +374,8 @@ public final class StagedWork {
           EntryChange.RequireName _,
           EntryChange.RequireFree _,
           EntryChange.RequireTrusted _,
+          EntryChange.RequireEpoch _,
+          EntryChange.Draw _,
           EntryChange.RequireUnwritten _,
           EntryChange.Announce _,
           EntryChange.RequireUnchangedUnder _,
