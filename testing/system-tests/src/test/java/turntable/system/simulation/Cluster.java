@@ -31,6 +31,7 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
+import turntable.net.Versions;
 import turntable.sql.SqlException;
 import turntable.table.StoredTables;
 import turntable.table.upkeep.TableCleanUp;
@@ -226,7 +227,7 @@ final class Cluster {
   }
 
   private Catalog connect(Member self, Transport transport, Threads.Group process) {
-    Catalog catalog =
+    CatalogClient catalog =
         CatalogClient.connect(
             transport,
             seeds,
@@ -238,6 +239,9 @@ final class Cluster {
         .join()) {
       journal.count("waits for the catalog");
     }
+    // As in a new cluster. If it is lost, the nodes go on as they do before an upgrade is final.
+    var _ =
+        catalog.raiseVersion(Versions.THIS_BUILD.newest(), Deadline.after(Duration.ofSeconds(1)));
     return catalog;
   }
 

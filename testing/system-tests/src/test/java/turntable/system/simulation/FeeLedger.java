@@ -38,6 +38,7 @@ final class FeeLedger {
   private final World world;
   private final Journal journal;
   private final boolean calm;
+  private final boolean onlyPieces;
   private final StringBuilder complaints = new StringBuilder();
 
   /** By payment, how many of its attempts are under way or have no known outcome. */
@@ -51,7 +52,8 @@ final class FeeLedger {
   private long highestCountHeard;
 
   /** While it is {@code calm}, nothing may be refused. */
-  FeeLedger(World world, Journal journal, boolean calm) {
+  FeeLedger(World world, Journal journal, boolean calm, boolean onlyPieces) {
+    this.onlyPieces = onlyPieces;
     this.world = world;
     this.journal = journal;
     this.calm = calm;
@@ -105,7 +107,7 @@ final class FeeLedger {
 
   private Client.Answer send(Client client, long[] parameters) {
     String all = String.join(";", STATEMENTS);
-    return switch (world.random.nextInt(10)) {
+    return switch (onlyPieces ? world.random.nextInt(1, 10) : world.random.nextInt(10)) {
       case 0 -> {
         client.run("BEGIN");
         List<Client.Answer> answers =

@@ -10,6 +10,11 @@ import turntable.engineapi.Request;
  * apart. Two runs in three also have random faults, and in the others engine nodes join.
  */
 public final class PaymentSeeds {
+  /**
+   * From this seed on no payment goes statement by statement, so commits draw their own serials.
+   */
+  static final long ONLY_PIECES = 1L << 40;
+
   private static final List<String> TABLES = List.of("accounts", "payments", "entries", "fees");
 
   private PaymentSeeds() {}
@@ -22,7 +27,7 @@ public final class PaymentSeeds {
     Storm storm = new Storm(seed);
     Journal journal = storm.journal;
     int payers = storm.world.anyOf(List.of(2, 6));
-    FeeLedger ledger = new FeeLedger(storm.world, journal, storm.calm);
+    FeeLedger ledger = new FeeLedger(storm.world, journal, storm.calm, seed >= ONLY_PIECES);
     storm.add(payers, 30, ledger::pay);
     storm.add(1, 300, ledger::look);
     storm.addFlips(TABLES);
