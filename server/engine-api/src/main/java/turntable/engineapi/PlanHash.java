@@ -101,7 +101,12 @@ public record PlanHash(long high, long low) {
               out);
       case Record node -> {
         write(node.getClass().getSimpleName(), out.writeByte(8));
-        FIELDS.get(node.getClass()).forEach(field -> write(read(field, node), out));
+        List<MethodHandle> fields = FIELDS.get(node.getClass());
+        // Nor do they have the last field of a write.
+        boolean shorter = node instanceof Program.Write<?> plain && plain.fires() == null;
+        fields
+            .subList(0, fields.size() - (shorter ? 1 : 0))
+            .forEach(field -> write(read(field, node), out));
       }
       default -> throw new IllegalArgumentException("a plan holds a " + part.getClass());
     }

@@ -112,6 +112,11 @@ public final class Entries {
     return item != null ? item : dependents(Item.idOfFormer(oid)).findFirst().orElse(null);
   }
 
+  /** The relation that has the trigger, or the constraint of one, with this id. */
+  public @Nullable Item withTrigger(long oid) {
+    return dependents(Item.idOfTrigger(oid)).findFirst().orElse(null);
+  }
+
   /** The {@link Item#oid} of an entry. Any other number stays as it is. */
   public long oidOf(long id) {
     Item item = byId(id);

@@ -19,6 +19,7 @@ import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.Rel;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.schema.Trigger;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -202,8 +203,8 @@ public final class Item {
   }
 
   /**
-   * The oids of the relations and routines that its defaults and checks name, and of the entries
-   * that define a routine's types.
+   * The oids of the relations and routines that its defaults, checks and triggers name, and of the
+   * entries that define a routine's types.
    */
   public Stream<Long> namedRelations() {
     if (!(decoded() instanceof Rel rel)) {
@@ -216,7 +217,22 @@ public final class Item {
                 .filter(oid -> oid >= ObjectIds.FIRST_STORED)
                 .map(ObjectIds::relationOf)
             : Stream.empty();
-    return Stream.concat(rel.expressions().flatMap(StoredTree::namedEntries), types).distinct();
+    return Stream.of(
+            Stream.concat(rel.expressions(), rel.triggerConditions())
+                .flatMap(StoredTree::namedEntries),
+            rel.triggers().stream().flatMap(Trigger::namedEntries),
+            types)
+        .flatMap(ids -> ids)
+        .distinct();
+  }
+
+  /** Stands for a trigger, or its constraint. It is no entry's id. */
+  static long idOfTrigger(long oid) {
+    return Long.MIN_VALUE / 8 + oid;
+  }
+
+  public List<Trigger> triggers() {
+    return decoded() instanceof Rel rel ? rel.triggers() : List.of();
   }
 
   /** Stands for the foreign keys from or to a table. It is no entry's id. */
@@ -243,6 +259,10 @@ public final class Item {
     }
     if (decoded() instanceof Rel rel) {
       ids.addAll(rel.typeIds());
+      for (Trigger trigger : rel.triggers()) {
+        ids.add(idOfTrigger(trigger.id()));
+        ids.add(trigger.constraint() == null ? 0 : idOfTrigger(trigger.constraint().id()));
+      }
       ids.add(rel.formerId() == 0 ? 0 : idOfFormer(rel.formerId()));
     }
     namedRelations().forEach(oid -> ids.add(idOfNamed(oid)));

@@ -47,6 +47,13 @@ public record PartitionTree(Entries entries, Item table) {
     return Stream.concat(Stream.of(table), partitions().stream());
   }
 
+  /** A member, and then all below it. */
+  public Stream<Item> from(Item member) {
+    return member.partitioning() == null
+        ? Stream.of(member)
+        : members().filter(each -> ancestors(each).anyMatch(above -> above.id() == member.id()));
+  }
+
   /** The members that have a column in their partition keys. */
   public Stream<Item> dividedBy(int columnId) {
     return members()

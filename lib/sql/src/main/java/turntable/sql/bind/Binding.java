@@ -61,6 +61,7 @@ final class Binding {
   private Query.@Nullable With stepsWith;
   private Map<Long, Integer> touchedRows = Map.of();
 
+  private boolean firesTriggers;
   private boolean marksRows;
   private boolean wantsMarks;
   private boolean wantsVersions;
@@ -181,6 +182,18 @@ final class Binding {
   /** As {@link WriteSteps.Step#touches}. */
   int touchedRows(Relation table) {
     return touchedRows.getOrDefault(table.id(), -1);
+  }
+
+  /**
+   * All the statement's writes are then computed by the proxy, where none sees what a trigger does.
+   */
+  void noteTriggers() {
+    firesTriggers = true;
+    note(Volatility.VOLATILE);
+  }
+
+  boolean firesTriggers() {
+    return firesTriggers;
   }
 
   void allow(@Nullable LockingSubquery subquery) {

@@ -24,6 +24,7 @@ enum Clause {
   MERGE_WHEN("MERGE WHEN conditions"),
   CHECK("check constraints"),
   GENERATED("column generation expressions"),
+  TRIGGER("trigger WHEN conditions"),
   DEFAULT("DEFAULT expressions");
 
   private final String description;
@@ -41,7 +42,7 @@ enum Clause {
    * nor parameters.
    */
   boolean isStored() {
-    return this == CHECK || this == GENERATED || this == DEFAULT;
+    return this == CHECK || this == GENERATED || this == DEFAULT || this == TRIGGER;
   }
 
   SqlException forbids(String things, SqlState state, int position) {
@@ -50,6 +51,8 @@ enum Clause {
 
   @Override
   public String toString() {
-    return this == JOIN ? "JOIN/ON" : this == CHECK ? "CHECK" : description;
+    return this == JOIN
+        ? "JOIN/ON"
+        : this == CHECK ? "CHECK" : this == TRIGGER ? "WHEN" : description;
   }
 }

@@ -73,7 +73,10 @@ final class ConflictBinder {
             .orElseGet(() -> scope.filter(conflicts, clause.where()));
     return new Program.OnConflict<>(
         arbiter,
-        tables.around(PartitionMoves.project(chosen, changes, old.columns(), proposed, target)));
+        tables.around(
+            target.forTriggers(old).isEmpty()
+                ? PartitionMoves.project(chosen, changes, old.columns(), proposed, target)
+                : binding.project(chosen, changes)));
   }
 
   /** As in PostgreSQL, the row's lock goes by the columns that are set, whatever their values. */

@@ -121,6 +121,10 @@ final class FromBinder {
       return rows(common, Range.aliased(alias, Field.of(common.output())), false, scope);
     }
     Binding binding = scope.binding();
+    FromItem transition = VariableUses.transitionTable(table, binding);
+    if (transition != null) {
+      return new FromBinder(scope).item(transition, List.of());
+    }
     Relation relation = binding.slots().find(table.name());
     binding.slots().need(relation, Access.Privilege.SELECT);
     binding.slots().note(found -> found.relation(table.name(), relation));

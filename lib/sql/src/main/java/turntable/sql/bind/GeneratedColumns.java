@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
@@ -44,12 +45,7 @@ final class GeneratedColumns {
 
   static List<TableColumn> check(
       TableColumn column, Expression expression, Relation table, Binding binding) {
-    Scope scope = Scope.root(binding).overRowOf(table).in(Clause.GENERATED);
-    RowExpression value =
-        RowExpression.of(
-            Coercions.assign(binding, scope.bind(expression), column.name(), column.type()),
-            table,
-            scope);
+    RowExpression value = bind(column, expression, table, Scope.root(binding).overRowOf(table));
     for (TableColumn other : value.columns()) {
       if (other.generated()) {
         throw new SqlException(
@@ -62,6 +58,18 @@ final class GeneratedColumns {
           SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
     }
     return value.columns();
+  }
+
+  /** {@code row} is a scope over the table's row. */
+  static RowExpression bind(TableColumn column, Relation table, Scope row) {
+    return bind(column, expression(column), table, row);
+  }
+
+  private static RowExpression bind(
+      TableColumn column, Expression written, Relation table, Scope row) {
+    Expr value = row.in(Clause.GENERATED).bind(written);
+    return RowExpression.of(
+        Coercions.assign(row.binding(), value, column.name(), column.type()), table, row);
   }
 
   private static Expression expression(TableColumn column) {

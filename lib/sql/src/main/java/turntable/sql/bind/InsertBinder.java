@@ -19,6 +19,7 @@ import turntable.sql.plan.Source;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Modification.ColumnTarget;
 import turntable.sql.syntax.Modification.Insert;
@@ -33,7 +34,7 @@ final class InsertBinder {
   static Program.Write<Plan> bind(Insert insert, Scope root) {
     CommonTables tables = new CommonTables(insert.with(), root);
     Scope scope = tables.scope();
-    WriteTarget target = WriteTarget.named(insert.target(), scope.binding());
+    WriteTarget target = WriteTarget.of(insert, scope.binding());
     target.need(Access.Privilege.INSERT);
     Plan changes = changes(target, insert.rows(), scope);
     Program.OnConflict<Plan> onConflict =
@@ -62,7 +63,7 @@ final class InsertBinder {
 
   static Program.Write<Plan> supplied(Relation table, List<String> names, Scope scope) {
     Binding binding = scope.binding();
-    WriteTarget target = new WriteTarget(table, null, binding);
+    WriteTarget target = new WriteTarget(table, null, Trigger.Event.INSERT, binding);
     binding.slots().dependOn(table);
     target.need(Access.Privilege.INSERT);
     List<Integer> indexes =
@@ -111,7 +112,8 @@ final class InsertBinder {
     if (source == null
         || (values != null
             && values.size() == 1
-            && values.getFirst().stream().noneMatch(value -> returnsSet(value, binding)))) {
+            && values.getFirst().stream()
+                .noneMatch(value -> isStar(value) || returnsSet(value, binding)))) {
       return binding.project(
           FromBinder.ONE_ROW,
           target.changes(
@@ -134,13 +136,20 @@ final class InsertBinder {
     return changes(target, assigned, indexes, rows.overriding());
   }
 
+  private static boolean isStar(Expression value) {
+    return value instanceof Expression.FieldOf fields && fields.field() == null;
+  }
+
   private static boolean returnsSet(Expression value, Binding binding) {
     return value instanceof Expression.FunctionCall call
         && (Functions.kind(CallBinder.name(call)) == Functions.Kind.TABLE
             || RoutineCalls.mayReturnSet(call, binding));
   }
 
-  /** A single row of VALUES may call a set-returning function, as a select list may. */
+  /**
+   * A single row of VALUES may expand a record or call a set-returning function, as a select list
+   * may.
+   */
   private static Query asSelect(List<Expression> row) {
     return Query.of(
         new Query.Select(

@@ -100,9 +100,11 @@ final class MergeBinder {
             .toList();
     Expr action =
         pick(chosen, outcomes, outcome -> WriteTarget.action(outcome.action()), SqlType.INT4);
+    List<Field> changes = target.changes(action, old, row);
+    changes.addAll(target.forTriggers(old));
     return target.finish(
         Program.Command.MERGE,
-        tables.around(binding.project(acting, target.changes(action, old, row))),
+        tables.around(binding.project(acting, changes)),
         null,
         new ChangedRows(target));
   }

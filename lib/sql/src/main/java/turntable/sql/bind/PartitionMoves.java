@@ -34,16 +34,18 @@ public final class PartitionMoves {
           ScalarFunction.Intrinsic.NONE,
           (arguments, _) -> {
             if (!Boolean.TRUE.equals(arguments[0])) {
-              throw new SqlException(
-                      SqlState.FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification")
-                  .with(
-                      'D',
-                      "The result tuple would appear in a different partition than the original tuple.");
+              throw refusal();
             }
             return true;
           });
 
   private PartitionMoves() {}
+
+  public static SqlException refusal() {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification")
+        .with(
+            'D', "The result tuple would appear in a different partition than the original tuple.");
+  }
 
   /** Computes {@code changes}, which end in the new row, and fails at a row that would move. */
   static Plan project(

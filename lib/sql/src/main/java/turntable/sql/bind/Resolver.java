@@ -52,6 +52,11 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
     return resolved(bind(written, (tree, root) -> bindValue(tree, table, type, root)));
   }
 
+  /** Resolves the WHEN clause of a trigger. */
+  public Expression condition(Expression written, Relation table) {
+    return resolved(bind(written, (tree, root) -> TriggerRows.over(table, root).condition(tree)));
+  }
+
   /** Checks a generated column's expression too. */
   public Expression generated(Expression written, TableColumn column, Relation table) {
     GeneratedColumns.check(column, written, table, new Binding(namespace, List.of()));

@@ -242,7 +242,8 @@ public record RowSteps(
           null,
           null,
           table.strength(),
-          false);
+          false,
+          null);
     }
   }
 }

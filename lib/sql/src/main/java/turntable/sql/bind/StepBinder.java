@@ -16,6 +16,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RowsInStep;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Query;
@@ -48,12 +49,14 @@ final class StepBinder {
     Stream.concat(with.tables().stream().map(Query.CommonTable::query), Stream.of(statement))
         .forEach(part -> {
           Relation target =
-              part instanceof Modification write
-                  ? WriteTarget.tableOf(binding.slots().find(write.target().name()), binding)
-                  : null;
+              part instanceof Modification write ? WriteTarget.relationOf(write, binding) : null;
+          if (target != null && !target.triggered().isEmpty()) {
+            binding.noteTriggers();
+          }
           if (target != null
               && !written.add(target.id())
-              && WriteTarget.definition(target).primaryKey() != null) {
+              && target.definition() instanceof Definition.Table table
+              && table.primaryKey() != null) {
             touched.putIfAbsent(target.id(), firstHidden + touched.size());
           }
         });

@@ -30,7 +30,9 @@ final class SubqueryBinder {
                   ? "check constraint"
                   : scope.clause() == Clause.GENERATED
                       ? "column generation expression"
-                      : "DEFAULT expression"));
+                      : scope.clause() == Clause.TRIGGER
+                          ? "trigger WHEN condition"
+                          : "DEFAULT expression"));
     }
     return QueryBinder.bind(query, scope);
   }

@@ -92,12 +92,12 @@ final class TypeNames {
 
   private static @Nullable SqlType declared(String schema, String word, Namespace namespace) {
     if (namespace.findType(schema, word)
-        instanceof Relation(_, _, _, Definition.Type(SqlType type), long _)) {
+        instanceof Relation(_, _, _, Definition.Type(SqlType type), long _, var _)) {
       return type;
     }
     return word.startsWith("_")
             && namespace.findType(schema, word.substring(1))
-                instanceof Relation(_, _, _, Definition.Type(SqlType element), long _)
+                instanceof Relation(_, _, _, Definition.Type(SqlType element), long _, var _)
         ? element.asArray()
         : null;
   }

@@ -39,7 +39,7 @@ final class UpdateBinder {
       @Nullable Expression where,
       List<Query.Item> returning,
       Scope root) {
-    target = WriteTarget.named(statement.target(), root.binding());
+    target = WriteTarget.of(statement, root.binding());
     LockingSubquery lockingSubquery = LockingSubquery.find(statement, from, where, target);
     if (lockingSubquery != null) {
       root.binding().allow(lockingSubquery);
@@ -96,6 +96,7 @@ final class UpdateBinder {
   private Program.Write<Plan> finish(
       Program.Command command, Program.Action action, List<Expr> newRow) {
     List<Field> changes = target.changes(WriteTarget.action(action), old, newRow);
+    changes.addAll(target.forTriggers(old));
     changes.addAll(extras);
     Plan rows = scope.binding().project(matches, changes);
     return target.finish(
@@ -112,6 +113,7 @@ final class UpdateBinder {
     for (SetClause clause : clauses) {
       for (int i = 0; i < clause.columns().size(); i++) {
         int index = target.indexOf(clause.columns().get(i));
+        target.noteSet(index);
         Definition.TableColumn column = target.columns().get(index);
         Expression written = clause.parenthesized() ? part(clause, i) : clause.value();
         boolean inPart = !clause.subscripts().isEmpty();

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Nodes;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Spelling;
@@ -53,6 +55,9 @@ public final class VariableUses {
 
   /** By position in the text. */
   private final Map<Integer, List<String>> uses = new TreeMap<>();
+
+  /** By position, what takes the place of each transition table's name. */
+  private final Map<Integer, String> tables = new HashMap<>();
 
   private VariableUses(Variables variables) {
     this.variables = variables;
@@ -88,7 +93,14 @@ public final class VariableUses {
             .filter(item -> item.alias() == null)
             .map(item -> SelectList.label(item.value()))
             .collect(Collectors.toSet());
-    Map<Integer, String> edits = new HashMap<>();
+    Map<Integer, String> edits = new HashMap<>(tables);
+    // The star of TABLE has the position of that word, which no subquery may follow.
+    Nodes.all(Expression.Star.class, tables.isEmpty() ? List.of() : tree)
+        .filter(star ->
+            star.qualifier().isEmpty()
+                && star.position() > 0
+                && text.charAt(text.offsetByCodePoints(0, star.position() - 1)) != '*')
+        .forEach(star -> edits.put(star.position(), "SELECT * FROM"));
     uses.forEach((position, name) -> {
       String value = spell(name);
       edits.put(
@@ -228,6 +240,34 @@ public final class VariableUses {
     }
     found.uses.put(name.position(), name.parts());
     return found.value(name.parts(), scope.binding());
+  }
+
+  /** The rows of the transition table that a name means, if it means one. */
+  static @Nullable FromItem transitionTable(FromItem.Named table, Binding binding) {
+    QualifiedName name = table.name();
+    if (!areSought() || binding.slots().inView() || name.schema() != null) {
+      return null;
+    }
+    VariableUses found = CURRENT.get();
+    Variables.Found all = found.find(List.of(Variables.TABLES));
+    if (all == null || !requireNonNull(all.fields()).contains(name.name())) {
+      return null;
+    }
+    List<String> rows = List.of(Variables.TABLES, name.name());
+    // A bare function would be lateral, and run again for each row that it is joined to.
+    found.tables.put(
+        name.position(),
+        "(SELECT * FROM pg_catalog.unnest("
+            + found.spell(rows)
+            + "))"
+            + (table.alias() == null ? " AS " + Identifiers.quote(name.name()) : ""));
+    return new FromItem.FunctionRows(
+        List.of(
+            Expression.FunctionCall.of("unnest", List.of(new Expression.ColumnName(rows, 0)), 0)),
+        false,
+        Objects.requireNonNullElse(table.alias(), new FromItem.Alias(name.name(), List.of())),
+        List.of(),
+        null);
   }
 
   static Expr byNumber(Expression.Placeholder parameter, Scope scope) {

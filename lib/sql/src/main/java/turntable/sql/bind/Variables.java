@@ -6,6 +6,9 @@ import turntable.sql.type.SqlType;
 
 /** The parameters and variables that a statement inside a routine can name. */
 public interface Variables {
+  /** The record whose fields are a trigger's transition tables, as arrays. No text can name it. */
+  String TABLES = "\0tables";
+
   /** What a name means if it is both a column's and a variable's. */
   enum Conflict {
     ERROR,

@@ -13,6 +13,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Query;
 
@@ -32,6 +33,11 @@ final class ViewRows {
   private final Binding binding;
 
   ViewRows(Relation view, Binding binding) {
+    this(view, null, binding);
+  }
+
+  /** A view with a trigger in place of this event counts as the table. */
+  ViewRows(Relation view, Trigger.@Nullable Event event, Binding binding) {
     Query query = FromBinder.queryOf(view);
     if (!QueryBinder.isBare(query)
         || !(query.body() instanceof Query.Select plain)
@@ -53,9 +59,15 @@ final class ViewRows {
       throw notUpdatable(view);
     }
     this.inner =
-        source.definition() instanceof Definition.View
-            ? binding.slots().insideView(view, () -> new ViewRows(source, binding))
+        passesOn(source, event)
+            ? binding.slots().insideView(view, () -> new ViewRows(source, event, binding))
             : null;
+  }
+
+  /** Whether a write to a relation goes on to the one that it reads. */
+  static boolean passesOn(Relation relation, Trigger.@Nullable Event event) {
+    return relation.definition() instanceof Definition.View
+        && (event == null || !relation.triggered().contains(event));
   }
 
   private static SqlException notUpdatable(Relation view) {
@@ -86,7 +98,7 @@ final class ViewRows {
     if (((Definition.View) view.definition()).partition() != null) {
       return false;
     }
-    List<Column> row = binding.columns(WriteTarget.definition(table()).columns());
+    List<Column> row = binding.columns(table().definition().columns());
     return (inner != null && !inner.equals(inner.partition()))
         ? inner.shows(place)
         : Field.values(over(row).fields()).contains(new Expr.Reference(row.get(place)));

@@ -1,11 +1,15 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,6 +28,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Modification;
@@ -57,12 +62,26 @@ final class WriteTarget {
   /** The columns that the statement can name, each with its place in the table or else -1. */
   private final Map<String, Integer> places = new LinkedHashMap<>();
 
+  private final Set<Privilege> needed = EnumSet.noneOf(Privilege.class);
+  private final Set<Integer> setColumnIds = new TreeSet<>();
+
   WriteTarget(Relation named, FromItem.@Nullable Alias alias, Binding binding) {
-    this.through =
-        named.definition() instanceof Definition.View ? new ViewRows(named, binding) : null;
+    this(named, alias, null, binding);
+  }
+
+  /** The target is a view if that has a trigger in place of {@code event}. */
+  WriteTarget(
+      Relation named,
+      FromItem.@Nullable Alias alias,
+      Trigger.@Nullable Event event,
+      Binding binding) {
+    this.through = ViewRows.passesOn(named, event) ? new ViewRows(named, event, binding) : null;
     this.relation = through == null ? named : through.table();
     this.alias = alias;
-    this.table = definition(relation);
+    this.table =
+        relation.definition() instanceof Definition.View view
+            ? new Definition.Table(view.columns(), null, List.of(), List.of(), 0)
+            : definition(relation);
     this.binding = binding;
     this.slot = binding.slots().add(relation, Slots.stored(Source.Role.TARGET, table));
     if (through == null) {
@@ -133,14 +152,53 @@ final class WriteTarget {
   }
 
   static WriteTarget named(FromItem.Named name, Binding binding) {
-    return new WriteTarget(binding.slots().find(name.name()), name.alias(), binding);
+    return new WriteTarget(find(name, binding), name.alias(), binding);
   }
 
-  /** The table that a write to this relation changes. */
+  private static Relation find(FromItem.Named name, Binding binding) {
+    if (VariableUses.transitionTable(name, binding) != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "relation \"" + name.name().name() + "\" cannot be the target of a modifying statement");
+    }
+    return binding.slots().find(name.name());
+  }
+
+  static WriteTarget of(Modification write, Binding binding) {
+    return new WriteTarget(
+        find(write.target(), binding), write.target().alias(), eventOf(write), binding);
+  }
+
+  private static Trigger.@Nullable Event eventOf(Modification write) {
+    return switch (write) {
+      case Modification.Insert _ -> Trigger.Event.INSERT;
+      case Modification.Update _ -> Trigger.Event.UPDATE;
+      case Modification.Delete _ -> Trigger.Event.DELETE;
+      case Modification.Merge _ -> null;
+    };
+  }
+
+  /** What {@link #relation} will be. */
+  static Relation relationOf(Modification write, Binding binding) {
+    return reached(binding.slots().find(write.target().name()), eventOf(write), binding);
+  }
+
+  /** The table whose rows this relation has. */
   static Relation tableOf(Relation named, Binding binding) {
-    return named.definition() instanceof Definition.View
-        ? new ViewRows(named, binding).table()
-        : named;
+    return reached(named, null, binding);
+  }
+
+  private static Relation reached(Relation named, Trigger.@Nullable Event event, Binding binding) {
+    return ViewRows.passesOn(named, event) ? new ViewRows(named, event, binding).table() : named;
+  }
+
+  /** False for a view whose triggers write in its stead. */
+  private boolean isStored() {
+    return relation.definition() instanceof Definition.Table;
+  }
+
+  void noteSet(int index) {
+    setColumnIds.add(columns().get(index).id());
   }
 
   /** The key of a row, if another write of the statement must know which rows this one wrote. */
@@ -197,6 +255,7 @@ final class WriteTarget {
   }
 
   void need(Privilege privilege) {
+    needed.add(privilege);
     if (through == null) {
       binding.slots().need(relation, privilege);
     } else {
@@ -236,7 +295,7 @@ final class WriteTarget {
   }
 
   Rows scan(OldRow row, FromItem.@Nullable Alias name, Scope scope) {
-    Plan rows = Slots.scan(slot, row.all());
+    Plan rows = isStored() ? Slots.scan(slot, row.all()) : rowsOfView(row);
     List<Expr> conditions =
         new ArrayList<>(through == null ? List.of() : through.over(row.columns()).conditions());
     List<Column> key = sharedKey(row.columns());
@@ -253,11 +312,23 @@ final class WriteTarget {
         conditions.isEmpty() ? rows : new Plan.Filter(rows, Exprs.and(conditions)),
         range(row.columns(), name, scope)
             .withHidden(
-                binding.hasVersions() && through == null
+                binding.hasVersions() && through == null && isStored()
                     ? List.of(RowVersions.of(row.rowId(), row.stamp(), binding))
                     : List.of()),
         false,
         scope);
+  }
+
+  private Plan rowsOfView(OldRow row) {
+    Plan query = FromBinder.viewQuery(relation, binding);
+    List<Expr> values = new ArrayList<>(Exprs.references(query.output()));
+    values.addAll(Collections.nCopies(2, new Expr.Constant(0L, SqlType.INT8)));
+    List<Column> all = row.all();
+    return new Plan.Project(
+        query,
+        IntStream.range(0, all.size())
+            .mapToObj(i -> new Plan.Assignment(all.get(i), values.get(i)))
+            .toList());
   }
 
   Range range(List<Column> columns, Scope scope) {
@@ -267,7 +338,9 @@ final class WriteTarget {
   /** Reading the target's columns takes the SELECT privilege, which a blind write does not. */
   private Range range(List<Column> columns, FromItem.@Nullable Alias name, Scope scope) {
     return (through == null
-            ? FromBinder.storedRange(relation, name, columns, scope.block())
+            ? isStored()
+                ? FromBinder.storedRange(relation, name, columns, scope.block())
+                : Range.ofRelation(relation, name, Field.of(columns))
             : Range.ofRelation(
                 through.view(),
                 name,
@@ -387,6 +460,11 @@ final class WriteTarget {
     return fields;
   }
 
+  /** The columns that follow the new row of a change, if triggers may need the old one. */
+  List<Field> forTriggers(OldRow old) {
+    return Field.of(fires() == null ? List.of() : old.columns());
+  }
+
   /** Says that the new rows come with the values of their generated columns. */
   void keepGenerated() {
     givesGenerated = true;
@@ -418,10 +496,15 @@ final class WriteTarget {
             || command == Program.Command.UPDATE
             || command == Program.Command.MERGE;
     LockingSubquery lockingSubquery = binding.lockingSubquery();
+    if (lockingSubquery != null && !isStored()) {
+      throw LockingSubquery.unsupported();
+    }
+    Program.Fires fires = command.locksOnly() ? null : fires();
+    givesGenerated |= fires != null;
     Plan update = onConflict == null ? null : onConflict.update();
     Plan rows = writesRows ? withGenerated(changes) : changes;
     SecondTest.Queries pairs =
-        lockingSubquery != null || command == Program.Command.INSERT
+        lockingSubquery != null || command == Program.Command.INSERT || !isStored()
             ? null
             : JoinedPairs.of(rows, this, slot);
     return new Program.Write<>(
@@ -440,6 +523,26 @@ final class WriteTarget {
         lockingSubquery == null ? null : LockBinder.command(lockingSubquery.query()),
         lockingSubquery == null ? null : lockingSubquery.lateTies(),
         lockingSubquery == null ? strength : LockBinder.strength(lockingSubquery.query()),
-        false);
+        false,
+        fires);
+  }
+
+  /** The one place that decides whether a write may go to its writer as it is. */
+  private Program.@Nullable Fires fires() {
+    if (relation.triggered().isEmpty() && !binding.firesTriggers()) {
+      return null;
+    }
+    List<Trigger.Event> events =
+        Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)
+            .filter(needed::contains)
+            .map(each -> Trigger.Event.valueOf(each.name()))
+            .toList();
+    if (Collections.disjoint(events, relation.triggered()) && !binding.firesTriggers()) {
+      return null;
+    }
+    binding.noteTriggers();
+    ViewRows partition = through == null ? null : through.partition();
+    return new Program.Fires(
+        (partition == null ? relation : partition.view()).id(), events, List.copyOf(setColumnIds));
   }
 }

@@ -22,7 +22,6 @@ import turntable.sql.syntax.SchemaChange.DropColumn;
 import turntable.sql.syntax.SchemaChange.DropConstraint;
 import turntable.sql.syntax.SchemaChange.DropExpression;
 import turntable.sql.syntax.SchemaChange.DropIdentity;
-import turntable.sql.syntax.SchemaChange.NoEffect;
 import turntable.sql.syntax.SchemaChange.ObjectKind;
 import turntable.sql.syntax.SchemaChange.OwnedBy;
 import turntable.sql.syntax.SchemaChange.RenameColumn;
@@ -49,6 +48,9 @@ final class AlterParser {
   static Statement alter(Tokens in) {
     if (in.accept("system")) {
       return setting(in, Statement.AlterSystem::new);
+    }
+    if (in.accept("trigger")) {
+      return TriggerParser.alter(in);
     }
     if (RoutineParser.atKind(in)) {
       return RoutineParser.alter(in);
@@ -154,21 +156,12 @@ final class AlterParser {
       return new SetRowSecurity(
           verb.equals("enable") || verb.equals("force"), verb.endsWith("force"));
     }
-    if (in.accept("enable", "trigger", "all")) {
-      return new SchemaChange.SetAllTriggers(true);
-    }
-    if (in.accept("disable", "trigger", "all")) {
-      return new SchemaChange.SetAllTriggers(false);
+    Alteration triggers = TriggerParser.setting(in);
+    if (triggers != null) {
+      return triggers;
     }
     if (in.accept("alter", "constraint")) {
       return new SchemaChange.RetimeConstraint(in.name(), ForeignKeyParser.timing(in));
-    }
-    if (in.accept("enable", "trigger") || in.accept("disable", "trigger")) {
-      if (!in.accept("user")) {
-        throw new SqlException(
-            SqlState.UNDEFINED_OBJECT, "trigger \"" + in.name() + "\" does not exist");
-      }
-      return new NoEffect();
     }
     if (!in.accept("alter")) {
       throw other(in, "ALTER TABLE");

@@ -289,6 +289,9 @@ final class SchemaParser {
   }
 
   static SchemaChange drop(Tokens in) {
+    if (in.accept("trigger")) {
+      return TriggerParser.drop(in);
+    }
     if (RoutineParser.atKind(in)) {
       return RoutineParser.drop(in);
     }
@@ -319,6 +322,9 @@ final class SchemaParser {
 
   static SchemaChange comment(Tokens in) {
     in.expect("on");
+    if (in.accept("trigger")) {
+      return TriggerParser.comment(in);
+    }
     if (RoutineParser.atKind(in)) {
       return RoutineParser.comment(in);
     }

@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,13 @@ public record BoundStatement(
         results,
         volatility,
         uses);
+  }
+
+  public BoundStatement withSource(int slot, Source source) {
+    List<Source> changed = new ArrayList<>(sources);
+    changed.set(slot, source);
+    return new BoundStatement(
+        program, changed, relations, dependencies, parameters, results, volatility, uses);
   }
 
   public BoundStatement asVolatile() {

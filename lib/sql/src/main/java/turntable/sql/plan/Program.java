@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.schema.Trigger;
 
 /**
  * What a statement computes. {@code Q} is a query: a Plan once bound, or text in an engine's
@@ -34,7 +35,8 @@ public sealed interface Program<Q> {
               var subqueryLock,
               var lateTies,
               var strength,
-              var enclosed) ->
+              var enclosed,
+              var fires) ->
           new Write<R>(
               command,
               target,
@@ -50,7 +52,8 @@ public sealed interface Program<Q> {
               subqueryLock,
               lateTies,
               strength,
-              enclosed);
+              enclosed,
+              fires);
     };
   }
 
@@ -65,7 +68,9 @@ public sealed interface Program<Q> {
     INSERT,
     UPDATE,
     DELETE,
-    LOCK
+    LOCK,
+    /** Locks the row as the write's command would, and returns its change without making it. */
+    PICK
   }
 
   /** How strongly a locking clause locks its rows, weakest first. */
@@ -112,6 +117,8 @@ public sealed interface Program<Q> {
    * @param strength of the locking clause, if there is one, or of the lock of DO UPDATE
    * @param enclosed whether the write is in the WITH clause of a query, which is then {@code
    *     returning} and runs even if no row changed
+   * @param fires set if it may fire triggers. It then runs only as its {@code Pieces}, and leaves
+   *     its generated columns to be computed after the triggers.
    */
   record Write<Q>(
       Command command,
@@ -125,7 +132,8 @@ public sealed interface Program<Q> {
       @Nullable Command subqueryLock,
       @Nullable Integer lateTies,
       Strength strength,
-      boolean enclosed)
+      boolean enclosed,
+      @Nullable Fires fires)
       implements Program<Q> {
     public Write<Q> with(int slot, @Nullable Q answer, boolean inQuery) {
       return new Write<>(
@@ -140,7 +148,8 @@ public sealed interface Program<Q> {
           subqueryLock,
           lateTies,
           strength,
-          inQuery);
+          inQuery,
+          fires);
     }
 
     /** The queries that a written row goes through, in order. The first gives the rows. */
@@ -152,6 +161,20 @@ public sealed interface Program<Q> {
           .flatMap(Stream::ofNullable)
           .toList();
     }
+  }
+
+  /**
+   * What decides the triggers that a write fires.
+   *
+   * @param namedId the table, partition or view whose statement triggers fire
+   * @param events in the order of their BEFORE triggers
+   * @param setColumnIds those that any SET names
+   */
+  record Fires(long namedId, List<Trigger.Event> events, List<Integer> setColumnIds) {}
+
+  /** Null unless it is a write that may fire triggers. */
+  default @Nullable Fires fires() {
+    return null;
   }
 
   /**

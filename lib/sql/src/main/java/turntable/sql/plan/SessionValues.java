@@ -38,6 +38,7 @@ public record SessionValues(BoundStatement statement, List<Expr> calls, List<Exp
           "session_user",
           "current_setting",
           "pg_backend_pid",
+          "pg_trigger_depth",
           "currval",
           "lastval",
           "pg_get_serial_sequence");
@@ -55,7 +56,8 @@ public record SessionValues(BoundStatement statement, List<Expr> calls, List<Exp
     boolean writes = statement.program() instanceof Program.Write;
     return new SessionValues(
         statement,
-        calls.stream().allMatch(call -> isSteady(call) || (writes && convertsName(call)))
+        statement.program().fires() == null
+                && calls.stream().allMatch(call -> isSteady(call) || (writes && convertsName(call)))
             ? calls
             : List.of());
   }

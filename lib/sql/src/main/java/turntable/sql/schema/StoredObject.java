@@ -215,6 +215,33 @@ public sealed interface StoredObject {
           definition, access, comments, changed, typeIds, source, partitioning, triggers);
     }
 
+    public Stream<StoredTree> triggerConditions() {
+      return triggers.stream().flatMap(each -> Stream.ofNullable(each.action().condition()));
+    }
+
+    /** See {@link Relation#triggered}. */
+    public List<Trigger.Event> triggered(boolean replica) {
+      if (triggers.isEmpty() && partitioning == null) {
+        return List.of();
+      }
+      return Stream.of(Trigger.Event.INSERT, Trigger.Event.DELETE, Trigger.Event.UPDATE)
+          .filter(event ->
+              (definition instanceof Definition.Table
+                      && options.contains(firesBelow(event, replica)))
+                  || triggers.stream()
+                      .anyMatch(each ->
+                          each.events().contains(event)
+                              && (definition instanceof Definition.Table
+                                  ? each.mode().firesIn(replica)
+                                  : each.timing() == Trigger.Timing.INSTEAD_OF)))
+          .toList();
+    }
+
+    /** The mark of a table with a partition whose triggers fire at this event, in such sessions. */
+    public static String firesBelow(Trigger.Event event, boolean replica) {
+      return (replica ? "replica fires " : "origin fires ") + event;
+    }
+
     public Rel withTriggers(Stream<Trigger> changed) {
       return new Rel(
           definition,

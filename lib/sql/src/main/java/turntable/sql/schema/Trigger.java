@@ -32,6 +32,11 @@ public record Trigger(
 
   public static final int NEW = 2;
 
+  /** The id of the one built-in function that a trigger can call. */
+  public static final long SUPPRESS_REDUNDANT_UPDATES = 1291;
+
+  public static final String BUILT_IN_NAME = "suppress_redundant_updates_trigger";
+
   public enum Timing {
     BEFORE,
     AFTER,

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.RowExpression;
+import turntable.sql.bind.TriggerRows;
 import turntable.sql.memory.Effort;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
@@ -17,6 +18,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ColumnId;
 import turntable.sql.syntax.FromItem;
@@ -143,20 +145,29 @@ public record Definitions(Style style) {
 
   private static Level overRow(
       Level level, Relation inputs, Function<TableColumn, String> reference) {
-    level.rangeNames.add(inputs.name());
+    addRange(level, ColumnId.OWN_ROW, inputs.name(), inputs, reference);
+    return level;
+  }
+
+  private static void addRange(
+      Level level,
+      int number,
+      String name,
+      Relation inputs,
+      Function<TableColumn, String> reference) {
+    level.rangeNames.add(name);
     level.ranges.add(
         new Level.Range(
-            ColumnId.OWN_ROW,
-            inputs.name(),
+            number,
+            name,
             inputs.definition().columns().stream()
                 .map(column ->
                     new Slot(
-                        ColumnId.own(column.id()),
+                        new ColumnId(number, column.id(), 0),
                         column.name(),
                         column.type(),
                         reference.apply(column)))
                 .toList()));
-    return level;
   }
 
   private List<Object> meaning(String query, Relation inputs) {
@@ -179,6 +190,43 @@ public record Definitions(Style style) {
         text -> meansTheSame(stored, text, table));
   }
 
+  /** The WHEN clause of a trigger. */
+  public String condition(Expression stored, Relation table) {
+    Function<Expression, List<Object>> meaning =
+        tree ->
+            Meaning.of(
+                List.of(TriggerRows.condition(tree, table, style.namespace()).test()),
+                List.of(),
+                style.session());
+    return checked(
+        each -> {
+          Level level = withoutSources(stored, each);
+          addRange(
+              level,
+              Trigger.OLD,
+              "old",
+              table,
+              column -> "old." + Identifiers.quote(column.name()));
+          addRange(
+              level,
+              Trigger.NEW,
+              "new",
+              table,
+              column -> "new." + Identifiers.quote(column.name()));
+          return new ExpressionPrinter(level, 0).as(stored, SqlType.BOOL);
+        },
+        text -> meaning.apply(stored).equals(meaning.apply(Parser.parseWrittenExpression(text))));
+  }
+
+  private static Level withoutSources(Expression stored, Style style) {
+    return new Level(
+        stored,
+        style,
+        _ -> {
+          throw Shown.unhandled();
+        });
+  }
+
   /** A domain's check or default. */
   public String expression(Expression stored, SqlType type, NamedType.Domain domain) {
     return expression(
@@ -197,13 +245,7 @@ public record Definitions(Style style) {
   private static Function<Style, String> printer(
       Expression stored, SqlType type, Relation table, UnaryOperator<String> reference) {
     return style -> {
-      Level level =
-          new Level(
-              stored,
-              style,
-              _ -> {
-                throw Shown.unhandled();
-              });
+      Level level = withoutSources(stored, style);
       return new ExpressionPrinter(
               overRow(level, table, column -> reference.apply(column.name())), 0)
           .as(stored, type);

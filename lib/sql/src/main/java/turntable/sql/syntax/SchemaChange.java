@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.schema.KeyRules;
+import turntable.sql.schema.Trigger;
 
 /** A statement that defines, changes or removes a schema or a relation. */
 public sealed interface SchemaChange extends Statement {
@@ -191,6 +192,8 @@ public sealed interface SchemaChange extends Statement {
 
   record OfRoutines(RoutineChange change) implements SchemaChange {}
 
+  record OfTriggers(TriggerChange change) implements SchemaChange {}
+
   record CreateComposite(QualifiedName name, List<FromItem.TypedColumn> fields)
       implements SchemaChange {}
 
@@ -273,8 +276,12 @@ public sealed interface SchemaChange extends Statement {
 
   record RetimeConstraint(String name, KeyRules.Timing timing) implements Alteration {}
 
-  /** ENABLE or DISABLE TRIGGER ALL, which includes the triggers behind foreign keys. */
-  record SetAllTriggers(boolean on) implements Alteration {}
+  /**
+   * ENABLE or DISABLE TRIGGER. No name means all, and {@code withKeys} also those behind foreign
+   * keys.
+   */
+  record SetTriggers(Trigger.Mode mode, @Nullable String name, boolean withKeys)
+      implements Alteration {}
 
   record ValidateConstraint(String name) implements Alteration {}
 
@@ -283,9 +290,6 @@ public sealed interface SchemaChange extends Statement {
 
   /** ENABLE or DISABLE ROW LEVEL SECURITY, or with {@code forOwner} FORCE or NO FORCE. */
   record SetRowSecurity(boolean on, boolean forOwner) implements Alteration {}
-
-  /** A change to what cannot exist here: users' triggers. */
-  record NoEffect() implements Alteration {}
 
   record SetStatistics(String column, long target) implements Alteration {}
 

@@ -79,7 +79,9 @@ public record StatementCheck(DriftGuard guard, ControllerClient controller) {
         entries
             .ofKind(Entry.Kind.ROUTINE)
             .filter(entries::isHere)
-            .filter(each -> !PseudoType.isTrigger(each.routine().result()))
+            .filter(each ->
+                !PseudoType.isTrigger(each.routine().result())
+                    || entries.naming(each).findAny().isPresent())
             .sorted(Comparator.comparing(entries::sqlName))
             .toList()) {
       RetryBudget.current().goOnToNext();

@@ -12,6 +12,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.transaction.DeferredChecks;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Statement;
 
@@ -34,6 +35,9 @@ record ConstraintTiming(CommandContext context) {
       for (QualifiedName name : set.names()) {
         NamedConstraints named = NamedConstraints.deferrable(name, set.deferred(), editor);
         checks = checks.with(withLower(named.copies(), editor.entries()), set.deferred());
+        for (Trigger trigger : named.triggers()) {
+          checks = checks.with(trigger.id(), set.deferred());
+        }
         for (Item key : named.keys()) {
           checks = checks.with(key.id(), set.deferred());
         }

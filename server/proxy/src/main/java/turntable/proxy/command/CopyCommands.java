@@ -32,6 +32,7 @@ import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Statement;
 
@@ -55,7 +56,10 @@ final class CopyCommands {
     lock(copy.table(), LockMode.ROW_EXCLUSIVE);
     Editor editor = new Editor(workspace());
     Item item = editor.relation(copy.table());
-    if (item.kind() != Entry.Kind.TABLE && item.partition() == null) {
+    if (item.kind() != Entry.Kind.TABLE
+        && item.partition() == null
+        && !(item.kind() == Entry.Kind.VIEW
+            && item.rel().triggered(false).contains(Trigger.Event.INSERT))) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "cannot copy to " + item.noun() + " \"" + item.name() + "\"");
     }

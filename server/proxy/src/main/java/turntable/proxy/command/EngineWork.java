@@ -3,13 +3,16 @@ package turntable.proxy.command;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.execution.RowByRow;
@@ -31,6 +34,7 @@ import turntable.sql.parse.RoutineForms;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Sourced;
@@ -42,6 +46,7 @@ import turntable.sql.syntax.Statement.Do;
 import turntable.sql.syntax.Statement.Explain;
 import turntable.sql.syntax.Statement.Plannable;
 import turntable.sql.syntax.Statement.Prepare;
+import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
 
 /** Finds the queries and writes inside a statement, and plans them without running anything. */
@@ -55,6 +60,7 @@ final class EngineWork {
   private final Planning planning;
   private final Entries entries;
   private final Set<RoutineCall> followed = new HashSet<>();
+  private final Set<Long> followedTriggers = new HashSet<>();
   private final List<Forecast.Gap> gaps = new ArrayList<>();
 
   EngineWork(Session session, Entries entries) {
@@ -68,7 +74,17 @@ final class EngineWork {
     return new Forecast(of(statement, List.of()), gaps);
   }
 
+  /** A trigger function is read once for each trigger that calls it. */
   Forecast foresee(Item routine) {
+    if (PseudoType.isTrigger(routine.routine().result())) {
+      return new Forecast(
+          entries
+              .naming(routine)
+              .flatMap(relation ->
+                  insideTriggers(relation, each -> each.action().functionId() == routine.id()))
+              .toList(),
+          gaps);
+    }
     return new Forecast(inside(new BodyReader(session, planning).callOf(routine)), gaps);
   }
 
@@ -79,6 +95,44 @@ final class EngineWork {
           new BodyReader(session, planning).read(call, meaning -> sent.addAll(of(meaning))));
     }
     return sent;
+  }
+
+  /** Disabled ones count too, since they may be enabled after the move. */
+  private Stream<Statement> firedBy(Item relation, List<Trigger.Event> events) {
+    // A row that moves between partitions is deleted and inserted.
+    boolean moves = relation.partitioning() != null && events.contains(Trigger.Event.UPDATE);
+    return PartitionTree.of(relation, entries)
+        .from(relation)
+        .flatMap(member ->
+            insideTriggers(
+                member,
+                each ->
+                    !Collections.disjoint(each.events(), events) || (moves && each.forEachRow())));
+  }
+
+  private Stream<Statement> insideTriggers(Item relation, Predicate<Trigger> wanted) {
+    List<Statement> sent = new ArrayList<>();
+    for (Trigger trigger : relation.triggers()) {
+      Item function = entries.byId(trigger.action().functionId());
+      if (function != null && wanted.test(trigger) && followedTriggers.add(trigger.id())) {
+        gaps.addAll(
+            new BodyReader(session, planning)
+                .read(
+                    trigger,
+                    function,
+                    entries.asRelation(relation),
+                    meaning -> sent.addAll(of(meaning))));
+      }
+    }
+    return sent.stream();
+  }
+
+  private Stream<Statement> calledBy(CachedPlan plan) {
+    return Stream.concat(
+        RoutineCall.allIn(plan.bound()).stream().flatMap(call -> inside(call).stream()),
+        Stream.ofNullable(plan.bound().program().fires())
+            .flatMap(
+                fires -> firedBy(requireNonNull(entries.byId(fires.namedId())), fires.events())));
   }
 
   private List<Statement> of(RoutineCode.Meaning meaning) {
@@ -131,6 +185,10 @@ final class EngineWork {
       case Explain explain
           when explain.options().stream().anyMatch(option -> option.name().equals("analyze")) ->
           of(explain.statement(), types);
+      case SchemaChange.Truncate truncate ->
+          truncate.tables().stream()
+              .flatMap(name -> firedBy(relation(name), List.of(Trigger.Event.TRUNCATE)))
+              .toList();
       case SchemaChange.CreateTableAs table -> of(table.query(), types);
       case SchemaChange.CreateMaterializedView view -> of(view.table().query(), types);
       case SchemaChange.Refresh refresh when refresh.withData() ->
@@ -180,12 +238,7 @@ final class EngineWork {
             : RowSteps.areNeeded(whole.bound())
                 ? RowByRow.stepsOf(whole, session, entries).all()
                 : Stream.of(whole);
-    return parts
-        .flatMap(plan ->
-            Stream.concat(
-                sentFor(plan),
-                RoutineCall.allIn(plan.bound()).stream().flatMap(call -> inside(call).stream())))
-        .toList();
+    return parts.flatMap(plan -> Stream.concat(sentFor(plan), calledBy(plan))).toList();
   }
 
   private static Stream<Statement> sentFor(CachedPlan part) {

@@ -22,6 +22,7 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.session.Session;
+import turntable.proxy.transaction.Conflicts;
 import turntable.proxy.transaction.StagedChanges;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
@@ -214,6 +215,7 @@ public final class SchemaCommands {
     boolean alone =
         (call.place().isLast() || transaction.endsWithStatement()) && transaction.untouched();
     transaction.staged().thinOut();
+    long fired = session.nesting().triggers();
     try (Attempts attempts = new Attempts(transaction, alone)) {
       for (Reruns reruns = new Reruns(); ; ) {
         attempts.begin();
@@ -226,21 +228,33 @@ public final class SchemaCommands {
           SessionWorkspace workspace = workspace(types, call, tableMode);
           String tag = change.apply(new Editor(workspace).alone(alone));
           if (!attempts.lockChanges(workspace, session.cancellation())) {
+            requireNoTriggerSince(fired);
             continue;
           }
           // It may have waited for a lock.
           transaction.view().requireReadsIntact();
-          if (alone && transaction.staged().atCommit().isEmpty()) {
+          // A routine may have left work for the commit, which then comes in the ordinary way.
+          if (alone
+              && transaction.staged().atCommit().isEmpty()
+              && transaction.checks().waiting().isEmpty()) {
             List<Long> indexed = transaction.staged().newlyIndexed();
             attempts.commit();
             awaitIndexes(indexed);
           }
           return Answer.done(tag);
         } catch (RerunException rerun) {
+          requireNoTriggerSince(fired);
           reruns.allow(rerun);
           attempts.undo();
         }
       }
+    }
+  }
+
+  /** A second run would call it again. */
+  private void requireNoTriggerSince(long fired) {
+    if (session.nesting().triggers() != fired) {
+      throw Conflicts.definitionChanged();
     }
   }
 }

@@ -34,6 +34,7 @@ import turntable.proxy.execution.Execution;
 import turntable.proxy.execution.Executor;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
+import turntable.proxy.plan.TriggerFormulas;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planned.Recipe;
 import turntable.proxy.planning.Planning;
@@ -52,6 +53,7 @@ import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.RelationLocks;
 import turntable.proxy.transaction.StagedChanges;
 import turntable.proxy.transaction.TransactionState;
+import turntable.proxy.trigger.Firing;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -64,6 +66,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
@@ -331,6 +334,22 @@ public final class SessionWorkspace implements Workspace {
   }
 
   @Override
+  public void fireOnTruncate(Item table, Trigger.Timing timing) {
+    transaction.modes().requireWritable("TRUNCATE TABLE");
+    new Firing(session, entries, TriggerFormulas.under(entries)).onTruncate(table, timing);
+    // They may have changed definitions.
+    entries = transaction.entries();
+  }
+
+  @Override
+  public void requireVersion(int version, String feature) {
+    if (session.services().catalog().version() < version) {
+      throw SqlException.unsupported(
+          feature + " before the cluster's version is raised to " + version);
+    }
+  }
+
+  @Override
   public void flip(Item table, Engine to, boolean force) {
     transaction.modes().requireWritable("ALTER TABLE");
     Dispatcher dispatcher = session.services().dispatcher();
@@ -377,7 +396,7 @@ public final class SessionWorkspace implements Workspace {
   }
 
   private @Nullable String firstText(String query) {
-    try (Result result = runUnchecked(query)) {
+    try (Result result = runUnchecked(query, List.of())) {
       Chunk chunk = new RowReader(RowSource.of(result)).read(1);
       return chunk == null
           ? null
@@ -400,14 +419,19 @@ public final class SessionWorkspace implements Workspace {
   public void delete(Item table, String condition) {
     onNewestRows(
             List.of(table),
-            () -> runUnchecked("DELETE FROM " + entries.sqlName(table) + " WHERE " + condition))
+            () -> // An alias has no triggers.
+            runUnchecked(
+                    "DELETE FROM " + entries.sqlName(table) + " WHERE " + condition,
+                    List.of(entries.asRelation(table))))
         .close();
   }
 
   /** Runs a query whatever the role's rights. */
-  private Result runUnchecked(String query) {
+  private Result runUnchecked(String query, List<Relation> aliases) {
     Planning.Confirmed confirmed =
-        planning.confirm(planning.plan(Recipe.of(query, List.of())), Place.FOLLOWED);
+        planning.confirm(
+            planning.plan(new Recipe(new StatementText.Plain(query), List.of(), aliases)),
+            Place.FOLLOWED);
     return executor.engines().dispatch(confirmed);
   }
 

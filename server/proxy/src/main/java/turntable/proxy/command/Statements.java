@@ -68,7 +68,7 @@ public final class Statements {
     this.early = new EarlyReads(session);
     this.executor = new Executor(session, planning, early, new ForeignKeys(session, planning));
     RoutineRunner routines = new RoutineRunner(session, planning, executor, new ForRoutines());
-    session.nesting().runRoutinesWith(routines, routines::isInside);
+    session.nesting().runRoutinesWith(routines);
     this.context =
         new CommandContext(
             session, planning, executor, named.statements(), named.portals(), routines);
@@ -306,6 +306,8 @@ public final class Statements {
         session.alsoRunning(held.cancellation());
         held.readAll();
       }
+      // Their functions may have written.
+      executor.runDeferred(true);
       schema.commit();
     } catch (RuntimeException | Error failure) {
       transaction.rollback();

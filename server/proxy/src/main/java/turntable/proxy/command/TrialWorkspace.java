@@ -24,6 +24,7 @@ import turntable.sql.bind.ClientText;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.Environment;
 
@@ -126,6 +127,12 @@ final class TrialWorkspace implements Workspace {
 
   @Override
   public void truncate(Item table) {}
+
+  @Override
+  public void fireOnTruncate(Item table, Trigger.Timing timing) {}
+
+  @Override
+  public void requireVersion(int version, String feature) {}
 
   @Override
   public void flip(Item table, Engine to, boolean force) {}

@@ -23,6 +23,7 @@ import turntable.sql.syntax.AccessChange;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Statement;
+import turntable.sql.syntax.TriggerChange;
 
 /**
  * Throws the error that a statement other than a query or a write would get, without running it.
@@ -60,6 +61,8 @@ public record UtilityTrial(Session session, Entries entries) {
   private static boolean removesName(Statement statement) {
     return statement instanceof SchemaChange.Drop
         || statement instanceof AccessChange.DropRole
+        || statement instanceof SchemaChange.OfTriggers(TriggerChange.Drop _)
+        || statement instanceof SchemaChange.OfTriggers(TriggerChange.Rename _)
         || (statement instanceof SchemaChange.Alter alter
             && alter.alterations().stream().allMatch(UtilityTrial::removesName));
   }

@@ -2,9 +2,7 @@ package turntable.proxy.constraint;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,14 +31,18 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.DeferredChecks;
 import turntable.proxy.transaction.KeyChange;
+import turntable.proxy.transaction.Pending;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.TransactionState;
+import turntable.proxy.transaction.TriggerEvent;
+import turntable.proxy.trigger.EventQueue;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.KeyRules.Action;
 import turntable.sql.schema.Partition;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -64,8 +66,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
   private final Planning planning;
   private final Executor executor;
 
-  /** What actions change joins the end, as in PostgreSQL. */
-  private final Deque<KeyChange> changes = new ArrayDeque<>();
+  private final EventQueue events;
 
   /** Some keys of one side of a foreign key. */
   private record Keys(KeyChange change, List<SqlType> types, List<List<@Nullable Object>> values) {
@@ -85,6 +86,12 @@ final class KeyEnforcer implements AfterWrites.Queue {
     this.transaction = session.transaction();
     this.planning = planning;
     this.executor = executor;
+    this.events = new EventQueue(session);
+  }
+
+  @Override
+  public EventQueue events() {
+    return events;
   }
 
   @Override
@@ -93,6 +100,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
     List<KeySides.Side> sides = KeySides.of(confirmed.plan(), confirmed.entries(), transaction);
     WatchedKeys watched = new WatchedKeys(sides.stream().map(KeySides.Side::watch).toList());
     Result result = send.apply(invocation.watching(watched));
+    List<KeyChange> changes = new ArrayList<>(0);
     for (int i = 0; i < sides.size(); i++) {
       KeyReport report = watched.reportOf(i);
       boolean holdsOff = !report.partitions().isEmpty() || report.trailLength() > 0;
@@ -105,6 +113,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
                 report));
       }
     }
+    events.addKeys(changes);
     return result;
   }
 
@@ -127,7 +136,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
 
   @Override
   public void finishStatement() {
-    for (KeyChange change = changes.poll(); change != null; change = changes.poll()) {
+    for (KeyChange change; (change = events.fireToNextKeys()) != null; ) {
       Item key = transaction.entries().byId(change.keyId());
       if (key == null) {
         continue;
@@ -144,14 +153,14 @@ final class KeyEnforcer implements AfterWrites.Queue {
   /** Takes from the queue what the same write did to other keys of this parent. */
   private List<KeyChange> withSiblings(Item key, KeyChange first) {
     List<KeyChange> all = new ArrayList<>(List.of(first));
-    for (KeyChange next = changes.peek(); next != null && next.ofParent(); next = changes.peek()) {
+    for (KeyChange next; (next = events.peekKeys()) != null && next.ofParent(); ) {
       Item other = transaction.entries().byId(next.keyId());
       if (other == null
           || other.foreignKey().parent().tableId() != key.foreignKey().parent().tableId()
           || all.stream().anyMatch(each -> each.keyId() == other.id())) {
         break;
       }
-      all.add(changes.remove());
+      all.add(requireNonNull(events.fireToNextKeys()));
     }
     return all;
   }
@@ -181,17 +190,47 @@ final class KeyEnforcer implements AfterWrites.Queue {
 
   @Override
   public void runDeferred(boolean all) {
+    // A trigger may put off more work.
+    for (boolean fired = true; fired; ) {
+      fired = false;
+      List<KeyChange> keys = new ArrayList<>();
+      for (Pending each : takeDue(all)) {
+        switch (each) {
+          case KeyChange change -> keys.add(change);
+          case TriggerEvent event -> {
+            checkTogether(keys);
+            keys.clear();
+            events.fire(event);
+            fired = true;
+          }
+        }
+      }
+      checkTogether(keys);
+    }
+  }
+
+  private List<Pending> takeDue(boolean all) {
     DeferredChecks before = transaction.checks();
     transaction.setChecks(before.withoutWaiting());
-    List<KeyChange> due = new ArrayList<>();
-    for (KeyChange change : before.oldestFirst()) {
-      Item key = transaction.entries().byId(change.keyId());
-      if (key != null && !all && before.defersAny(key, change.ofParent())) {
+    List<Pending> due = new ArrayList<>();
+    for (Pending each : before.oldestFirst()) {
+      Item key =
+          each instanceof KeyChange change ? transaction.entries().byId(change.keyId()) : null;
+      if (!all
+          && key != null
+          && each instanceof KeyChange change
+          && before.defersAny(key, change.ofParent())) {
         checkOrDefer(key, change);
-      } else if (key != null) {
-        due.add(change);
+      } else if (!all && each instanceof TriggerEvent event && before.defers(event.trigger())) {
+        transaction.setChecks(transaction.checks().plus(event));
+      } else {
+        due.add(each);
       }
     }
+    return due;
+  }
+
+  private void checkTogether(List<KeyChange> due) {
     for (KeyChange change : DeferredChecks.merged(due)) {
       Item key = transaction.entries().byId(change.keyId());
       if (key != null) {
@@ -442,9 +481,19 @@ final class KeyEnforcer implements AfterWrites.Queue {
 
   /** Children in the snapshot that have all left since are no conflict. */
   private void changeChildren(Keys keys, Function<KeyQueries, Sql> action) {
-    if (!transaction.modes().repeatable() || findsChild(keys, false, false)) {
+    if (!transaction.modes().repeatable()
+        || childHasTriggers(keys)
+        || findsChild(keys, false, false)) {
       run(keys, action);
     }
+  }
+
+  /** Those for the statement fire even if it finds no row. */
+  private boolean childHasTriggers(Keys keys) {
+    Entries entries = transaction.entries();
+    Item child =
+        Link.of(requireNonNull(entries.byId(keys.change().keyId())), entries).child().table();
+    return !child.triggers().stream().allMatch(Trigger::forEachRow);
   }
 
   /** Under REPEATABLE READ, an action reaches only the children in the snapshot. */

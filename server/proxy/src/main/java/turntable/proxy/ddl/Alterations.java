@@ -50,7 +50,6 @@ import turntable.sql.syntax.SchemaChange.DropColumn;
 import turntable.sql.syntax.SchemaChange.DropConstraint;
 import turntable.sql.syntax.SchemaChange.DropExpression;
 import turntable.sql.syntax.SchemaChange.DropIdentity;
-import turntable.sql.syntax.SchemaChange.NoEffect;
 import turntable.sql.syntax.SchemaChange.OwnedBy;
 import turntable.sql.syntax.SchemaChange.RenameColumn;
 import turntable.sql.syntax.SchemaChange.RenameConstraint;
@@ -155,9 +154,7 @@ final class Alterations {
   private static boolean sparesPartitions(Alteration alteration) {
     return suitsOnly(alteration)
         ? !(alteration instanceof SetDefault)
-        : alteration instanceof SchemaChange.Detach
-            || alteration instanceof ChangeStorage
-            || alteration instanceof SchemaChange.SetAllTriggers;
+        : alteration instanceof SchemaChange.Detach || alteration instanceof ChangeStorage;
   }
 
   /** The changes that pg_dump makes to a partitioned table and then to each partition. */
@@ -167,6 +164,7 @@ final class Alterations {
         || alteration instanceof SchemaChange.SetStatistics
         || alteration instanceof SetOwner
         || alteration instanceof SetRowSecurity
+        || alteration instanceof SchemaChange.SetTriggers
         || alteration instanceof AddConstraint(SchemaChange.KeyConstraint _);
   }
 
@@ -254,11 +252,9 @@ final class Alterations {
         hasConstraint(item, retime.name(), false);
         new ForeignKeys(editor).retime(item, retime);
       }
-      case SchemaChange.SetAllTriggers set ->
-          new ForeignKeys(editor).enforce(Editor.ofKind(item, Entry.Kind.TABLE), set.on());
+      case SchemaChange.SetTriggers set -> new TriggerChanges(editor).set(item, set, only);
       case ChangeStorage change -> changeStorage(Editor.ofKind(item, Entry.Kind.TABLE), change);
       case SetRowSecurity set -> setRowSecurity(Editor.ofKind(item, Entry.Kind.TABLE), set);
-      case NoEffect _ -> Editor.ofKind(item, Entry.Kind.TABLE);
       case SchemaChange.SetStatistics set -> StatisticsTargets.set(item, set, only, editor);
       case OwnedBy owned -> {
         requireNoIdentity(Editor.ofKind(item, Entry.Kind.SEQUENCE));

@@ -24,6 +24,7 @@ import turntable.proxy.ddl.table.NewTables;
 import turntable.proxy.ddl.table.PartitionUpkeep;
 import turntable.proxy.ddl.table.Partitions;
 import turntable.proxy.ddl.table.Targets;
+import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.proxy.ddl.type.Domains;
 import turntable.proxy.ddl.type.Enums;
 import turntable.proxy.ddl.type.UserTypes;
@@ -33,6 +34,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
@@ -82,6 +84,7 @@ public final class SchemaChanges {
       }
       case SchemaChange.OfRoutines(var routines) -> new RoutineChanges(editor).apply(routines);
       case SchemaChange.OfExtensions extensions -> new Extensions(editor).apply(extensions);
+      case SchemaChange.OfTriggers(var triggers) -> new TriggerChanges(editor).apply(triggers);
       case SchemaChange.CreateComposite create -> {
         new UserTypes(editor).create(create);
         yield "CREATE TYPE";
@@ -186,27 +189,48 @@ public final class SchemaChanges {
 
   private static void truncate(Truncate truncate, Editor editor) {
     List<QualifiedName> whole = new ArrayList<>();
+    List<Item> named = new ArrayList<>();
     for (QualifiedName name : truncate.tables()) {
       Item item = editor.relation(name);
       if (name.only() && item.partitioning() != null) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
       }
+      named.add(item);
       if (item.partition() == null) {
         whole.add(name);
         continue;
       }
       editor.rights().require(item, Privilege.TRUNCATE);
       editor.workspace().requireIdle(item, "TRUNCATE");
-      new Partitions(editor).empty(item);
     }
     List<Item> tables =
         new ForeignKeys(editor)
             .withChildren(
                 whole.stream().map(editor::table).distinct().toList(), truncate.cascade());
     tables.forEach(table -> editor.rights().require(table, Privilege.TRUNCATE));
+    tables.forEach(table -> editor.workspace().requireIdle(table, "TRUNCATE"));
+    named.addAll(tables);
+    StoredTriggers triggers = new StoredTriggers(editor);
+    List<Item> triggered =
+        named.stream()
+            .flatMap(item -> triggers.holders(item, true).stream())
+            .distinct()
+            .filter(item ->
+                item.triggers().stream()
+                    .anyMatch(each -> each.events().contains(Trigger.Event.TRUNCATE)))
+            .toList();
+    if (!triggered.isEmpty()) {
+      named.forEach(item -> triggers.lock(item, LockMode.ACCESS_EXCLUSIVE));
+    }
+    triggered.forEach(item -> editor.workspace().fireOnTruncate(item, Trigger.Timing.BEFORE));
+    named.stream().filter(item -> item.partition() != null).forEach(new Partitions(editor)::empty);
+    empty(tables, truncate, editor);
+    triggered.forEach(item -> editor.workspace().fireOnTruncate(item, Trigger.Timing.AFTER));
+  }
+
+  private static void empty(List<Item> tables, Truncate truncate, Editor editor) {
     for (Item table : tables) {
-      editor.workspace().requireIdle(table, "TRUNCATE");
       editor.workspace().truncate(table);
       if (truncate.restartIdentity()) {
         for (Item sequence : StoredSequences.ownedBy(table, editor)) {

@@ -39,7 +39,7 @@ public record Rebinding(Mirror mirror, SystemCatalog system)
       Names names =
           new Names(
               entries.in(database),
-              new Scope(shape.searchPath(), null, database),
+              new Scope(shape.searchPath(), null).in(database),
               system,
               List.of());
       try {

@@ -6,6 +6,7 @@ import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planning.Confirmed;
+import turntable.proxy.trigger.EventQueue;
 
 /** The work that writes set off, such as the checks and actions of foreign keys. */
 public interface AfterWrites {
@@ -19,6 +20,9 @@ public interface AfterWrites {
   interface Queue {
     /** Has {@code send} run a write, and queues the work that its changes call for. */
     Result watch(Confirmed write, Invocation invocation, Function<Invocation, Result> send);
+
+    /** Where triggers wait for their turn. */
+    EventQueue events();
 
     /** Works through the queue. What is deferred is left with the transaction. */
     void finishStatement();

@@ -116,7 +116,7 @@ public final class StepRunner {
     Confirmed step =
         new Confirmed(
             plan,
-            plan.callsRoutines() ? before : session.transaction().work(),
+            plan.callsRoutines() || !plan.writes() ? before : session.transaction().work(),
             confirmed.point(),
             confirmed.entries());
     List<@Nullable Object> arguments =

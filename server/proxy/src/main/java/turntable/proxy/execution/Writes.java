@@ -1,6 +1,7 @@
 package turntable.proxy.execution;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,14 +76,22 @@ final class Writes {
 
   /** Runs one write in the transaction, and queues what must follow it. */
   Result stage(Confirmed write, Invocation invocation, AfterWrites.Queue queue) {
+    session.nesting().noteInner(write.plan().statement());
     if (write.plan().callsRoutines()) {
-      return CallingWrite.run(
-          session,
-          engines,
-          write,
-          invocation,
+      BiFunction<Confirmed, Invocation, Result> writer =
           (piece, rows) ->
-              queue.watch(piece, rows, watched -> engines.dispatchPart(piece, watched)));
+              queue.watch(piece, rows, watched -> engines.dispatchPart(piece, watched));
+      return write.plan().firesTriggers()
+          ? PiecedWrite.run(
+              session,
+              engines,
+              write,
+              invocation,
+              writer,
+              pieced ->
+                  new TriggeredWrite(session, pieced, queue.events())
+                      .writeAll(invocation.supplied()))
+          : CallingWrite.run(session, engines, write, invocation, writer);
     }
     Confirmed staged =
         write.runner() instanceof EarlyWrite

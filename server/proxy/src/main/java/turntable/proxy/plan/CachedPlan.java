@@ -228,6 +228,11 @@ public final class CachedPlan {
     return callsRoutines;
   }
 
+  /** Such a write also {@link #callsRoutines}. */
+  public boolean firesTriggers() {
+    return bound().program().fires() != null;
+  }
+
   public PiecedPlan pieces() {
     PiecedPlan plan = pieced;
     if (plan == null) {

@@ -65,7 +65,8 @@ public final class Names implements Namespace {
             schema,
             name,
             item.partition() == null ? item.rel().definition() : withKeys(item, schema),
-            item.oid());
+            item.oid(),
+            item.rel().triggered(scope.replica()));
   }
 
   private Definition withKeys(Item partition, String schema) {
@@ -144,7 +145,10 @@ public final class Names implements Namespace {
     }
     Names theirs =
         new Names(
-            entries, new Scope(scope.searchPath(), schema, scope.database()), system, aliases);
+            entries,
+            new Scope(scope.searchPath(), schema, scope.database(), scope.replica()),
+            system,
+            aliases);
     theirs.database = database;
     return theirs;
   }
@@ -200,8 +204,8 @@ public final class Names implements Namespace {
     return scope;
   }
 
-  /** Makes the plan depend on a table that the binder is given directly. */
-  public void dependOn(Relation table) {
+  /** Makes the plan depend on a table that the binder is given directly, and adds its triggers. */
+  public Relation dependOn(Relation table) {
     Item item = scope.find(entries, table.schema(), table.name());
     if (item == null
         || item.id() != table.id()
@@ -209,6 +213,7 @@ public final class Names implements Namespace {
       throw new StalePlanException();
     }
     lookups.add(new Lookup(table.schema(), table.name(), item));
+    return table.triggeredBy(item.rel().triggered(scope.replica()));
   }
 
   public List<Lookup> lookups() {

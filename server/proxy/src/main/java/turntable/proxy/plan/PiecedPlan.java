@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
+import turntable.metadata.Entries;
 import turntable.sql.bind.Pieces;
 import turntable.sql.plan.Plan;
 
@@ -19,6 +21,8 @@ public final class PiecedPlan {
   private final List<CachedPlan> sent;
   private final Map<Plan, PreparedQuery> prepared =
       Collections.synchronizedMap(new IdentityHashMap<>());
+
+  private volatile @Nullable TriggerFormulas formulas;
 
   PiecedPlan(CachedPlan whole) {
     pieces = Pieces.of(whole.bound());
@@ -43,5 +47,13 @@ public final class PiecedPlan {
         _ ->
             Planner.prepare(
                 query, pieces.sources(), estimatedRows, _ -> IndexOffer.NONE, true, resources));
+  }
+
+  public TriggerFormulas formulas(Entries entries) {
+    TriggerFormulas known = formulas;
+    if (known == null || !known.stamp.equals(entries.stamp())) {
+      formulas = known = TriggerFormulas.under(entries);
+    }
+    return known;
   }
 }

@@ -57,7 +57,9 @@ public final class RoutineCode {
     IntStream.rangeClosed(0, routine.parameters().size()).forEach(i -> variables.add("$" + i));
     if (PseudoType.isTrigger(routine.result())) {
       variables.addAll(
-          List.of("new", "old", "tg_argv", "tg_name", "tg_op", "tg_table_name", "tg_table_schema"));
+          List.of(
+              "new old tg_argv tg_level tg_name tg_nargs tg_op tg_relid tg_relname tg_table_name tg_table_schema tg_when"
+                  .split(" ", -1)));
     }
     return new BlockParser.Heading(
         name,

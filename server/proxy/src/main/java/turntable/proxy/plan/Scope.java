@@ -13,18 +13,24 @@ import turntable.metadata.Item;
  * @param searchPath the schemas tried for a bare name, the implicit ones included
  * @param tempSchema the stored schema that {@code pg_temp} stands for, if the session has one
  * @param database as {@link Entries#database()}
+ * @param replica whether it fires the triggers of a replica
  */
-public record Scope(List<String> searchPath, @Nullable String tempSchema, long database) {
+public record Scope(
+    List<String> searchPath, @Nullable String tempSchema, long database, boolean replica) {
   public static final String TEMP = "pg_temp";
   public static final String TEMP_PREFIX = "pg_temp_";
   private static final String CATALOG = "pg_catalog";
 
   public Scope(List<String> searchPath, @Nullable String tempSchema) {
-    this(searchPath, tempSchema, Entries.FIRST_DATABASE);
+    this(searchPath, tempSchema, Entries.FIRST_DATABASE, false);
   }
 
   public Scope in(long other) {
-    return new Scope(searchPath, tempSchema, other);
+    return new Scope(searchPath, tempSchema, other, replica);
+  }
+
+  public Scope asReplica(boolean is) {
+    return new Scope(searchPath, tempSchema, database, is);
   }
 
   /** Adds the implicit schemas to those that a session has named. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Slots;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 
 /** What a template needs of each table, worked out once for all the statements on it. */
 final class TableArguments {
@@ -22,7 +23,8 @@ final class TableArguments {
       List<Definition.TableColumn> columns,
       @Nullable List<Integer> primaryKey,
       List<Definition.Index> uniqueKeys,
-      List<Definition.Check> checks) {}
+      List<Definition.Check> checks,
+      List<Trigger.Event> triggered) {}
 
   /** Equal structures are mostly one instance, and so are quick to compare. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -52,7 +54,8 @@ final class TableArguments {
                 definition.columns(),
                 definition.primaryKey() == null ? null : definition.primaryKey().columnIds(),
                 definition.uniqueKeys().stream().map(Definition.Key::index).toList(),
-                definition.checks()));
+                definition.checks(),
+                table.triggered()));
     Argument made =
         new Argument(table, structure, structure.hashCode(), Slots.CODEC.toBytes(table));
     byId.put(table.id(), made);

@@ -83,7 +83,7 @@ final class Templates {
 
   /** Takes note of a statement that was bound. */
   void learn(PlanCache.Key statement, CachedPlan plan, Names names) {
-    Use use = plan.readsSystemView() ? null : use(statement, names);
+    Use use = plan.readsSystemView() || plan.firesTriggers() ? null : use(statement, names);
     if (use == null
         || !Set.copyOf(ids(use.tables())).equals(Set.copyOf(ids(plan.written().dependencies())))) {
       return;

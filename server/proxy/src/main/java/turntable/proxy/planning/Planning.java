@@ -37,6 +37,7 @@ import turntable.sql.bind.WriteSteps;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.Shape;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
@@ -493,17 +494,18 @@ public final class Planning {
           CachedPlan.ofSteps(text, WriteSteps.bind(parsed, names, recipe.declared()), names);
       return key == null ? steps : cache.add(key, steps);
     }
+    StatementText.Form form =
+        recipe.form() instanceof StatementText.CopyInto(Relation table, var columns)
+            ? new StatementText.CopyInto(names.dependOn(table), columns)
+            : recipe.form();
     BoundStatement bound =
-        switch (recipe.form()) {
+        switch (form) {
           case StatementText.Plain _ ->
               Binder.bind(requireNonNull(parsed), names, recipe.declared());
           case StatementText.Step step ->
               throw new IllegalArgumentException(
                   "step " + step.index() + " is bound with its statement");
-          case StatementText.CopyInto copy -> {
-            names.dependOn(copy.table());
-            yield Binder.bindCopy(copy.table(), copy.columns(), names);
-          }
+          case StatementText.CopyInto copy -> Binder.bindCopy(copy.table(), copy.columns(), names);
           case StatementText.InsertInto insert ->
               Binder.bindInsertInto(
                   insert.table(),
@@ -511,7 +513,7 @@ public final class Planning {
                   names,
                   recipe.declared());
         };
-    return key == null ? new CachedPlan(recipe.form(), bound, names) : cache.add(key, bound, names);
+    return key == null ? new CachedPlan(form, bound, names) : cache.add(key, bound, names);
   }
 
   private Statement.Plannable parse(String text) {

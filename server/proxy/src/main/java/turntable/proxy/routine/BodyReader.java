@@ -10,9 +10,12 @@ import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
 import turntable.proxy.spi.Forecast;
+import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.SqlException;
 import turntable.sql.bind.RoutineTypes;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.RoutineChange;
@@ -63,6 +66,22 @@ public record BodyReader(Session session, Planning planning) {
 
   /** Shows the visitor every statement that can be planned now, and returns the others. */
   public List<Forecast.Gap> read(RoutineCall call, Consumer<RoutineCode.Meaning> visitor) {
+    return read(call, _ -> {}, visitor);
+  }
+
+  /** The same for the function of a trigger on this relation. */
+  public List<Forecast.Gap> read(
+      Trigger trigger, Item function, Relation relation, Consumer<RoutineCode.Meaning> visitor) {
+    TriggerCall call =
+        new TriggerCall(
+            new TriggerEvent(
+                relation.oid(), trigger, trigger.events().getFirst(), null, null, null),
+            relation);
+    return read(call.callOf(function), call::declareIn, visitor);
+  }
+
+  private List<Forecast.Gap> read(
+      RoutineCall call, Consumer<Frame> furnish, Consumer<RoutineCode.Meaning> visitor) {
     RoutineCode code;
     try {
       code = new RoutineCode(call.name(), call.routine());
@@ -71,6 +90,7 @@ public record BodyReader(Session session, Planning planning) {
       return List.of(new Forecast.Gap(call.name(), 0, error));
     }
     Frame frame = frameOf(call, code);
+    furnish.accept(frame);
     return RoutineRunner.withSettings(
         session,
         call.routine().settings(),

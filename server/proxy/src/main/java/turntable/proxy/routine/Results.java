@@ -15,6 +15,7 @@ import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.type.Environment;
 import turntable.sql.type.NamedType;
+import turntable.sql.type.PseudoType;
 import turntable.sql.type.RowShape;
 import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
@@ -61,7 +62,9 @@ final class Results {
       requireAlike(
           frame.shapeOf(value.type(), row),
           fields,
-          "returned record type does not match expected record type");
+          PseudoType.isTrigger(call.routine().result())
+              ? "returned row structure does not match the structure of the triggering table"
+              : "returned record type does not match expected record type");
       keep(fields.row(row.toArray()));
     } else if (value.value() == null && fields != null && call.routine().returnsSet()) {
       keep(fields.row(new Object[fields.size()]));

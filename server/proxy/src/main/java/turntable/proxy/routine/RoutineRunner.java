@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,12 @@ import turntable.proxy.execution.NestedRows;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.planning.Planning;
+import turntable.proxy.session.Nesting;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.SessionSettings;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.transaction.Conflicts;
+import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RoutineTypes;
@@ -39,7 +42,7 @@ import turntable.sql.type.TypeKind;
 /**
  * Runs one session's calls: each with its role, its settings and its snapshot, to a limited depth.
  */
-public final class RoutineRunner implements RoutineCall.Runner {
+public final class RoutineRunner implements Nesting.Routines {
   /** More than PostgreSQL's default stack has room for, in PL/pgSQL. */
   private static final int MAX_DEPTH = 1_000;
 
@@ -64,7 +67,7 @@ public final class RoutineRunner implements RoutineCall.Runner {
     this.commits = new Commits(session, commands);
   }
 
-  /** Whether a routine is running. */
+  @Override
   public boolean isInside() {
     return !frames.isEmpty();
   }
@@ -86,6 +89,30 @@ public final class RoutineRunner implements RoutineCall.Runner {
           arguments,
           caller instanceof CallerSnapshot.Around around ? around.snapshot() : own,
           false);
+    }
+  }
+
+  @Override
+  public @Nullable Object @Nullable [] fire(TriggerEvent event, Item relation) {
+    Entries entries = session.transaction().entries();
+    Item function = entries.byId(event.trigger().action().functionId());
+    if (function == null) {
+      throw Conflicts.definitionChanged();
+    }
+    TriggerCall trigger = new TriggerCall(event, entries.asRelation(relation));
+    RoutineCall call = trigger.callOf(function);
+    try (CallerSnapshot own =
+        call.routine().isVolatile() ? null : new CallerSnapshot(session.transaction())) {
+      return run(
+                  call,
+                  session.services().plans().codeOf(call),
+                  new Object[0],
+                  own,
+                  false,
+                  trigger::declareIn)
+              instanceof RowValue row
+          ? row.toArray()
+          : null;
     }
   }
 
@@ -149,10 +176,21 @@ public final class RoutineRunner implements RoutineCall.Runner {
       @Nullable Object[] arguments,
       @Nullable CallerSnapshot snapshot,
       boolean mayCommit) {
+    return run(call, code, arguments, snapshot, mayCommit, _ -> {});
+  }
+
+  private @Nullable Object run(
+      RoutineCall call,
+      RoutineCode code,
+      @Nullable Object[] arguments,
+      @Nullable CallerSnapshot snapshot,
+      boolean mayCommit,
+      Consumer<Frame> furnish) {
     requireStack();
     Routine routine = call.routine();
     Frame frame =
         new Frame(session, call, code, arguments, frames.isEmpty() ? 0 : frames.getFirst().bytes());
+    furnish.accept(frame);
     SqlRunner sql = new SqlRunner(this, code, frame, snapshot);
     Procedural.Body body = code.body();
     boolean plain = !routine.traits().securityDefiner() && routine.settings().isEmpty();

@@ -25,12 +25,14 @@ import turntable.proxy.transaction.Place;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.VariableUses;
+import turntable.sql.bind.Variables;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.syntax.Procedural;
+import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowShape;
@@ -89,29 +91,49 @@ final class SqlRunner {
           SqlState.NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
     }
     List<Value> using = source.using().stream().map(this::value).toList();
-    List<SqlType> types = using.stream().map(Value::type).toList();
-    List<@Nullable Object> arguments = using.stream().<@Nullable Object>map(Value::value).toList();
     return routines.commands.parse(script).stream()
-        .<Supplier<Ready>>map(each ->
-            () -> {
-              if (!(each.tree() instanceof Statement.SetTransaction)) {
-                var _ = routines.commits.catchUp();
-              }
-              String text = Meanings.asQuery(each.tree(), each.text());
-              CachedPlan plan =
-                  each.tree() instanceof Statement.Plannable tree
-                      ? routines.planning.planToRun(text, tree, types).plan()
-                      : text.equals(each.text())
-                          ? null
-                          : routines.planning.plan(Planned.Recipe.of(text, types)).plan();
-              if (plan != null && plan.parameters().size() > types.size()) {
-                throw new SqlException(
-                    SqlState.UNDEFINED_PARAMETER,
-                    "there is no parameter $" + plan.parameters().size());
-              }
-              return new Ready(text, each.tree(), types, arguments, plan);
-            })
+        .<Supplier<Ready>>map(each -> () -> prepare(each, using))
         .toList();
+  }
+
+  private Ready prepare(Sourced<Statement> statement, List<Value> using) {
+    if (!(statement.tree() instanceof Statement.SetTransaction)) {
+      var _ = routines.commits.catchUp();
+    }
+    DynamicVariables variables = new DynamicVariables(frame, using);
+    if (variables.hasTables()) {
+      VariableUses.Rewritten rewritten =
+          VariableUses.rewrite(
+              statement.text(),
+              variables,
+              session.names(session.transaction().entries(), List.of()));
+      if (rewritten.parameters().stream().anyMatch(name -> name.contains(Variables.TABLES))) {
+        return prepare(
+            routines.commands.parse(rewritten.text()).getFirst(),
+            rewritten.types(),
+            rewritten.parameters().stream().<@Nullable Object>map(variables::valueOf).toList());
+      }
+    }
+    return prepare(
+        statement,
+        using.stream().map(Value::type).toList(),
+        using.stream().<@Nullable Object>map(Value::value).toList());
+  }
+
+  private Ready prepare(
+      Sourced<Statement> statement, List<SqlType> types, List<@Nullable Object> arguments) {
+    String text = Meanings.asQuery(statement.tree(), statement.text());
+    CachedPlan plan =
+        statement.tree() instanceof Statement.Plannable tree
+            ? routines.planning.planToRun(text, tree, types).plan()
+            : text.equals(statement.text())
+                ? null
+                : routines.planning.plan(Planned.Recipe.of(text, types)).plan();
+    if (plan != null && plan.parameters().size() > types.size()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + plan.parameters().size());
+    }
+    return new Ready(text, statement.tree(), types, arguments, plan);
   }
 
   Value value(Procedural.Sql sql) {
@@ -165,7 +187,7 @@ final class SqlRunner {
       return command(statement, most);
     }
     long[] tables = plan.statement().tableIds();
-    if (tables.length == 0) {
+    if (tables.length == 0 && !plan.writes()) {
       return here(
           plan,
           environment ->
@@ -180,14 +202,13 @@ final class SqlRunner {
       Entries entries = session.transaction().entries();
       session
           .nesting()
-          .beforeStatementOn(
-              id ->
-                  LongStream.of(tables).anyMatch(own -> own == id)
-                      || snapshot != null
-                      || plan.callsRoutines()
-                      || (plan.writes() && entries.hasForeignKeys(id)),
-              plan.writes());
+          .beforeStatementOn(id ->
+              LongStream.of(tables).anyMatch(own -> own == id)
+                  || snapshot != null
+                  || plan.callsRoutines()
+                  || (plan.writes() && entries.hasForeignKeys(id)));
     }
+    session.nesting().noteInner(plan.statement());
     return NestedRows.of(
         routines.planning.plan(Planned.Recipe.of(statement.text(), statement.types())),
         statement.arguments(),
@@ -212,7 +233,7 @@ final class SqlRunner {
           "unsupported transaction command in a function or a procedure");
     }
     RetryBudget.current().goOnToNext();
-    session.nesting().beforeStatementOn(_ -> true, false);
+    session.nesting().beforeStatementOn(_ -> true);
     try (Answer answer =
         routines.commands.run(
             new Prepared.Utility(statement.text(), statement.tree(), statement.types()),

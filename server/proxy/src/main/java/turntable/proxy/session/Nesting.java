@@ -4,40 +4,73 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.LockMode;
+import turntable.metadata.Item;
+import turntable.proxy.dispatch.statement.Statement;
+import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
 
 /** What a session's statements and the routines inside them must know of each other. */
 public final class Nesting implements RoutineCall.Runner {
-  private record OpenWrite(long tableId, Consumer<Boolean> flush) {}
+  /** Runs routines. */
+  public interface Routines extends RoutineCall.Runner {
+    boolean isInside();
+
+    /** Calls a trigger's function, and returns the row that it does. */
+    @Nullable Object @Nullable [] fire(TriggerEvent event, Item relation);
+  }
+
+  private record OpenWrite(long tableId, Runnable flush, Runnable onChange) {}
 
   private final List<OpenWrite> writes = new ArrayList<>(0);
   private final List<long[]> used = new ArrayList<>(0);
-  private RoutineCall.@Nullable Runner runner;
-  private BooleanSupplier inside = () -> false;
+  private @Nullable Routines runner;
+  private int triggerDepth;
+  private long triggers;
   private long calls;
   private long statements;
 
-  public void runRoutinesWith(RoutineCall.Runner routines, BooleanSupplier running) {
+  public void runRoutinesWith(Routines routines) {
     runner = routines;
-    inside = running;
   }
 
   /** A routine's statement may do what otherwise takes a transaction block. */
   public boolean isInside() {
-    return inside.getAsBoolean();
+    return runner != null && runner.isInside();
   }
 
   @Override
   public @Nullable Object call(RoutineCall call, @Nullable Object[] arguments, Environment caller) {
     calls++;
     return requireNonNull(runner).call(call, arguments, caller);
+  }
+
+  public @Nullable Object @Nullable [] fire(TriggerEvent event, Item relation, long tableId) {
+    calls++;
+    triggers++;
+    triggerDepth++;
+    used.add(new long[] {tableId});
+    try {
+      return requireNonNull(runner).fire(event, relation);
+    } finally {
+      used.removeLast();
+      triggerDepth--;
+    }
+  }
+
+  /** Counts the calls of triggers. */
+  public long triggers() {
+    return triggers;
+  }
+
+  public int triggerDepth() {
+    return triggerDepth;
   }
 
   /** Counts the calls of routines. A statement that has made one cannot start again. */
@@ -51,15 +84,25 @@ public final class Nesting implements RoutineCall.Runner {
   }
 
   /**
-   * {@code flush} stages the rows that the write has computed, but not yet sent. It is told whether
-   * the statement that comes next writes.
+   * {@code flush} stages the rows that the write has computed, but not yet sent. {@code onChange}
+   * is run whenever another write may change rows of the table.
    */
-  public void whileWriting(long tableId, Consumer<Boolean> flush, Runnable work) {
-    writes.add(new OpenWrite(tableId, flush));
+  public void whileWriting(long tableId, Runnable flush, Runnable onChange, Runnable work) {
+    writes.add(new OpenWrite(tableId, flush, onChange));
     try {
       work.run();
     } finally {
       writes.removeLast();
+    }
+  }
+
+  /** Tells the open writes of a statement that may change their rows. */
+  public void noteInner(Statement statement) {
+    Relation target = writes.isEmpty() ? null : statement.target();
+    if (target != null && statement.tableMode() == LockMode.ROW_EXCLUSIVE) {
+      writes.stream()
+          .filter(write -> write.tableId() == target.id())
+          .forEach(write -> write.onChange().run());
     }
   }
 
@@ -78,17 +121,17 @@ public final class Nesting implements RoutineCall.Runner {
   }
 
   /** A volatile routine sees the rows that the statements around it have written so far. */
-  public void beforeStatementOn(LongPredicate tables, boolean writing) {
+  public void beforeStatementOn(LongPredicate tables) {
     statements++;
     for (OpenWrite write : List.copyOf(writes)) {
       if (tables.test(write.tableId())) {
-        write.flush().accept(writing);
+        write.flush().run();
       }
     }
   }
 
   /** What the statements around a routine have written so far must outlast its rollback. */
   public void beforeSavepoint() {
-    List.copyOf(writes).forEach(write -> write.flush().accept(false));
+    List.copyOf(writes).forEach(write -> write.flush().run());
   }
 }

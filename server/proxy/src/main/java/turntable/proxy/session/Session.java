@@ -188,7 +188,10 @@ public final class Session implements AdvisoryLocks.Holder {
         new Basis(settings.values(), roles.currentUser().id(), entries.stamp(), temporary.name());
     if (!basis.equals(scopeBasis)) {
       scopeBasis = basis;
-      scope = Scope.of(namedSchemas(entries), temporary.name()).in(database.id());
+      scope =
+          Scope.of(namedSchemas(entries), temporary.name())
+              .in(database.id())
+              .asReplica(settings.values().isReplica());
     }
     return scope;
   }

@@ -45,6 +45,11 @@ public final class SessionView implements SessionInfo {
   }
 
   @Override
+  public int triggerDepth() {
+    return session.nesting().triggerDepth();
+  }
+
+  @Override
   public int processId() {
     return session.processId();
   }

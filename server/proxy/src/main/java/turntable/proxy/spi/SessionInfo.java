@@ -76,6 +76,9 @@ public interface SessionInfo {
   /** The same for any call of a routine. Its refusals are among the gaps. */
   Forecast foresee(Item routine);
 
+  /** How many triggers are running, one inside the other. */
+  int triggerDepth();
+
   /** Stored and system relations under this session's search path. */
   Namespace namespace();
 

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Link;
 import turntable.proxy.ddl.table.KeyCopies;
+import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.memory.Effort;
@@ -17,6 +19,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.schema.Trigger;
 import turntable.sql.show.Definitions;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.IndexShape;
@@ -25,7 +28,7 @@ import turntable.sql.type.SqlType;
 /**
  * A row of pg_constraint. A key shares its id with its index.
  *
- * @param kind PostgreSQL's contype: p, u, c or f
+ * @param kind PostgreSQL's contype: p, u, c, f or t
  * @param body a key's lists of columns
  * @param link null unless it is a foreign key
  * @param copy null unless that is the copy for a partition
@@ -48,7 +51,19 @@ record ConstraintInfo(
     Stream<ConstraintInfo> keys =
         directory.dependents(table, 'i').flatMap(index -> Stream.ofNullable(key(table, index)));
     return Stream.concat(
-        Stream.concat(keys, ForeignKeyCatalogs.of(table, directory)), ofChecks(table, directory));
+        Stream.concat(keys, ForeignKeyCatalogs.of(table, directory)),
+        Stream.concat(ofChecks(table, directory), ofTriggers(table)));
+  }
+
+  private static Stream<ConstraintInfo> ofTriggers(RelationInfo table) {
+    return TriggerInfo.of(table)
+        .flatMap(each -> Stream.ofNullable(each.trigger().constraint()))
+        .map(each -> new ConstraintInfo(each.id(), table, each.name(), 't', List.of(), ""));
+  }
+
+  private boolean isTriggerThat(Predicate<Trigger> test) {
+    return kind == 't'
+        && StoredTriggers.ofConstraint(requireNonNull(table.item()), name).filter(test).isPresent();
   }
 
   /** Those of a table or of a domain. */
@@ -113,16 +128,23 @@ record ConstraintInfo(
   }
 
   boolean deferrable() {
-    return link != null && link.key().rules().deferrable();
+    return link != null ? link.key().rules().deferrable() : isTriggerThat(Trigger::isDeferrable);
   }
 
   boolean initiallyDeferred() {
-    return link != null && link.key().rules().initiallyDeferred();
+    return link != null
+        ? link.key().rules().initiallyDeferred()
+        : isTriggerThat(Trigger::isInitiallyDeferred);
   }
 
   String definition(boolean pretty, Directory directory) {
     if (link != null) {
       return ForeignKeyCatalogs.definition(this, directory);
+    }
+    if (kind == 't') {
+      return "TRIGGER"
+          + (deferrable() ? " DEFERRABLE" : "")
+          + (initiallyDeferred() ? " INITIALLY DEFERRED" : "");
     }
     return typeName()
         + " "

@@ -2,6 +2,7 @@ package turntable.proxy.system;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -12,6 +13,7 @@ import turntable.metadata.Link;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.schema.Trigger;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.TypeKind;
 
@@ -98,7 +100,12 @@ final class Dependencies {
     return Stream.concat(
         Stream.concat(
             ofRelations(seek),
-            seek.relations().flatMap(relation -> onParent(relation, seek.directory()))),
+            seek.relations()
+                .flatMap(relation ->
+                    Stream.concat(
+                        onParent(relation, seek.directory()),
+                        TriggerInfo.of(relation)
+                            .flatMap(each -> ofTrigger(each, seek.directory()))))),
         Stream.concat(seek.directory().types(), seek.relations())
             .flatMap(user -> onTypes(user, seek.directory())));
   }
@@ -287,6 +294,28 @@ final class Dependencies {
                     .flatMap(
                         value -> onNamed(StoredRoutines.CATALOG, item.id(), value, directory))))
         .flatMap(rows -> rows);
+  }
+
+  private static Stream<Row> ofTrigger(TriggerInfo info, Directory directory) {
+    Trigger trigger = info.trigger();
+    long catalog = TriggerInfo.CATALOG;
+    long id = trigger.id();
+    List<Row> rows = new ArrayList<>(List.of(onColumn(catalog, id, info.table(), 0, 'a')));
+    if (trigger.action().functionId() >= ObjectIds.FIRST_STORED) {
+      rows.add(new Row(catalog, id, StoredRoutines.CATALOG, trigger.action().functionId(), 0, 'n'));
+    }
+    if (trigger.parentId() != 0) {
+      rows.add(new Row(catalog, id, catalog, trigger.parentId(), 0, 'P'));
+      rows.add(onColumn(catalog, id, info.table(), 0, 'S'));
+    }
+    if (trigger.constraint() instanceof Trigger.Constraint constraint) {
+      rows.add(new Row(CONSTRAINT_CATALOG, constraint.id(), catalog, id, 0, 'i'));
+    }
+    info.table().columns().stream()
+        .filter(column -> trigger.uses(column.id()))
+        .forEach(column -> rows.add(onColumn(catalog, id, info.table(), column.id(), 'n')));
+    return Stream.concat(
+        rows.stream(), onNamed(catalog, id, trigger.action().condition(), directory));
   }
 
   private static Stream<Row> ofForeignKey(ConstraintInfo key, Directory directory) {

@@ -147,6 +147,9 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   /** The relation with this id, or the one that has the part or foreign key with it. */
   @Nullable RelationInfo holderOf(long oid) {
+    if (entries.withTrigger(oid) instanceof Item triggered) {
+      return relation(triggered.id());
+    }
     Item item = entries.byId(oid);
     return relation(
         item != null && item.kind() == Entry.Kind.CONSTRAINT

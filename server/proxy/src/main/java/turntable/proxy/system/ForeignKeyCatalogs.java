@@ -92,7 +92,9 @@ final class ForeignKeyCatalogs {
         .with(
             "conindid",
             (c, directory) ->
-                c.link() != null ? index(c, directory).id() : c.kind() == 'c' ? 0 : c.id())
+                c.link() != null
+                    ? index(c, directory).id()
+                    : (c.kind() == 'c' || c.kind() == 't') ? 0 : c.id())
         .with("condeferrable", ConstraintInfo::deferrable)
         .with("condeferred", ConstraintInfo::initiallyDeferred)
         .with("convalidated", ConstraintInfo::validated)

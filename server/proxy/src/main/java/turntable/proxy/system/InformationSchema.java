@@ -25,6 +25,7 @@ import turntable.proxy.spi.SessionInfo;
 import turntable.sql.bind.Binder;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Trigger;
 import turntable.sql.type.BitCodec;
 import turntable.sql.type.IntervalModifier;
 import turntable.sql.type.NamedType;
@@ -79,8 +80,12 @@ final class InformationSchema {
                     OWNER.shows(r, directory) ? ViewText.of(r, false, directory) : null)
             .constant("check_option", "NONE")
             .with("is_updatable is_insertable_into", InformationSchema::isWritable)
-            .constant(
-                "is_trigger_updatable is_trigger_deletable is_trigger_insertable_into", false));
+            .with("is_trigger_updatable", r -> TriggerCatalogs.replaces(r, Trigger.Event.UPDATE))
+            .with("is_trigger_deletable", r -> TriggerCatalogs.replaces(r, Trigger.Event.DELETE))
+            .with(
+                "is_trigger_insertable_into",
+                r -> TriggerCatalogs.replaces(r, Trigger.Event.INSERT)));
+    add.accept("triggers", TriggerCatalogs.standard());
     add.accept("columns", columns());
     add.accept("domains", domains());
     add.accept(
@@ -481,7 +486,7 @@ final class InformationSchema {
     return relations(seek, "r", needed)
         .flatMap(table ->
             Stream.concat(
-                ConstraintInfo.of(table, seek.directory()),
+                ConstraintInfo.of(table, seek.directory()).filter(c -> c.kind() != 't'),
                 table.columns().stream()
                     .filter(Definition.TableColumn::notNull)
                     .map(column ->

@@ -14,7 +14,7 @@ import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.KeyRules;
 import turntable.sql.schema.StoredObject.KeyEnd;
 
-/** pg_trigger: the four triggers by which PostgreSQL would enforce each foreign key. */
+/** The four triggers by which PostgreSQL would enforce each foreign key. */
 final class KeyTriggers {
   /** In the order of their ids. The first two are the parent's. */
   private static final List<String> EVENTS = List.of("DELETE", "UPDATE", "INSERT", "UPDATE");
@@ -89,6 +89,8 @@ final class KeyTriggers {
         .with("tgtype", t -> TYPES.get(t.place()))
         .with("tgenabled", t -> t.own().enforced() ? 'O' : 'D')
         .constant("tgisinternal", true)
+        .constant("tgparentid tgnargs", 0L)
+        .with("tgqual tgoldtable tgnewtable", (_, _) -> null)
         .constant("tgattr", List.of())
         .constant("tgargs", new byte[0])
         .with("tgconstrrelid", t -> t.other().tableId())

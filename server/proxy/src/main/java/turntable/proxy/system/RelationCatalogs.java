@@ -43,7 +43,7 @@ final class RelationCatalogs {
             .with("adnum", c -> c.column().id())
             .with("adbin", ColumnInfo::defaultText));
     add.accept("pg_index", indexes());
-    add.accept("pg_trigger", KeyTriggers.contents());
+    add.accept("pg_trigger", TriggerCatalogs.all());
     add.accept("pg_constraint", ForeignKeyCatalogs.withColumns(constraints()));
     add.accept(
         "pg_description",
@@ -51,7 +51,7 @@ final class RelationCatalogs {
                 PER_RELATION,
                 seek ->
                     Stream.concat(
-                        comments(seek),
+                        Stream.concat(comments(seek), triggerComments(seek)),
                         Stream.concat(
                             routineComments(seek.directory()),
                             extensionComments(seek.directory()))))
@@ -253,7 +253,10 @@ final class RelationCatalogs {
             c -> c.kind() != 'c' || c.traits().contains(Definition.Check.Trait.NO_INHERIT))
         .with(
             "conkey",
-            (c, directory) -> c.table().domain() == null ? longs(c.columnsUsed(directory)) : null)
+            (c, directory) ->
+                c.table().domain() == null && c.kind() != 't'
+                    ? longs(c.columnsUsed(directory))
+                    : null)
         .with("conbin", (c, directory) -> c.kind() == 'c' ? c.condition(false, directory) : null);
   }
 
@@ -293,6 +296,15 @@ final class RelationCatalogs {
     return seek.relations().flatMap(table -> ConstraintInfo.of(table, seek.directory()));
   }
 
+  private static Stream<Comment> triggerComments(Seek seek) {
+    return seek.relations()
+        .flatMap(TriggerInfo::of)
+        .map(TriggerInfo::trigger)
+        .flatMap(each ->
+            Stream.ofNullable(each.comment())
+                .map(text -> new Comment(each.id(), TriggerInfo.CATALOG, 0, text)));
+  }
+
   private static Stream<Comment> routineComments(Directory directory) {
     return new StoredRoutines(directory)
         .all()
@@ -320,9 +332,6 @@ final class RelationCatalogs {
                             comment.getValue()))));
   }
 
-  /**
-   * Clients look for foreign keys only on tables with triggers, by which PostgreSQL enforces them.
-   */
   private static char persistence(RelationInfo relation, Directory directory) {
     Item item =
         relation.index() instanceof StoredObject.Index index
@@ -331,11 +340,15 @@ final class RelationCatalogs {
     return relation.schema().temporary() ? 't' : item != null && item.isUnlogged() ? 'u' : 'p';
   }
 
+  /**
+   * Clients look for foreign keys only on tables with triggers, by which PostgreSQL enforces them.
+   */
   private static boolean hasTriggers(RelationInfo relation, Directory directory) {
     return relation.item() instanceof Item item
-        && directory
-            .entries()
-            .hasForeignKeys(PartitionTree.of(item, directory.entries()).table().id());
+        && (!item.triggers().isEmpty()
+            || directory
+                .entries()
+                .hasForeignKeys(PartitionTree.of(item, directory.entries()).table().id()));
   }
 
   private static boolean hasIndex(RelationInfo relation, Directory directory) {

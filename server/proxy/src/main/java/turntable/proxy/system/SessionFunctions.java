@@ -74,8 +74,8 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
               ? directory.pretty(a.text(0), table)
               : a.text(0);
       case CONSTRAINT_DEFINITION -> constraintDefinition(a.int8(0), a.count() > 1 && a.bool(1));
-      case TRIGGER_DEFINITION ->
-          KeyTriggers.definition(a.int8(0), a.count() > 1 && a.bool(1), directory);
+      case TRIGGER_DEFINITION -> triggerDefinition(a.int8(0), a.count() > 1 && a.bool(1));
+      case TRIGGER_DEPTH -> Long.valueOf(session.triggerDepth());
       case INDEX_DEFINITION -> indexDefinition(a);
       case VIEW_DEFINITION ->
           names.relation(a.get(0)) instanceof RelationInfo view
@@ -187,6 +187,13 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     return value;
   }
 
+  private @Nullable String triggerDefinition(long oid, boolean pretty) {
+    Optional<TriggerInfo> own = TriggerInfo.find(oid, directory);
+    return own.isPresent()
+        ? own.get().definition(pretty, directory)
+        : KeyTriggers.definition(oid, pretty, directory);
+  }
+
   private @Nullable String constraintDefinition(long oid, boolean pretty) {
     return Optional.ofNullable(directory.definerOf(oid)).stream()
         .flatMap(relation ->
@@ -239,6 +246,12 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
   private @Nullable String description(Arguments a) {
     if (directory.schema(a.int8(0)) instanceof SchemaInfo schema) {
       return a.textOr(1, "pg_namespace").equals("pg_namespace") ? schema.comment() : null;
+    }
+    Optional<TriggerInfo> trigger = TriggerInfo.find(a.int8(0), directory);
+    if (trigger.isPresent()) {
+      return a.textOr(1, "pg_trigger").equals("pg_trigger")
+          ? trigger.get().trigger().comment()
+          : null;
     }
     Optional<Item> routine = new StoredRoutines(directory).find(a.int8(0));
     if (routine.isPresent()) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.ConsPStack;
 import org.pcollections.PStack;
@@ -20,19 +21,20 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.sql.schema.KeyRules;
+import turntable.sql.schema.Trigger;
 
 /**
- * The foreign key checks that a transaction has put off, and what SET CONSTRAINTS has said.
- * Immutable, so that a savepoint can keep it.
+ * The foreign key checks and triggers that a transaction has put off, and what SET CONSTRAINTS has
+ * said. Immutable, so that a savepoint can keep it.
  *
  * @param waiting newest first
  * @param trails the length of their trails
  * @param all whether all deferrable keys are deferred, if that was stated
- * @param byKey the same for single keys, stated since
+ * @param byKey the same for single keys and triggers, stated since
  * @param byCopy the same for their copies, stated since then
  */
 public record DeferredChecks(
-    PStack<KeyChange> waiting,
+    PStack<Pending> waiting,
     long bytes,
     int trails,
     @Nullable Boolean all,
@@ -114,8 +116,22 @@ public record DeferredChecks(
     return new DeferredChecks(waiting, bytes, trails, all, byKey, stated);
   }
 
-  public List<KeyChange> oldestFirst() {
+  public List<Pending> oldestFirst() {
     return List.copyOf(waiting).reversed();
+  }
+
+  private <T extends Pending> Stream<T> waiting(Class<T> kind) {
+    return waiting.stream().filter(kind::isInstance).map(kind::cast);
+  }
+
+  public boolean defers(Trigger trigger) {
+    return trigger.isDeferrable()
+        && byKey.getOrDefault(
+            trigger.id(), Objects.requireNonNullElse(all, trigger.isInitiallyDeferred()));
+  }
+
+  public DeferredChecks plus(TriggerEvent event) {
+    return new DeferredChecks(waiting.plus(event), bytes, trails, all, byKey, byCopy);
   }
 
   /**
@@ -163,7 +179,8 @@ public record DeferredChecks(
   }
 
   public boolean awaits(Item key) {
-    return waiting.stream().anyMatch(change -> change.keyId() == key.id() && !change.ofParent());
+    return waiting(KeyChange.class)
+        .anyMatch(change -> change.keyId() == key.id() && !change.ofParent());
   }
 
   /** Whether a write has left a check in this table or partition, or in one below it. */
@@ -172,19 +189,25 @@ public record DeferredChecks(
       return false;
     }
     PartitionTree tree = PartitionTree.of(member, entries);
-    return waiting.stream()
-        .filter(change -> {
-          Item key = entries.byId(change.keyId());
-          return key != null
-              && (change.ofParent() ? key.foreignKey().parent() : key.foreignKey().child())
-                      .tableId()
-                  == tree.table().id();
-        })
-        .flatMap(change -> change.report().partitions().stream())
-        .distinct()
-        .map(id -> id == 0 ? tree.table() : entries.byId(id))
-        .anyMatch(leaf ->
-            leaf != null && tree.ancestors(leaf).anyMatch(each -> each.id() == member.id()));
+    Stream<Item> triggered =
+        waiting(TriggerEvent.class)
+            .map(TriggerEvent::relationOid)
+            .distinct()
+            .flatMap(oid -> Stream.ofNullable(entries.byOid(oid)));
+    Stream<Item> checked =
+        waiting(KeyChange.class)
+            .filter(change -> {
+              Item key = entries.byId(change.keyId());
+              return key != null
+                  && (change.ofParent() ? key.foreignKey().parent() : key.foreignKey().child())
+                          .tableId()
+                      == tree.table().id();
+            })
+            .flatMap(change -> change.report().partitions().stream())
+            .distinct()
+            .flatMap(id -> Stream.ofNullable(id == 0 ? tree.table() : entries.byId(id)));
+    return Stream.concat(triggered, checked)
+        .anyMatch(leaf -> tree.ancestors(leaf).anyMatch(each -> each.id() == member.id()));
   }
 
   /** A detached partition's checks wait under its own copy of the key. Its rows have new ids. */
@@ -193,7 +216,7 @@ public record DeferredChecks(
         byKey.containsKey(key.id()) || byCopy.containsKey(new Copy(key.id(), false, partitionId))
             ? with(copy.id(), defers(key, false, partitionId))
             : this;
-    for (KeyChange change : oldestFirst()) {
+    for (KeyChange change : waiting(KeyChange.class).toList().reversed()) {
       if (change.keyId() == key.id()
           && !change.ofParent()
           && change.report().partitions().contains(partitionId)) {

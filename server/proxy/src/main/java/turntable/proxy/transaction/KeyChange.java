@@ -14,7 +14,8 @@ import turntable.engineapi.Values;
  * @param ofParent whether the write was to the table that the key refers to
  * @param namedId the table or partition that the write named
  */
-public record KeyChange(long keyId, boolean ofParent, long namedId, KeyReport report) {
+public record KeyChange(long keyId, boolean ofParent, long namedId, KeyReport report)
+    implements Pending {
   public List<List<@Nullable Object>> rows() {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     Values.decodeRows(report.keys()).forEach(row -> rows.add(Arrays.asList(row)));

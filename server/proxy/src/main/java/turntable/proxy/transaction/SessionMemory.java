@@ -38,6 +38,12 @@ public final class SessionMemory {
     require();
   }
 
+  /** For the rows of a trigger that is put off. */
+  public void chargeDeferred(long bytes) {
+    stagedBytes += bytes;
+    require();
+  }
+
   void freeStaged(long bytes) {
     stagedBytes -= bytes;
   }

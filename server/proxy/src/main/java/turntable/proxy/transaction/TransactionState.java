@@ -471,6 +471,9 @@ public final class TransactionState {
   }
 
   private void commitStaged() {
+    if (!checks.waiting().isEmpty()) {
+      throw new IllegalStateException("a commit would skip deferred checks");
+    }
     staged.complete();
     work().require(sequenceRequirements());
     boolean protect = view.reads().count() > 0 && work().hasChanges();

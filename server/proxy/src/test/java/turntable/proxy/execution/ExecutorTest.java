@@ -32,6 +32,7 @@ import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.Place;
+import turntable.proxy.trigger.EventQueue;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -274,6 +275,11 @@ class ExecutorTest {
         Planning.Confirmed write, Invocation invocation, Function<Invocation, Result> send) {
       due |= follow(write.plan(), write.entries());
       return send.apply(invocation);
+    }
+
+    @Override
+    public EventQueue events() {
+      throw new UnsupportedOperationException("no table here has triggers");
     }
 
     @Override

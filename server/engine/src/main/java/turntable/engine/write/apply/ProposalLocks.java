@@ -222,6 +222,7 @@ final class ProposalLocks {
     return switch (command.locksOnly() ? Program.Action.LOCK : proposal.action()) {
       case LOCK -> run.strength();
       case INSERT, DELETE -> LockMode.CHANGE_KEY;
+      case PICK -> command == Program.Command.DELETE ? LockMode.CHANGE_KEY : LockMode.CHANGE;
       case UPDATE -> keepsKeys(proposal) ? LockMode.CHANGE : LockMode.CHANGE_KEY;
     };
   }

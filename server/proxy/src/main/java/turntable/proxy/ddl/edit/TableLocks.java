@@ -101,6 +101,7 @@ public final class TableLocks {
       case SchemaChange.Refresh refresh when !refresh.concurrently() -> LockMode.ACCESS_EXCLUSIVE;
       case SchemaChange.Comment _ -> LockMode.SHARE_UPDATE_EXCLUSIVE;
       case SchemaChange.CreateIndex _ -> LockMode.SHARE;
+      case SchemaChange.OfTriggers _ -> LockMode.SHARE_ROW_EXCLUSIVE;
       case SchemaChange.Alter alter ->
           switch (alter.kind()) {
             case TABLE, VIEW, MATERIALIZED_VIEW ->
@@ -121,8 +122,7 @@ public final class TableLocks {
   private static LockMode modeFor(SchemaChange.Alteration alteration) {
     return switch (alteration) {
       case SchemaChange.AddConstraint(SchemaChange.ForeignKeyConstraint _),
-          SchemaChange.SetAllTriggers _,
-          SchemaChange.NoEffect _ ->
+          SchemaChange.SetTriggers _ ->
           LockMode.SHARE_ROW_EXCLUSIVE;
       case SchemaChange.ChangeStorage change
           when change.options().stream()

@@ -54,7 +54,9 @@ public final class UsedTypes {
             ? Stream.of(domain.base())
             : rel.definition().columns().stream().map(TableColumn::type);
     Stream<StoredTree> trees =
-        Stream.concat(rel.expressions(), Stream.ofNullable(view).map(Definition.View::query));
+        Stream.concat(
+            Stream.concat(rel.expressions(), rel.triggerConditions()),
+            Stream.ofNullable(view).map(Definition.View::query));
     return rel.withTypeIds(
         Stream.concat(ofColumns, trees.flatMap(tree -> namedIn(tree, entries)))
             .flatMap(type -> type.declared().stream())

@@ -14,6 +14,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.Environment;
 
@@ -57,6 +58,11 @@ public interface Workspace {
   void lockToRead(Item relation);
 
   void truncate(Item table);
+
+  void fireOnTruncate(Item table, Trigger.Timing timing);
+
+  /** Refuses a feature until the cluster has been raised to this version. */
+  void requireVersion(int version, String feature);
 
   /** After a wait. Throws StalePlanException if another session has changed the entry. */
   void requireUnchanged(Item item);

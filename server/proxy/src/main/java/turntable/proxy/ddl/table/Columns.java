@@ -289,6 +289,14 @@ public final class Columns {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule");
     }
+    if (new PartitionTree(editor.entries(), table())
+        .members()
+        .flatMap(member -> member.triggers().stream())
+        .anyMatch(trigger -> trigger.uses(column.id()))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of a column used in a trigger definition");
+    }
     if (!constraints.generatedFrom(table(), column).isEmpty()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,

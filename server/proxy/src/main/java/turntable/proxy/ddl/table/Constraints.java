@@ -14,6 +14,7 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.Workspace;
+import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
@@ -228,6 +229,15 @@ public final class Constraints {
 
   /** As {@link #drop}, after the views and foreign keys that rely on the constraint. */
   public void dropWithViews(Item table, String name, boolean cascade) {
+    StoredTriggers.ofConstraint(table, name)
+        .ifPresent(trigger -> {
+          throw new SqlException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop %s because %s requires it"
+                  .formatted(
+                      new Part.Check(table, name).describe(editor),
+                      new Part.OwnTrigger(table, trigger).describe(editor)));
+        });
     ForeignKeys foreignKeys = new ForeignKeys(editor);
     Optional<Item> foreign = foreignKeys.find(table, name);
     if (foreign.isPresent()) {
@@ -257,6 +267,9 @@ public final class Constraints {
 
   /** Renames a check, a foreign key, or a key with its index. */
   public void rename(Item table, String from, String to) {
+    if (StoredTriggers.ofConstraint(table, from).isPresent()) {
+      throw SqlException.unsupported("renaming the constraint of a trigger");
+    }
     ForeignKeys foreignKeys = new ForeignKeys(editor);
     Optional<Item> foreign = foreignKeys.find(table, from);
     if (foreign.isPresent()) {

@@ -26,6 +26,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.schema.Trigger;
 
 /**
  * All that a drop removes, by PostgreSQL's rules. It is worked out before anything changes. A part
@@ -58,7 +59,7 @@ final class DropSet {
       switch (unvisited.remove()) {
         case Part.Whole whole -> visit(whole);
         case Part.Column column -> visit(column);
-        case Part.Default _, Part.Check _ -> {}
+        case Part.Default _, Part.Check _, Part.OwnTrigger _ -> {}
       }
     }
     requireCertain();
@@ -213,6 +214,11 @@ final class DropSet {
       } else {
         visitExpressions(
             user, tree -> tree.namedEntries().anyMatch(oid -> oid == whole.item().oid()), whole);
+        triggersOf(user, each -> each.namedEntries().anyMatch(oid -> oid == whole.item().oid()))
+            .forEach(
+                whole.item().kind() == Entry.Kind.ROUTINE
+                    ? part -> needs(part, whole)
+                    : this::belongs);
       }
     }
   }
@@ -223,9 +229,17 @@ final class DropSet {
     readers.doubtful().forEach(view -> doubtful.putIfAbsent(view, needed));
   }
 
-  /** The defaults, generated columns and checks of a table or a partition. */
+  private static Stream<Part> triggersOf(Item relation, Predicate<Trigger> test) {
+    return relation.triggers().stream()
+        .filter(each -> each.parentId() == 0 && test.test(each))
+        .map(each -> new Part.OwnTrigger(relation, each));
+  }
+
+  /** The defaults, generated columns, checks and triggers' conditions of a relation. */
   private void visitExpressions(Item user, Predicate<StoredTree> names, Part needed) {
-    boolean stored = user.partition() == null;
+    boolean stored = user.kind() == Entry.Kind.TABLE;
+    triggersOf(user, each -> Stream.ofNullable(each.action().condition()).anyMatch(names))
+        .forEach(part -> needs(part, needed));
     for (TableColumn column : Editor.columns(user)) {
       if (column.defaultExpression() instanceof StoredTree tree && names.test(tree)) {
         if (!column.generated()) {
@@ -316,6 +330,9 @@ final class DropSet {
         part);
     members(table)
         .forEach(member -> visitViews(member, each -> each.columnIds().contains(id), part));
+    members(table)
+        .flatMap(member -> triggersOf(member, each -> each.uses(id)))
+        .forEach(each -> needs(each, part));
     need(new PartitionTree(entries, table).dividedBy(id), part);
   }
 

@@ -11,6 +11,7 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.sequence.StoredSequences;
+import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.proxy.ddl.type.UserTypes;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
@@ -99,6 +100,8 @@ public final class Drops {
   private static void remove(DropSet set, Editor editor) {
     lock(set, editor);
     set.entries(Entry.Kind.CONSTRAINT).forEach(new ForeignKeys(editor)::drop);
+    set.all(Part.OwnTrigger.class)
+        .forEach(each -> new StoredTriggers(editor).drop(each.item(), each.trigger()));
     Entries before = editor.entries();
     List<Item> emptied =
         set.entries(Entry.Kind.VIEW).stream()

@@ -39,8 +39,7 @@ public final class MaterializedViews {
         || alteration instanceof SchemaChange.SetOwner
         || alteration instanceof SchemaChange.SetEngine
         || alteration instanceof SchemaChange.ChangeStorage
-        || alteration instanceof SchemaChange.SetStatistics
-        || alteration instanceof SchemaChange.NoEffect;
+        || alteration instanceof SchemaChange.SetStatistics;
   }
 
   /** Returns the command tag. */

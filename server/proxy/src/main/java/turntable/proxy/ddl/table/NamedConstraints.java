@@ -1,17 +1,21 @@
 package turntable.proxy.ddl.table;
 
 import java.util.List;
+import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.QualifiedName;
 
 /** What a name in SET CONSTRAINTS means. */
-public record NamedConstraints(List<Item> keys, List<KeyCopies.Copy> copies) {
+public record NamedConstraints(
+    List<Item> keys, List<KeyCopies.Copy> copies, List<Trigger> triggers) {
   /**
    * The deferrable constraints of this name in the first schema that has any constraint of it. With
    * {@code all}, there must be no others.
@@ -35,9 +39,13 @@ public record NamedConstraints(List<Item> keys, List<KeyCopies.Copy> copies) {
       List<Item> tables =
           members.stream()
               .filter(table ->
-                  table.kind() == Entry.Kind.TABLE && constraints.exists(table, name.name()))
+                  table.kind() == Entry.Kind.TABLE
+                      && constraints.exists(table, name.name())
+                      && StoredTriggers.ofConstraint(table, name.name()).isEmpty())
               .toList();
-      if (tables.isEmpty() && copies.isEmpty()) {
+      List<Trigger> triggers =
+          members.stream().flatMap(member -> withCopies(member, name.name(), editor)).toList();
+      if (tables.isEmpty() && copies.isEmpty() && triggers.isEmpty()) {
         continue;
       }
       List<Item> keys =
@@ -47,13 +55,23 @@ public record NamedConstraints(List<Item> keys, List<KeyCopies.Copy> copies) {
               .toList();
       List<KeyCopies.Copy> deferrable =
           copies.stream().filter(copy -> copy.key().foreignKey().rules().deferrable()).toList();
-      if (all && keys.size() + deferrable.size() < tables.size() + copies.size()) {
+      if (all
+          && (keys.size() + deferrable.size() < tables.size() + copies.size()
+              || !triggers.stream().allMatch(Trigger::isDeferrable))) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.name() + "\" is not deferrable");
       }
-      return new NamedConstraints(keys, deferrable);
+      return new NamedConstraints(keys, deferrable, triggers);
     }
     throw new SqlException(
         SqlState.UNDEFINED_OBJECT, "constraint \"" + name.name() + "\" does not exist");
+  }
+
+  private static Stream<Trigger> withCopies(Item relation, String constraint, Editor editor) {
+    return StoredTriggers.ofConstraint(relation, constraint).stream()
+        .flatMap(trigger ->
+            new StoredTriggers(editor)
+                .holders(relation, true).stream()
+                    .flatMap(each -> StoredTriggers.find(each, trigger.name()).stream()));
   }
 }

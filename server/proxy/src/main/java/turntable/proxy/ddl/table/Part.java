@@ -5,6 +5,7 @@ import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.Trigger;
 import turntable.sql.show.RoutineText;
 
 /** Something that can be dropped. Its entry is as it was before the drop. */
@@ -22,6 +23,9 @@ sealed interface Part {
 
   record Check(Item item, String name) implements Part {}
 
+  /** With its copies in partitions. */
+  record OwnTrigger(Item item, Trigger trigger) implements Part {}
+
   /** As messages name it. */
   default String describe(Editor editor) {
     String entry =
@@ -36,6 +40,7 @@ sealed interface Part {
       case Column(var _, var column) -> "column " + column.name() + " of " + entry;
       case Default(var _, var column) ->
           "default value for column " + column.name() + " of " + entry;
+      case OwnTrigger(var _, var trigger) -> "trigger " + trigger.name() + " on " + entry;
       case Check(var _, var name) -> "constraint " + name + " on " + entry;
       case Whole(var key) when key.kind() == Entry.Kind.CONSTRAINT ->
           new Check(editor.get(key.foreignKey().child().tableId()), key.name()).describe(editor);

@@ -14,6 +14,7 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Defaults;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
@@ -106,6 +107,7 @@ public final class PartitionUpkeep {
 
   /** With {@code only}, new indexes and defaults stay the table's own. */
   void follow(Item named, Entries before, boolean only) {
+    new StoredTriggers(editor).passDown(named);
     Item table = editor.get(named.id());
     Item old = Objects.requireNonNullElse(before.byId(table.id()), table);
     PartitionTree tree = new PartitionTree(editor.entries(), table);

@@ -188,6 +188,7 @@ final class Partitions {
             .rel()
             .withOptions(StatisticsTargets.renumbered(table, storedId::apply))
             .succeeding(table.id())
+            .withTriggers(table.triggers().stream().map(each -> each.renumbered(storedId)))
             .withComments(
                 table.rel().comments().entrySet().stream()
                     .filter(each ->
@@ -323,6 +324,7 @@ final class Partitions {
             partition
                 .rel()
                 .succeeding(partition.id())
+                .withTriggers(partition.triggers().stream().filter(each -> each.parentId() == 0))
                 .regrouped(editor.workspace().newId())
                 .with(
                     new Definition.Table(

@@ -20,6 +20,7 @@ import turntable.proxy.ddl.edit.NewAccess;
 import turntable.proxy.ddl.edit.UsedTypes;
 import turntable.proxy.ddl.option.StorageOptions;
 import turntable.proxy.ddl.sequence.StoredSequences;
+import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
@@ -400,7 +401,9 @@ public final class TableDraft {
                 Stream.concat(Stream.ofNullable(primaryKey), uniqueKeys.stream()).map(Key::name),
                 checks.stream().map(Check::name))
             .anyMatch(constraint::equals)
-        || editor.entries().foreignKeysFrom(id).anyMatch(key -> key.name().equals(constraint));
+        || editor.entries().foreignKeysFrom(id).anyMatch(key -> key.name().equals(constraint))
+        || Stream.ofNullable(editor.entries().byId(id))
+            .anyMatch(table -> StoredTriggers.ofConstraint(table, constraint).isPresent());
   }
 
   void requireFreeConstraintName(String constraint) {

@@ -31,6 +31,7 @@ final class KeyedWrites {
     if (!(bound.program() instanceof Program.Write<Plan> write)
         || write.subqueryLock() != null
         || write.enclosed()
+        || write.fires() != null
         || write.command() == Program.Command.MERGE
         || bound.sources().stream()
             .anyMatch(source ->

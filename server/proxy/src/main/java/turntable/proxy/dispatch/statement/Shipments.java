@@ -38,10 +38,12 @@ public final class Shipments {
           .build();
 
   public Shipment forA(Statement statement) {
+    statement.requireNoTriggers();
     return forA.get(statement.planHash(), hash -> new Shipment(hash, null));
   }
 
   public ForB forB(Statement statement, ZoneId sessionZone) {
+    statement.requireNoTriggers();
     Zoned key =
         new Zoned(
             statement.planHash(),

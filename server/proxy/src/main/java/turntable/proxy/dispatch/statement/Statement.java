@@ -17,6 +17,7 @@ import turntable.engineapi.PlanHash;
 import turntable.engineapi.PlanOutline;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
+import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.MaskedText;
@@ -186,6 +187,13 @@ public final class Statement {
     return bound.program() instanceof Program.Write<Plan> write
         ? bound.relations().get(write.target())
         : null;
+  }
+
+  /** Whichever way a write takes to an engine, it passes here. No engine fires triggers. */
+  public void requireNoTriggers() {
+    if (bound.program().fires() != null) {
+      throw SqlException.unsupported("this way of writing a table that has triggers");
+    }
   }
 
   /** How it locks its target. */

@@ -1,0 +1,396 @@
+package turntable.proxy.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.Request;
+import turntable.kernel.DataSource;
+import turntable.kernel.MemorySource;
+import turntable.proxy.dispatch.QueryView;
+import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.call.Runner;
+import turntable.proxy.dispatch.fleet.Supplies;
+import turntable.proxy.dispatch.result.Result;
+import turntable.proxy.dispatch.retry.RerunException;
+import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.PiecedPlan;
+import turntable.proxy.planning.Planning.Confirmed;
+import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementContext;
+import turntable.proxy.transaction.Conflicts;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.Pieces;
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.WorkMemory;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
+
+/**
+ * One run of a write whose changes the proxy computes. It does for them what a writer would: it has
+ * their rows locked, and computes anew those that another transaction has changed meanwhile.
+ */
+final class PiecedWrite {
+  static final int LOT_ROWS = 2_000;
+  static final int LOT_BYTES = 1 << 20;
+
+  /** The places of a change's first columns. */
+  static final int ACTION = 0;
+
+  static final int ROW_ID = 1;
+  private static final int STAMP = 2;
+  private static final int KEY = 3;
+
+  private static final Comparator<@Nullable Object[]> AS_WRITTEN =
+      Comparator.<@Nullable Object[]>comparingLong(change -> (Long) requireNonNull(change[STAMP]))
+          .thenComparingLong(change -> (Long) requireNonNull(change[ROW_ID]));
+
+  final Confirmed confirmed;
+  final Pieces pieces;
+  final Program.Write<Plan> program;
+  final Source target;
+  final Relation table;
+
+  /** Whether each row is to be written before the next is computed. */
+  final boolean rowByRow;
+
+  private final Session session;
+  private final PieceRun run;
+  private final PiecedPlan plan;
+  private final Pieces.Here here;
+  private final BiFunction<Confirmed, Invocation, Result> writer;
+  private final List<@Nullable Object[]> returned = new ArrayList<>();
+  private final LongSet changedRows = new LongOpenHashSet();
+  private final long statementsBefore;
+  private long heldBytes;
+  private boolean sentAny;
+
+  /** How many other writes of the target have begun inside this one. */
+  private long overtaken;
+
+  private PiecedWrite(
+      Session session,
+      Confirmed confirmed,
+      PieceRun run,
+      BiFunction<Confirmed, Invocation, Result> writer) {
+    this.session = session;
+    this.confirmed = confirmed;
+    this.run = run;
+    this.writer = writer;
+    this.plan = confirmed.plan().pieces();
+    this.pieces = plan.bound();
+    this.here = pieces.here();
+    this.program = (Program.Write<Plan>) confirmed.plan().bound().program();
+    this.target = confirmed.plan().bound().sources().get(program.target());
+    this.table = requireNonNull(confirmed.plan().statement().target());
+    this.rowByRow = Pieces.returnsRowByRow(program);
+    this.statementsBefore = session.nesting().statements();
+  }
+
+  /**
+   * {@code writer} runs one piece in the transaction. {@code work} returns how many rows it wrote.
+   */
+  static Result run(
+      Session session,
+      EngineCalls engines,
+      Confirmed confirmed,
+      Invocation invocation,
+      BiFunction<Confirmed, Invocation, Result> writer,
+      ToLongFunction<PiecedWrite> work) {
+    try (PieceRun run =
+        new PieceRun(
+            session,
+            engines,
+            confirmed,
+            invocation.parameters(),
+            new StatementContext(session, confirmed.entries()))) {
+      PiecedWrite write = new PiecedWrite(session, confirmed, run, writer);
+      try {
+        long count = work.applyAsLong(write);
+        return run.answer(write.answer(), count, invocation);
+      } catch (RerunException rerun) {
+        throw write.sentAny ? Conflicts.definitionChanged() : rerun;
+      }
+    }
+  }
+
+  boolean hasSent() {
+    return sentAny;
+  }
+
+  long overtaken() {
+    return overtaken;
+  }
+
+  /** Meanwhile {@code flush} is run before a routine looks at the target. */
+  void whileOpen(Runnable flush, Runnable work) {
+    session.nesting().whileWriting(table.id(), flush, () -> overtaken++, work);
+  }
+
+  ValueRows changes(@Nullable Supplies supplied) {
+    return run.open(
+        requireNonNull(here.rows()),
+        supplied == null ? Map.of() : Map.of(Source.Role.SUPPLIED, sourceOf(supplied)));
+  }
+
+  /**
+   * Locks the rows of these changes, and returns their newest states by id. It leaves out those
+   * that are gone, or that this transaction has changed since.
+   */
+  Map<@Nullable Object, @Nullable Object[]> lock(List<@Nullable Object[]> lot) {
+    int width = target.types().size();
+    List<@Nullable Object[]> keys = new ArrayList<>();
+    for (@Nullable Object[] change : lot) {
+      if (change[ROW_ID] != null) {
+        @Nullable Object[] key =
+            Arrays.copyOf(Arrays.copyOf(change, firstColumn()), firstColumn() + width);
+        key[ACTION] = (long) Program.Action.LOCK.ordinal();
+        System.arraycopy(change, ROW_ID, key, key.length - 2, 2);
+        keys.add(key);
+      }
+    }
+    Map<@Nullable Object, @Nullable Object[]> newest = new HashMap<>();
+    if (!keys.isEmpty()) {
+      ValueRows.of(
+              send(
+                  pieces.lock(),
+                  run.view().locking(keys, new Request.Page(keys.size(), true)),
+                  List.of(),
+                  null))
+          .all()
+          .forEach(row -> newest.put(row[width - 2], row));
+    }
+    return newest;
+  }
+
+  /**
+   * In the order in which PostgreSQL most often finds the rows, which is that of their last writes.
+   * That would not do for a join, nor for keys that make way for each other.
+   */
+  List<@Nullable Object[]> asWritten(List<@Nullable Object[]> lot) {
+    boolean scans =
+        program.recheck() == null
+            && (program.command() == Program.Command.UPDATE
+                || program.command() == Program.Command.DELETE);
+    return scans && lot.size() > 1 && lot.stream().allMatch(this::keepsKey)
+        ? lot.stream().sorted(AS_WRITTEN).toList()
+        : lot;
+  }
+
+  private boolean keepsKey(@Nullable Object[] change) {
+    return IntStream.range(0, target.key().size())
+        .allMatch(
+            i -> Objects.deepEquals(change[KEY + i], change[firstColumn() + target.key().get(i)]));
+  }
+
+  /** The change to the state that {@link #lock} has found its row in. Null if none applies. */
+  @Nullable Object @Nullable [] current(
+      @Nullable Object[] change, @Nullable Object @Nullable [] row) {
+    if (!(change[ROW_ID] instanceof Long id)) {
+      return change;
+    }
+    if (changedRows.contains(id.longValue())) {
+      if (program.command() == Program.Command.MERGE) {
+        throw affectedTwice("MERGE");
+      }
+      return null;
+    }
+    if (row == null && overtaken > 0) {
+      throw changedByRoutine();
+    }
+    if (row != null && Objects.equals(row[row.length - 1], change[STAMP])) {
+      return change;
+    }
+    if (here.recheck() == null) {
+      // FOR KEY SHARE has let another change it since it was picked.
+      throw RetryBudget.refusal("could not serialize access due to concurrent update");
+    }
+    return again(change, row);
+  }
+
+  /** No later change of this write then applies to its row. */
+  void noteChanged(@Nullable Object[] change) {
+    if (change[ROW_ID] instanceof Long id) {
+      changedRows.add(id.longValue());
+      hold(3 * Long.BYTES);
+    }
+  }
+
+  static SqlException affectedTwice(String command) {
+    return new SqlException(
+        SqlState.CARDINALITY_VIOLATION, command + " command cannot affect row a second time");
+  }
+
+  static SqlException changedByRoutine() {
+    return new SqlException(
+            SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
+            "tuple to be updated was already modified by an operation triggered by the current command")
+        .with(
+            'H',
+            "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.");
+  }
+
+  /** Tests the checks that only a proxy can. {@code earlier} writes the rows before this one. */
+  void requireChecks(@Nullable Object[] change, Runnable earlier) {
+    Plan violations = here.violations();
+    if (violations == null
+        || (Long) requireNonNull(change[ACTION]) > Program.Action.UPDATE.ordinal()) {
+      return;
+    }
+    for (@Nullable Object[] broken :
+        overChanged(violations, Collections.singletonList(rowOf(change)))) {
+      earlier.run();
+      send(
+              pieces.write(),
+              session.transaction().work(),
+              Collections.singletonList(change),
+              (String) broken[0])
+          .close();
+      throw new IllegalStateException("a writer took a row that breaks a check");
+    }
+  }
+
+  /** Its new row, and the extra columns. */
+  @Nullable Object[] rowOf(@Nullable Object[] change) {
+    return Arrays.copyOfRange(change, firstColumn(), change.length);
+  }
+
+  /** What DO UPDATE does to a stored row that is in the way of a proposed one, if anything. */
+  List<@Nullable Object[]> onConflict(@Nullable Object[] stored, @Nullable Object[] proposed) {
+    @Nullable Object[] both = Arrays.copyOf(stored, stored.length + proposed.length);
+    System.arraycopy(proposed, 0, both, stored.length, proposed.length);
+    return over(
+        requireNonNull(here.onConflict()), Source.Role.CONFLICTS, Collections.singletonList(both));
+  }
+
+  Result send(int piece, List<@Nullable Object[]> changes) {
+    return send(piece, session.transaction().work(), changes, null);
+  }
+
+  /** Keeps a written row for the client, if it gets any. */
+  void keep(@Nullable Object[] row) {
+    if (program.returning() != null) {
+      @Nullable Object[] kept =
+          rowByRow
+              ? overChanged(requireNonNull(here.returning()), Collections.singletonList(row))
+                  .getFirst()
+              : row;
+      returned.add(kept);
+      hold(ValueSizes.of(Arrays.asList(kept)));
+    }
+  }
+
+  private List<@Nullable Object[]> answer() {
+    Plan returning = here.returning();
+    return returning == null || rowByRow ? returned : overChanged(returning, returned);
+  }
+
+  private DataSource sourceOf(Supplies supplied) {
+    Iterator<@Nullable Object[]> rows = supplied.asValues();
+    return new PieceRun.Lots(
+        typesOf(Source.Role.SUPPLIED),
+        LOT_ROWS,
+        () ->
+            new ValueRows(
+                () -> rows.hasNext() ? Collections.singletonList(rows.next()) : null, () -> {}));
+  }
+
+  /** What becomes of a change whose row has changed, or is gone. Null if it no longer applies. */
+  private @Nullable Object @Nullable [] again(
+      @Nullable Object[] change, @Nullable Object @Nullable [] row) {
+    List<SqlType> joined = typesOf(Source.Role.JOINED);
+    List<@Nullable Object[]> pairs = new ArrayList<>();
+    if (!joined.isEmpty()) {
+      @Nullable Object[] pair =
+          Arrays.copyOfRange(change, change.length - joined.size() + 2, change.length + 2);
+      pair[pair.length - 2] = change[ROW_ID];
+      pair[pair.length - 1] = 0L;
+      pairs.add(pair);
+    }
+    List<@Nullable Object[]> revised =
+        run.open(
+                requireNonNull(here.recheck()),
+                Map.of(
+                    Source.Role.TARGET,
+                        MemorySource.ofRows(
+                            target.types(),
+                            row == null ? List.of() : Collections.singletonList(row)),
+                    Source.Role.JOINED, MemorySource.ofRows(joined, pairs)))
+            .all();
+    return revised.isEmpty() ? null : revised.getFirst();
+  }
+
+  private Result send(
+      int index, Runner runner, List<@Nullable Object[]> changes, @Nullable String brokenCheck) {
+    CachedPlan piece = plan.sent().get(index);
+    List<SqlType> types =
+        piece.bound().program().queries().getFirst().output().stream()
+            .map(column -> column.type().plain())
+            .toList();
+    List<String> names = RowValue.defaultNames(types.size());
+
+    // What the transaction has staged since may rest on rows that the statement's snapshot lacks.
+    ReadPoint point =
+        sentAny
+                || (confirmed.runner() instanceof QueryView && program.fires() != null)
+                || session.nesting().statements() != statementsBefore
+            ? runner.readPoint(piece.statement().tableIds())
+            : confirmed.point();
+    Result result =
+        writer.apply(
+            new Confirmed(piece, runner, point, confirmed.entries()),
+            run.invocation(
+                changes.stream()
+                    .map(row -> new RowValue(names, types, Arrays.copyOf(row, types.size())))
+                    .toList(),
+                brokenCheck));
+    sentAny = true;
+    return result;
+  }
+
+  private List<@Nullable Object[]> overChanged(Plan query, List<@Nullable Object[]> rows) {
+    return over(query, Source.Role.CHANGED, rows);
+  }
+
+  private List<@Nullable Object[]> over(
+      Plan query, Source.Role role, List<@Nullable Object[]> rows) {
+    return run.open(query, Map.of(role, MemorySource.ofRows(typesOf(role), rows))).all();
+  }
+
+  private List<SqlType> typesOf(Source.Role role) {
+    return confirmed.plan().bound().sources().stream()
+        .filter(each -> each.role() == role)
+        .findFirst()
+        .map(Source::types)
+        .orElse(List.of());
+  }
+
+  int firstColumn() {
+    return KEY + target.key().size();
+  }
+
+  void hold(long bytes) {
+    heldBytes += bytes;
+    WorkMemory.expect(heldBytes);
+  }
+}

@@ -1,0 +1,257 @@
+package turntable.proxy.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.proxy.dispatch.fleet.Supplies;
+import turntable.proxy.session.Session;
+import turntable.proxy.transaction.TriggerEvent;
+import turntable.proxy.trigger.EventQueue;
+import turntable.proxy.trigger.Firing;
+import turntable.proxy.trigger.WriteTriggers;
+import turntable.proxy.trigger.WriteTriggers.Change;
+import turntable.sql.SqlException;
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Trigger;
+
+/**
+ * A write that may fire triggers. Each row is locked, goes through its BEFORE triggers, and waits
+ * to be sent with others. They are all sent before any routine looks at their table.
+ */
+final class TriggeredWrite {
+  /** A change that its triggers have let through, also as the writer takes it. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Passed(Change change, Trigger.Event meant, @Nullable Object[] forWriter) {}
+
+  private final PiecedWrite write;
+  private final WriteTriggers triggers;
+  private final List<Definition.TableColumn> columns;
+  private final Program.@Nullable OnConflict<Plan> onConflict;
+  private final List<Passed> unsent = new ArrayList<>();
+
+  /** The rows that an upsert has written, which must not be in the way of its later ones. */
+  private final Set<List<?>> upserted = new HashSet<>();
+
+  private long unsentBytes;
+  private long count;
+
+  TriggeredWrite(Session session, PiecedWrite write, EventQueue events) {
+    Entries entries = write.confirmed.entries();
+    this.write = write;
+    this.triggers =
+        new WriteTriggers(
+            new Firing(session, entries, write.confirmed.plan().pieces().formulas(entries)),
+            requireNonNull(write.program.fires()),
+            events);
+    this.columns = write.table.definition().columns();
+    this.onConflict = write.program.onConflict();
+  }
+
+  /** Returns how many rows it has written. */
+  long writeAll(@Nullable Supplies supplied) {
+    write.whileOpen(
+        this::flush,
+        () -> {
+          triggers.beforeStatement();
+          try (ValueRows rows =
+              write.program.subqueryLock() == null
+                  ? write.changes(supplied)
+                  : ValueRows.of(write.send(write.pieces.pick(), List.of()))) {
+            for (List<@Nullable Object[]> lot; (lot = rows.lots().get()) != null; ) {
+              take(lot);
+            }
+          } catch (SqlException error) {
+            if (error.code().matches("(22|23|P0).*")) {
+              // An earlier row's error goes first.
+              flush();
+            }
+            throw error;
+          }
+          flush();
+        });
+    triggers.afterStatement();
+    return count;
+  }
+
+  private void take(List<@Nullable Object[]> lot) {
+    if (write.table.definition() instanceof Definition.View) {
+      lot.forEach(this::leaveToTriggers);
+      return;
+    }
+    long locked = write.overtaken();
+    Map<@Nullable Object, @Nullable Object[]> newest = write.lock(lot);
+    for (@Nullable Object[] computed : write.asWritten(lot)) {
+      @Nullable Object[] change = write.current(computed, newest.get(computed[PiecedWrite.ROW_ID]));
+      Passed passed = change == null ? null : pass(change, oldRowOf(change), locked);
+      if (passed == null) {
+        continue;
+      }
+      if (onConflict != null && onConflict.update() != null) {
+        upsert(passed);
+      } else {
+        hold(passed);
+      }
+    }
+  }
+
+  private void leaveToTriggers(@Nullable Object[] change) {
+    Change done = triggers.insteadOf(changeOf(change, oldRowOf(change)));
+    if (done != null) {
+      count++;
+      write.keep(withExtras(withRow(change, done)));
+    }
+  }
+
+  /** It follows the new row. */
+  private @Nullable Object[] oldRowOf(@Nullable Object[] change) {
+    return Arrays.copyOfRange(write.rowOf(change), columns.size(), 2 * columns.size());
+  }
+
+  /** The new row, and what RETURNING needs besides. That follows any old row. */
+  private @Nullable Object[] withExtras(@Nullable Object[] change) {
+    @Nullable Object[] row = write.rowOf(change);
+    if (write.program.command() == Program.Command.INSERT) {
+      return row;
+    }
+    int width = columns.size();
+    System.arraycopy(row, 2 * width, row, width, row.length - 2 * width);
+    return Arrays.copyOf(row, row.length - width);
+  }
+
+  private static Trigger.Event eventOf(@Nullable Object[] change) {
+    return Trigger.Event.valueOf(
+        Program.Action.values()[((Long) requireNonNull(change[PiecedWrite.ACTION])).intValue()]
+            .name());
+  }
+
+  private Change changeOf(@Nullable Object[] change, @Nullable Object[] stored) {
+    Trigger.Event event = eventOf(change);
+    return new Change(
+        event == Trigger.Event.INSERT ? null : Arrays.copyOf(stored, columns.size()),
+        event == Trigger.Event.DELETE ? null : Arrays.copyOf(write.rowOf(change), columns.size()));
+  }
+
+  private @Nullable Object[] withRow(@Nullable Object[] change, Change decided) {
+    @Nullable Object[] changed = change.clone();
+    System.arraycopy(decided.row(), 0, changed, write.firstColumn(), columns.size());
+    if (decided.newRow() == null) {
+      changed[PiecedWrite.ACTION] = (long) Program.Action.DELETE.ordinal();
+    }
+    return changed;
+  }
+
+  /**
+   * Null if a trigger skips it. {@code locked} is how often the write was overtaken before its
+   * lock.
+   */
+  private @Nullable Passed pass(@Nullable Object[] change, @Nullable Object[] stored, long locked) {
+    requireUntouchedSince(locked, change);
+    long before = write.overtaken();
+    Change decided = triggers.before(changeOf(change, stored), onConflict == null);
+    if (decided == null) {
+      return null;
+    }
+    requireUntouchedSince(before, change);
+    @Nullable Object[] forWriter = withRow(change, decided);
+    write.requireChecks(forWriter, this::flush);
+    write.noteChanged(change);
+    return new Passed(decided, eventOf(change), forWriter);
+  }
+
+  /** The write would otherwise undo what a routine has done to the row. */
+  private void requireUntouchedSince(long overtaken, @Nullable Object[] change) {
+    if (write.overtaken() != overtaken
+        && change[PiecedWrite.ROW_ID] != null
+        && write.lock(Collections.singletonList(change)).isEmpty()) {
+      throw PiecedWrite.changedByRoutine();
+    }
+  }
+
+  private void hold(Passed passed) {
+    boolean alone = write.rowByRow || triggers.goesAlone(passed.change());
+    if (alone) {
+      flush();
+    }
+    unsent.add(passed);
+    unsentBytes += ValueSizes.of(Arrays.asList(passed.forWriter()));
+    if (alone || unsent.size() >= PiecedWrite.LOT_ROWS || unsentBytes >= PiecedWrite.LOT_BYTES) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    if (unsent.isEmpty()) {
+      return;
+    }
+    List<Passed> lot = List.copyOf(unsent);
+    unsent.clear();
+    unsentBytes = 0;
+    List<@Nullable Object[]> inserted = send(write.pieces.write(), lot);
+    if (onConflict == null) {
+      lot.forEach(this::noteWritten);
+    } else {
+      for (@Nullable Object[] row : inserted) {
+        // The extra columns are the same for every row of an insert.
+        Change made = new Change(null, row);
+        noteWritten(
+            new Passed(made, Trigger.Event.INSERT, withRow(lot.getFirst().forWriter(), made)));
+      }
+    }
+  }
+
+  private List<@Nullable Object[]> send(int piece, List<Passed> lot) {
+    return ValueRows.of(
+            write.send(
+                piece,
+                lot.stream()
+                    .<@Nullable Object[]>map(each ->
+                        Arrays.copyOf(each.forWriter(), write.firstColumn() + columns.size()))
+                    .toList()))
+        .all();
+  }
+
+  /** The writer inserts the row, or else locks and returns the one that is in its way. */
+  private void upsert(Passed insert) {
+    @Nullable Object[] stored = send(write.pieces.write(), List.of(insert)).getFirst();
+    if (stored[columns.size()] == null) {
+      noteUpserted(insert);
+      return;
+    }
+    if (upserted.contains(Firing.imageOf(stored, columns))) {
+      throw PiecedWrite.affectedTwice("ON CONFLICT DO UPDATE");
+    }
+    long locked = write.overtaken();
+    for (@Nullable Object[] change : write.onConflict(stored, insert.change().row())) {
+      Passed update = pass(change, stored, locked);
+      if (update != null) {
+        var _ = send(write.pieces.update(), List.of(update));
+        noteUpserted(update);
+      }
+    }
+  }
+
+  private void noteUpserted(Passed passed) {
+    upserted.add(Firing.imageOf(passed.change().row(), columns));
+    write.hold(3 * TriggerEvent.bytesOf(passed.change().row()));
+    noteWritten(passed);
+  }
+
+  private void noteWritten(Passed passed) {
+    triggers.after(passed.change(), passed.meant());
+    if (passed.change().newRow() != null || passed.meant() == Trigger.Event.DELETE) {
+      count++;
+      write.keep(withExtras(passed.forWriter()));
+    }
+  }
+}

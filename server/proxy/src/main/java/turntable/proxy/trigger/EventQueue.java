@@ -1,0 +1,133 @@
+package turntable.proxy.trigger;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Item;
+import turntable.proxy.session.Session;
+import turntable.proxy.transaction.KeyChange;
+import turntable.proxy.transaction.Pending;
+import turntable.proxy.transaction.TransactionState;
+import turntable.proxy.transaction.TriggerEvent;
+import turntable.sql.memory.WorkMemory;
+import turntable.sql.schema.Trigger;
+import turntable.sql.type.Texts;
+
+/**
+ * What the writes of one statement have left to do, in PostgreSQL's order. The actions of foreign
+ * keys are part of the statement that sets them off, and what they leave joins the end.
+ */
+public final class EventQueue {
+  /** PostgreSQL enforces foreign keys by triggers, whose names start so. */
+  private static final String KEY_TRIGGERS = "RI_ConstraintTrigger";
+
+  /** The writes of one kind to one relation. They share their statement triggers and tables. */
+  static final class Series {
+    final TriggerEvent.Tables tables = new TriggerEvent.Tables();
+    boolean begun;
+    private List<TriggerEvent> ending = List.of();
+  }
+
+  private record Kind(long relationOid, Trigger.Event event) {}
+
+  private final Session session;
+  private final Deque<Pending> queue = new ArrayDeque<>(0);
+
+  /** What the last write did to foreign keys, which some of its triggers go before. */
+  private final List<KeyChange> lastKeys = new ArrayList<>(0);
+
+  private final Map<Kind, Series> series = new HashMap<>(0);
+  private boolean hasDeferrable;
+  private long bytes;
+
+  public EventQueue(Session session) {
+    this.session = session;
+  }
+
+  static boolean precedesKeys(Trigger trigger) {
+    return trigger.forEachRow() && Texts.compare(trigger.name(), KEY_TRIGGERS) < 0;
+  }
+
+  public void addKeys(List<KeyChange> ofOneWrite) {
+    placeKeys();
+    lastKeys.addAll(ofOneWrite);
+  }
+
+  private void placeKeys() {
+    queue.addAll(lastKeys);
+    lastKeys.clear();
+  }
+
+  void add(TriggerEvent event) {
+    if (!precedesKeys(event.trigger())) {
+      placeKeys();
+    }
+    hasDeferrable |= event.trigger().isDeferrable();
+    queue.add(event);
+    hold(event.bytes());
+  }
+
+  void hold(long more) {
+    bytes += more;
+    WorkMemory.expect(bytes);
+  }
+
+  Series seriesOf(Item relation, Trigger.Event event) {
+    return series.computeIfAbsent(new Kind(relation.oid(), event), _ -> new Series());
+  }
+
+  /** Queues the AFTER STATEMENT triggers of a series, in place of any that have yet to fire. */
+  void end(Series ended, List<TriggerEvent> events) {
+    ended.ending.forEach(queue::removeLastOccurrence);
+    ended.ending = events;
+    events.forEach(this::add);
+  }
+
+  /** The next change to a foreign key, if no trigger comes before it. */
+  public @Nullable KeyChange peekKeys() {
+    return queue.peek() instanceof KeyChange change ? change : null;
+  }
+
+  /** Fires triggers up to the next change to a foreign key, and takes that. Null at the end. */
+  public @Nullable KeyChange fireToNextKeys() {
+    placeKeys();
+    while (true) {
+      if (hasDeferrable && queue.peek() instanceof TriggerEvent) {
+        hasDeferrable = false;
+        queue.removeIf(each -> each instanceof TriggerEvent event && putOff(event));
+      }
+      Pending next = queue.poll();
+      if (!(next instanceof TriggerEvent event)) {
+        return (KeyChange) next;
+      }
+      fire(event);
+    }
+  }
+
+  /** Leaves it with the transaction if it is deferred, and says so. */
+  private boolean putOff(TriggerEvent event) {
+    TransactionState transaction = session.transaction();
+    boolean deferred = transaction.checks().defers(event.trigger());
+    if (deferred) {
+      transaction.memory().chargeDeferred(event.bytes());
+      transaction.setChecks(transaction.checks().plus(event));
+    }
+    return deferred;
+  }
+
+  /** Fires an AFTER trigger, unless it has been dropped meanwhile. */
+  public void fire(TriggerEvent event) {
+    if (event.tables() != null) {
+      series.values().removeIf(each -> each.tables.equals(event.tables()));
+    }
+    Item relation = session.transaction().entries().byOid(event.relationOid());
+    if (relation != null
+        && relation.triggers().stream().anyMatch(each -> each.id() == event.trigger().id())) {
+      var _ = Firing.call(event, relation, session);
+    }
+  }
+}
