@@ -16,21 +16,29 @@ public final class BriefLock {
 
   private final ReentrantLock lock = new ReentrantLock();
 
-  public <T> T call(Supplier<T> section) {
+  private final Held held = lock::unlock;
+
+  /** Closing it frees the lock. */
+  public interface Held extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  public Held hold() {
     acquire();
-    try {
+    return held;
+  }
+
+  public <T> T call(Supplier<T> section) {
+    try (var _ = hold()) {
       return section.get();
-    } finally {
-      lock.unlock();
     }
   }
 
   public void run(Runnable section) {
-    var _ =
-        call(() -> {
-          section.run();
-          return true;
-        });
+    try (var _ = hold()) {
+      section.run();
+    }
   }
 
   @SuppressWarnings("LockNotBeforeTry")

@@ -24,7 +24,7 @@ public final class Claims {
   /** How long a claim at first holds new writers back while it waits for those ahead of it. */
   private static final Duration FIRST_CLAIM_PATIENCE = Duration.ofMillis(20);
 
-  /** Most are far from the claim, and cost less to test than the monitor does to take. */
+  /** Most are far from the claim, and cost less to test than the guard does to take. */
   private static final int SUSPECTS_AT_ONCE = 64;
 
   static final class Claim {
@@ -63,7 +63,7 @@ public final class Claims {
   /** Tells when a test of the regions is out of date. */
   private final AtomicLong version = new AtomicLong();
 
-  /** The monitor of {@code locks} guards the keys, and all changes here. */
+  /** The guard of {@code locks} covers the keys, and all changes here. */
   Claims(Locks locks, Map<RowKey, Lock> keys) {
     this.locks = locks;
     this.keys = keys;
@@ -152,7 +152,7 @@ public final class Claims {
     while (true) {
       List<Claim> unknown;
       CompletableFuture<Void> earlier;
-      synchronized (locks) {
+      try (var _ = locks.guard.hold()) {
         locks.requireOpen(claim.holder);
         earlier = visit == null ? null : visit.earlierTurns();
         unknown =
@@ -186,7 +186,7 @@ public final class Claims {
     while (true) {
       List<RowKey> some = new ArrayList<>();
       Claim rival;
-      synchronized (locks) {
+      try (var _ = locks.guard.hold()) {
         locks.requireOpen(claim.holder);
         rival = claim.traded.poll();
         while (rival == null && some.size() < SUSPECTS_AT_ONCE && !claim.suspects.isEmpty()) {
@@ -216,7 +216,7 @@ public final class Claims {
       RowKey key = suspects.get(i);
       if (claim.region.covers(key)) {
         LockMode mode = claim.region.modeAt(key);
-        synchronized (locks) {
+        try (var _ = locks.guard.hold()) {
           Lock lock = keys.get(key);
           Lock.Hold hold = lock == null ? null : lock.obstacleToClaim(claim.holder, mode);
           if (hold != null) {
@@ -240,7 +240,7 @@ public final class Claims {
   }
 
   private void withdraw(Predicate<Claim> which) {
-    synchronized (locks) {
+    try (var _ = locks.guard.hold()) {
       List<Claim> gone = claims.isEmpty() ? claims : claims.stream().filter(which).toList();
       if (!gone.isEmpty()) {
         setClaims(claims.stream().filter(which.negate()).toList());
@@ -249,7 +249,7 @@ public final class Claims {
     }
   }
 
-  /** See {@link Locks#trade}, whose caller has the monitor. */
+  /** See {@link Locks#trade}, whose caller has the guard. */
   void trade(Holder holder, int first, int last, Region region, Set<RowKey> listed) {
     Claim traded = new Claim(holder, last, region);
     traded.granted = true;
@@ -265,7 +265,11 @@ public final class Claims {
         claim != traded && claim.holder == holder && claim.step >= first && claim.step <= last);
   }
 
+  /** The caller has the guard. */
   void free(Holder holder, int first, int last) {
+    if (claims.isEmpty()) {
+      return;
+    }
     withdraw(claim -> claim.holder == holder && claim.step >= first && claim.step <= last);
   }
 }

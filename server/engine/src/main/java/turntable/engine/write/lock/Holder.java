@@ -17,7 +17,7 @@ import turntable.net.Address;
 import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
 
-/** One transaction's locks in one table. The monitor of the table's {@link Locks} guards it. */
+/** One transaction's locks in one table. The guard of the table's {@link Locks} covers it. */
 public final class Holder {
   /** The id of a part that holds the table for a write under way, and that no proxy stages. */
   public static final long UNSTAGED = 0;

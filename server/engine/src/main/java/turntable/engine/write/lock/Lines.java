@@ -17,7 +17,7 @@ import turntable.net.Deadline;
 /**
  * The order of those who wait in no key's queue: for a claim to end, or with a claim of their own.
  * Once their obstacle has gone, each goes on when the one before it has its lock or waits again.
- * The monitor of the table's {@link Locks} guards it.
+ * The guard of the table's {@link Locks} covers it.
  */
 final class Lines {
   /** Those who wait for one obstacle. Requests for different keys need no order. */
@@ -67,7 +67,7 @@ final class Lines {
       CompletableFuture<Void> left = movedOn;
       CompletableFuture<Void> earlier;
       CompletableFuture<Void> turn = gone;
-      synchronized (locks) {
+      try (var _ = locks.guard.hold()) {
         earlier = earlierTurns();
         if (earlier == null) {
           movedOn = new CompletableFuture<>();
@@ -98,7 +98,7 @@ final class Lines {
     }
 
     /**
-     * For a newcomer, which has the monitor. Completes once those whose wait for its key, or for a
+     * For a newcomer, which has the guard. Completes once those whose wait for its key, or for a
      * claim, has just ended have gone on. Null if there are none.
      */
     @Nullable CompletableFuture<Void> earlierTurns() {
@@ -131,7 +131,7 @@ final class Lines {
     void moveOn() {
       hadTurn = true;
       if (movedOn != null) {
-        synchronized (locks) {
+        try (var _ = locks.guard.hold()) {
           visits.remove(this);
           if (visits.isEmpty()) {
             byObstacle.clear();
@@ -157,7 +157,7 @@ final class Lines {
   }
 
   private boolean hasOthers() {
-    synchronized (locks) {
+    try (var _ = locks.guard.hold()) {
       return visits.size() > 1;
     }
   }

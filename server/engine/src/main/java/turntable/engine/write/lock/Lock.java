@@ -13,7 +13,7 @@ import turntable.net.TimeLimits;
 /**
  * The holders of one key, or of the table, and the queue for it. As in PostgreSQL, a request for
  * the table or for an advisory lock also waits behind earlier requests that conflict with it, and
- * one for a row does not. The monitor of the table's {@link Locks} guards it.
+ * one for a row does not. The guard of the table's {@link Locks} covers it.
  */
 final class Lock {
   private static final int LONG_QUEUE = 16;

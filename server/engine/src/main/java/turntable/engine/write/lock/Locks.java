@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
+import turntable.engine.write.chain.BriefLock;
 import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
@@ -27,10 +28,10 @@ import turntable.net.TimeLimits;
 
 /**
  * One table's locks, on the table and on keys, and the tenure that they are granted under. Its
- * monitor guards every mutable field, also of its {@link Claims}.
+ * guard covers every mutable field, also of its {@link Claims}.
  */
 public final class Locks {
-  /** The keys of a large change. They are tested outside the monitor, as that may read files. */
+  /** The keys of a large change. They are tested outside the guard, as that may read files. */
   public interface Region {
     boolean covers(RowKey key);
 
@@ -39,6 +40,9 @@ public final class Locks {
     /** How a covered key is locked. */
     LockMode modeAt(RowKey key);
   }
+
+  /** Not a monitor, where virtual threads would pile up behind a holder that lost its core. */
+  final BriefLock guard = new BriefLock();
 
   private final LongSupplier ids;
   private final BooleanSupplier superseded;
@@ -88,9 +92,11 @@ public final class Locks {
     return claims;
   }
 
-  public synchronized void join(Holder holder) {
-    requireOpen(holder);
-    holders.add(holder);
+  public void join(Holder holder) {
+    try (var _ = guard.hold()) {
+      requireOpen(holder);
+      holders.add(holder);
+    }
   }
 
   void requireOpen(Holder holder) {
@@ -100,20 +106,26 @@ public final class Locks {
   }
 
   /** Throws if the holder may have lost a lock since it joined. */
-  public synchronized long tenureOf(Holder holder) {
-    requireOpen(holder);
-    return tenure;
+  public long tenureOf(Holder holder) {
+    try (var _ = guard.hold()) {
+      requireOpen(holder);
+      return tenure;
+    }
   }
 
   /** How many wait for a key, or with null for the table. */
-  public synchronized int queueLength(@Nullable RowKey key) {
-    Lock lock = key == null ? table : keys.get(key);
-    return lock == null ? 0 : lock.queueLength();
+  public int queueLength(@Nullable RowKey key) {
+    try (var _ = guard.hold()) {
+      Lock lock = key == null ? table : keys.get(key);
+      return lock == null ? 0 : lock.queueLength();
+    }
   }
 
-  public synchronized boolean hasWaitersBehind(Holder holder, @Nullable RowKey key) {
-    Lock lock = key == null ? table : keys.get(key);
-    return lock != null && lock.hasWaitersBehind(holder);
+  public boolean hasWaitersBehind(Holder holder, @Nullable RowKey key) {
+    try (var _ = guard.hold()) {
+      Lock lock = key == null ? table : keys.get(key);
+      return lock != null && lock.hasWaitersBehind(holder);
+    }
   }
 
   /** Whether the holder could lock the key at once. */
@@ -121,15 +133,17 @@ public final class Locks {
     if (claims.over(key, mode, holder, 0) != null) {
       return false;
     }
-    synchronized (this) {
+    try (var _ = guard.hold()) {
       Lock lock = keys.get(key);
       return lock == null || lock.obstacle(holder, mode) == null;
     }
   }
 
   /** See {@link Seniority}. */
-  public synchronized void noteWaited(int session, @Nullable RowKey key, long since) {
-    seniority.note(session, key, since);
+  public void noteWaited(int session, @Nullable RowKey key, long since) {
+    try (var _ = guard.hold()) {
+      seniority.note(session, key, since);
+    }
   }
 
   public long lockedUntil() {
@@ -137,35 +151,43 @@ public final class Locks {
   }
 
   /** For what happened under earlier writers. */
-  public synchronized void noteLockedUntil(long position) {
-    lockedUntil = Math.max(lockedUntil, position);
+  public void noteLockedUntil(long position) {
+    try (var _ = guard.hold()) {
+      lockedUntil = Math.max(lockedUntil, position);
+    }
   }
 
   /** Will tell whether a row was changed under the lock that now keeps this holder from it. */
-  public synchronized BooleanSupplier watchObstacle(Holder holder, RowKey key, LockMode mode) {
-    Lock lock = keys.get(key);
-    Lock.Hold hold = lock == null ? null : lock.oldestObstacle(holder, mode);
-    return () -> {
-      synchronized (this) {
-        return hold == null || hold.coversChange();
-      }
-    };
+  public BooleanSupplier watchObstacle(Holder holder, RowKey key, LockMode mode) {
+    try (var _ = guard.hold()) {
+      Lock lock = keys.get(key);
+      Lock.Hold hold = lock == null ? null : lock.oldestObstacle(holder, mode);
+      return () -> {
+        try (var _ = guard.hold()) {
+          return hold == null || hold.coversChange();
+        }
+      };
+    }
   }
 
-  public synchronized boolean isSharedThroughChange(Holder holder, RowKey key) {
-    Lock lock = keys.get(key);
-    return lock != null && lock.isSharedThroughChange(holder);
+  public boolean isSharedThroughChange(Holder holder, RowKey key) {
+    try (var _ = guard.hold()) {
+      Lock lock = keys.get(key);
+      return lock != null && lock.isSharedThroughChange(holder);
+    }
   }
 
-  public synchronized List<RowKey> lockedAgainst(Holder holder, LockMode mode) {
-    List<RowKey> locked = new ArrayList<>();
-    keys.forEach((key, lock) -> {
-      Lock.Hold obstacle = lock.obstacle(holder, mode);
-      if (obstacle != null && !obstacle.holder.makesWayFor(holder.caller)) {
-        locked.add(key);
-      }
-    });
-    return locked;
+  public List<RowKey> lockedAgainst(Holder holder, LockMode mode) {
+    try (var _ = guard.hold()) {
+      List<RowKey> locked = new ArrayList<>();
+      keys.forEach((key, lock) -> {
+        Lock.Hold obstacle = lock.obstacle(holder, mode);
+        if (obstacle != null && !obstacle.holder.makesWayFor(holder.caller)) {
+          locked.add(key);
+        }
+      });
+      return locked;
+    }
   }
 
   /**
@@ -201,9 +223,11 @@ public final class Locks {
         && acquire(holder, key, mode, step, patient, inTurn, waiting);
   }
 
-  private synchronized boolean isWantedAgainst(Holder holder, @Nullable RowKey key, LockMode mode) {
-    Lock lock = key == null ? table : keys.get(key);
-    return lock != null && lock.isWantedAgainst(holder, mode);
+  private boolean isWantedAgainst(Holder holder, @Nullable RowKey key, LockMode mode) {
+    try (var _ = guard.hold()) {
+      Lock lock = key == null ? table : keys.get(key);
+      return lock != null && lock.isWantedAgainst(holder, mode);
+    }
   }
 
   private boolean acquire(
@@ -237,7 +261,7 @@ public final class Locks {
           visit.await(claim.gone, claim.holder, waiting);
           continue;
         }
-        synchronized (this) {
+        try (var _ = guard.hold()) {
           if (key != null && version != claims.version()) {
             continue;
           }
@@ -304,7 +328,7 @@ public final class Locks {
           new Waiting.Cause() {
             @Override
             public Waiting.Blockers blockers() {
-              synchronized (Locks.this) {
+              try (var _ = guard.hold()) {
                 return new Waiting.Blockers(
                     lock.blockers(holder, waiter.mode()),
                     lock.ahead(holder, waiter.mode(), waiter.inTurn()));
@@ -313,7 +337,7 @@ public final class Locks {
 
             @Override
             public void passQueue() {
-              synchronized (Locks.this) {
+              try (var _ = guard.hold()) {
                 lock.promote(waiter);
               }
             }
@@ -326,12 +350,12 @@ public final class Locks {
       // After a flip the fence would turn one waiter after another away, and they would race.
       if (hasJustResumed(lock)) {
         requireCurrent();
-        synchronized (this) {
+        try (var _ = guard.hold()) {
           lock.restartTurn();
         }
       }
     } finally {
-      synchronized (this) {
+      try (var _ = guard.hold()) {
         holder.stopWaiting(waiter.granted());
         holder.noteKeptFor(0);
         if (waiter.granted().isCompletedExceptionally()) {
@@ -342,8 +366,10 @@ public final class Locks {
     }
   }
 
-  private synchronized boolean hasJustResumed(Lock lock) {
-    return lock.hasJustResumed(fencePassedAt);
+  private boolean hasJustResumed(Lock lock) {
+    try (var _ = guard.hold()) {
+      return lock.hasJustResumed(fencePassedAt);
+    }
   }
 
   /** For when a commit that this writer sealed has just applied, so the table has not flipped. */
@@ -360,7 +386,7 @@ public final class Locks {
 
   void await(Holder holder, CompletableFuture<Void> end, Waiting.Cause cause, Waiting waiting) {
     CompletableFuture<Void> own = end.copy();
-    synchronized (this) {
+    try (var _ = guard.hold()) {
       requireOpen(holder);
       holder.waits.add(own);
       holder.session = waiting.session();
@@ -368,28 +394,30 @@ public final class Locks {
     try {
       waiting.until(own, cause);
     } finally {
-      synchronized (this) {
+      try (var _ = guard.hold()) {
         holder.stopWaiting(own);
       }
     }
   }
 
   /** Of the keys that a step locked, leaves only these, and each in no more than its mode. */
-  public synchronized void weaken(Holder holder, int step, Map<RowKey, LockMode> needed) {
-    List<Lock.Hold> spare = new ArrayList<>(0);
-    for (Holder.Use use : holder.remove(step, step)) {
-      Lock.Hold hold = use.hold();
-      LockMode mode = hold.lock.key == null ? hold.mode : needed.get(hold.lock.key);
-      if (mode != null && mode.covers(hold.mode) && hold.mode != LockMode.LOOK) {
-        holder.add(step, hold);
-      } else {
-        if (mode != null && hold.mode.covers(mode)) {
-          hold.lock.grant(holder, mode, step);
+  public void weaken(Holder holder, int step, Map<RowKey, LockMode> needed) {
+    try (var _ = guard.hold()) {
+      List<Lock.Hold> spare = new ArrayList<>(0);
+      for (Holder.Use use : holder.remove(step, step)) {
+        Lock.Hold hold = use.hold();
+        LockMode mode = hold.lock.key == null ? hold.mode : needed.get(hold.lock.key);
+        if (mode != null && mode.covers(hold.mode) && hold.mode != LockMode.LOOK) {
+          holder.add(step, hold);
+        } else {
+          if (mode != null && hold.mode.covers(mode)) {
+            hold.lock.grant(holder, mode, step);
+          }
+          spare.add(hold);
         }
-        spare.add(hold);
       }
+      spare.forEach(this::release);
     }
-    spare.forEach(this::release);
   }
 
   /**
@@ -398,63 +426,74 @@ public final class Locks {
    *
    * @param part stands for those steps from now on; null if the last is still running
    */
-  public synchronized void trade(
+  public void trade(
       Holder holder,
       int first,
       int last,
       Region region,
       Map<RowKey, LockMode> listed,
       @Nullable StagedPart part) {
-    requireOpen(holder);
-    List<Holder.Use> uses = holder.remove(first, last);
-    listed.forEach((key, mode) -> keys.computeIfAbsent(key, Lock::new).grant(holder, mode, last));
-    Set<LockMode> onTable = EnumSet.noneOf(LockMode.class);
-    for (Holder.Use use : uses) {
-      Lock.Hold hold = use.hold();
-      if (hold.lock.key == null ? onTable.add(hold.mode) : hold.lock.queueLength() > 0) {
-        holder.add(last, hold);
-      } else {
-        release(hold);
+    try (var _ = guard.hold()) {
+      requireOpen(holder);
+      List<Holder.Use> uses = holder.remove(first, last);
+      listed.forEach((key, mode) -> keys.computeIfAbsent(key, Lock::new).grant(holder, mode, last));
+      Set<LockMode> onTable = EnumSet.noneOf(LockMode.class);
+      for (Holder.Use use : uses) {
+        Lock.Hold hold = use.hold();
+        if (hold.lock.key == null ? onTable.add(hold.mode) : hold.lock.queueLength() > 0) {
+          holder.add(last, hold);
+        } else {
+          release(hold);
+        }
       }
-    }
-    claims.trade(holder, first, last, region, listed.keySet());
-    holder.forgetKept(first, last);
-    if (part != null) {
-      holder.keep(part);
+      claims.trade(holder, first, last, region, listed.keySet());
+      holder.forgetKept(first, last);
+      if (part != null) {
+        holder.keep(part);
+      }
     }
   }
 
   /** Notes that a step has ended well. {@code withTenure} makes its part. */
-  public synchronized StagedPart keep(Holder holder, LongFunction<StagedPart> withTenure) {
-    StagedPart part = withTenure.apply(tenureOf(holder));
-    holder.keep(part);
-    return part;
+  public StagedPart keep(Holder holder, LongFunction<StagedPart> withTenure) {
+    try (var _ = guard.hold()) {
+      StagedPart part = withTenure.apply(tenureOf(holder));
+      holder.keep(part);
+      return part;
+    }
   }
 
   /** Whether a step that has ended well locked the table at least so. */
-  public synchronized boolean keepsTable(
-      Holder holder, LockMode mode, Predicate<StagedPart> counts) {
-    return holder.kept.reversed().stream()
-        .filter(counts)
-        .anyMatch(part -> requireNonNull(part.grant()).table().covers(mode));
+  public boolean keepsTable(Holder holder, LockMode mode, Predicate<StagedPart> counts) {
+    try (var _ = guard.hold()) {
+      return holder.kept.reversed().stream()
+          .filter(counts)
+          .anyMatch(part -> requireNonNull(part.grant()).table().covers(mode));
+    }
   }
 
-  public synchronized Set<Long> keptParts(Holder holder) {
-    return holder.kept.stream().map(StagedPart::id).collect(Collectors.toSet());
+  public Set<Long> keptParts(Holder holder) {
+    try (var _ = guard.hold()) {
+      return holder.kept.stream().map(StagedPart::id).collect(Collectors.toSet());
+    }
   }
 
   /** Frees what was locked in steps {@code first} to {@code last}. */
-  public synchronized void release(Holder holder, int first, int last) {
-    holder.remove(first, last).forEach(use -> release(use.hold()));
-    holder.forgetKept(first, last);
-    claims.free(holder, first, last);
+  public void release(Holder holder, int first, int last) {
+    try (var _ = guard.hold()) {
+      holder.remove(first, last).forEach(use -> release(use.hold()));
+      holder.forgetKept(first, last);
+      claims.free(holder, first, last);
+    }
   }
 
   /** Takes back a step's latest lock on a key. */
-  public synchronized void release(Holder holder, int step, RowKey key) {
-    Holder.Use use = holder.removeLast(step, key);
-    if (use != null) {
-      release(use.hold());
+  public void release(Holder holder, int step, RowKey key) {
+    try (var _ = guard.hold()) {
+      Holder.Use use = holder.removeLast(step, key);
+      if (use != null) {
+        release(use.hold());
+      }
     }
   }
 
@@ -470,47 +509,59 @@ public final class Locks {
   }
 
   /** Frees all that a transaction held, at its own word. {@code position} is its commit's, or 0. */
-  public synchronized void end(Holder holder, long position) {
-    holder.ended = true;
-    if (holder.keepsWritersOff) {
-      lockedUntil = Math.max(lockedUntil, position);
+  public void end(Holder holder, long position) {
+    try (var _ = guard.hold()) {
+      holder.ended = true;
+      if (holder.keepsWritersOff) {
+        lockedUntil = Math.max(lockedUntil, position);
+      }
+      interrupt(holder);
+      release(holder, 0, Integer.MAX_VALUE);
+      holders.remove(holder);
     }
-    interrupt(holder);
-    release(holder, 0, Integer.MAX_VALUE);
-    holders.remove(holder);
   }
 
   /** See {@link Holder#lapse}. It leaves its queues, where it would hold others up in turn. */
-  public synchronized void lapse(Holder holder, Runnable free) {
-    holder.lapse(free);
-    interrupt(holder);
+  public void lapse(Holder holder, Runnable free) {
+    try (var _ = guard.hold()) {
+      holder.lapse(free);
+      interrupt(holder);
+    }
   }
 
   /** Whoever wanted one of that proxy's lapsed locks would otherwise meet the rest one by one. */
-  public synchronized void forfeitAllOf(Address proxy) {
-    holders.stream()
-        .filter(holder -> holder.hasLapsed() && !holder.leaving && holder.caller.equals(proxy))
-        .forEach(Holder::forfeit);
+  public void forfeitAllOf(Address proxy) {
+    try (var _ = guard.hold()) {
+      holders.stream()
+          .filter(holder -> holder.hasLapsed() && !holder.leaving && holder.caller.equals(proxy))
+          .forEach(Holder::forfeit);
+    }
   }
 
   /** Frees all that a transaction held, although it may yet try to commit. */
-  public synchronized void revoke(Holder holder) {
-    if (!holder.ended && (holder.holdsKeys || !holder.kept.isEmpty())) {
-      endTenure();
+  public void revoke(Holder holder) {
+    try (var _ = guard.hold()) {
+      if (!holder.ended && (holder.holdsKeys || !holder.kept.isEmpty())) {
+        endTenure();
+      }
+      end(holder, 0);
     }
-    end(holder, 0);
   }
 
   /** For when a commit may still apply whose locks are free again. */
-  public synchronized void endTenure() {
-    broken = true;
-    tenure = ids.getAsLong();
+  public void endTenure() {
+    try (var _ = guard.hold()) {
+      broken = true;
+      tenure = ids.getAsLong();
+    }
   }
 
   /** For when every lock of the last writer has been granted here. */
-  public synchronized void continueTenure(long inherited) {
-    if (!broken) {
-      tenure = inherited;
+  public void continueTenure(long inherited) {
+    try (var _ = guard.hold()) {
+      if (!broken) {
+        tenure = inherited;
+      }
     }
   }
 
@@ -522,12 +573,14 @@ public final class Locks {
   }
 
   /** Grants no more. Whoever wants a lock here must start again, at the table's next writer. */
-  public synchronized void retire() {
-    if (!retired) {
-      notePlaces();
+  public void retire() {
+    try (var _ = guard.hold()) {
+      if (!retired) {
+        notePlaces();
+      }
+      retired = true;
+      holders.forEach(Locks::interrupt);
     }
-    retired = true;
-    holders.forEach(Locks::interrupt);
   }
 
   /** A statement that waits will start again, so what it has locked is a first place too. */
@@ -552,46 +605,54 @@ public final class Locks {
   }
 
   /** As {@link #retire}, before the next writer has asked for the locks. */
-  public synchronized void retireEarly() {
-    outdated |= !retired;
-    retire();
+  public void retireEarly() {
+    try (var _ = guard.hold()) {
+      outdated |= !retired;
+      retire();
+    }
   }
 
-  public synchronized boolean retireIfUnused() {
-    retired |= holders.isEmpty();
-    return holders.isEmpty();
+  public boolean retireIfUnused() {
+    try (var _ = guard.hold()) {
+      retired |= holders.isEmpty();
+      return holders.isEmpty();
+    }
   }
 
-  public synchronized boolean retired() {
-    return retired;
+  public boolean retired() {
+    try (var _ = guard.hold()) {
+      return retired;
+    }
   }
 
   /** Retires, and gives up the tenure and the locks. Null if it has none to give. */
-  public synchronized EngineProtocol.@Nullable TableLocks handOver(long epoch, long definedAt) {
-    if (retired && !outdated) {
-      return null;
+  public EngineProtocol.@Nullable TableLocks handOver(long epoch, long definedAt) {
+    try (var _ = guard.hold()) {
+      if (retired && !outdated) {
+        return null;
+      }
+      outdated = false;
+      retire();
+      EngineProtocol.TableLocks given =
+          new EngineProtocol.TableLocks(
+              epoch,
+              definedAt,
+              tenure,
+              lockedUntil,
+              holders.stream()
+                  .filter(holder -> !holder.kept.isEmpty())
+                  .map(holder ->
+                      new EngineProtocol.Holding(
+                          holder.transaction,
+                          holder.caller,
+                          holder.keptNanos(),
+                          holder.hasLapsed(),
+                          List.copyOf(holder.kept)))
+                  .toList(),
+              places.handOver().stream().map(Places.Place::toGive).toList());
+      // Otherwise each flip would leave another copy of an open transaction's locks behind.
+      holders.forEach(holder -> release(holder, 0, Integer.MAX_VALUE));
+      return given;
     }
-    outdated = false;
-    retire();
-    EngineProtocol.TableLocks given =
-        new EngineProtocol.TableLocks(
-            epoch,
-            definedAt,
-            tenure,
-            lockedUntil,
-            holders.stream()
-                .filter(holder -> !holder.kept.isEmpty())
-                .map(holder ->
-                    new EngineProtocol.Holding(
-                        holder.transaction,
-                        holder.caller,
-                        holder.keptNanos(),
-                        holder.hasLapsed(),
-                        List.copyOf(holder.kept)))
-                .toList(),
-            places.handOver().stream().map(Places.Place::toGive).toList());
-    // Otherwise each flip would leave another copy of an open transaction's locks behind.
-    holders.forEach(holder -> release(holder, 0, Integer.MAX_VALUE));
-    return given;
   }
 }

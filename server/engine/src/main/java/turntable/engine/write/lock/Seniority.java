@@ -9,7 +9,7 @@ import turntable.net.TimeLimits;
 
 /**
  * Lets a session that has waited for a lock as a piece join its queue where it would have stood by
- * itself. The monitor of the table's {@link Locks} guards it.
+ * itself. The guard of the table's {@link Locks} covers it.
  */
 final class Seniority {
   private record Claim(int session, @Nullable RowKey key) {}
