@@ -24,10 +24,10 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final int BACKGROUND_THREADS = 3;
 
   /**
-   * Callers run tasks for up to a fifth of the time. Beyond that, tasks come in bursts that share a
+   * Callers run tasks for up to half of the time. Beyond that, tasks come in bursts that share a
    * wake-up, and callers have their own work.
    */
-  private static final int CALLERS_SHARE = 5;
+  private static final int CALLERS_SHARE = 2;
 
   private static final long CALLERS_BURST_NANOS = Duration.ofMillis(20).toNanos();
 
