@@ -96,13 +96,13 @@ public record StagedPart(
 
   /** What the parts did together. Locks are named only if nothing else was done. */
   public static String operationOf(List<StagedPart> parts) {
-    List<String> operations =
-        parts.stream()
-            .map(StagedPart::operation)
-            .filter(name -> !name.equals(LOCK))
-            .distinct()
-            .toList();
-    return operations.isEmpty() ? LOCK : operations.size() == 1 ? operations.getFirst() : MIXED;
+    String all = LOCK;
+    for (StagedPart part : parts) {
+      if (!part.operation().equals(LOCK)) {
+        all = all.equals(LOCK) || all.equals(part.operation()) ? part.operation() : MIXED;
+      }
+    }
+    return all;
   }
 
   public long bytes() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
@@ -231,10 +232,12 @@ public final class StoredTables implements Tables, AutoCloseable {
   }
 
   @Override
-  public byte[] encode(Change change, Definition.Table definition) {
+  public Function<Change, byte[]> encoder(Definition.Table definition) {
     Schema schema = schemas.of(definition);
-    checkKeys(change, schema);
-    return Edits.of(change, schema).toBytes();
+    return change -> {
+      checkKeys(change, schema);
+      return Edits.of(change, schema).toBytes();
+    };
   }
 
   /** Those in files were checked as they were written. */

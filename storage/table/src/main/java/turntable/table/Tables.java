@@ -2,6 +2,7 @@ package turntable.table;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableLog;
 import turntable.kernel.vector.BatchStream;
@@ -69,7 +70,12 @@ public interface Tables {
   boolean filesOnly();
 
   /** A change as it is stored in a part, with columns named by id. */
-  byte[] encode(Change change, Definition.Table definition);
+  default byte[] encode(Change change, Definition.Table definition) {
+    return encoder(definition).apply(change);
+  }
+
+  /** As {@link #encode}, for many changes. Looking the definition up costs more than a row does. */
+  Function<Change, byte[]> encoder(Definition.Table definition);
 
   Change decode(byte[] change, Definition.Table definition);
 

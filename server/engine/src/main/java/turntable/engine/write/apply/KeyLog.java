@@ -41,7 +41,7 @@ public final class KeyLog implements AutoCloseable {
   private int followed;
 
   public KeyLog(List<KeyWatch> watches) {
-    this.watches = watches.stream().map(Watched::new).toList();
+    this.watches = watches.isEmpty() ? List.of() : watches.stream().map(Watched::new).toList();
     this.memory = watches.isEmpty() ? null : new RowMemory();
   }
 

@@ -413,7 +413,9 @@ public final class LockedRows {
      * passed to another.
      */
     public List<Long> ids() {
-      return rows.stream().map(Row::id).distinct().toList();
+      return rows.size() == 1
+          ? List.of(rows.getFirst().id())
+          : rows.stream().map(Row::id).distinct().toList();
     }
   }
 

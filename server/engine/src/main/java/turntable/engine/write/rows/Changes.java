@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class Changes {
   private final Tables tables;
   private final long tableId;
   private final Layout layout;
+  private volatile @Nullable Function<Change, byte[]> encoder;
 
   public Changes(Tables tables, long tableId, Layout layout) {
     this.tables = tables;
@@ -49,7 +51,11 @@ public final class Changes {
   }
 
   public byte[] encode(Change change) {
-    return tables.encode(change, layout.definition());
+    Function<Change, byte[]> known = encoder;
+    if (known == null) {
+      encoder = known = tables.encoder(layout.definition());
+    }
+    return known.apply(change);
   }
 
   public Change decode(byte[] change) {
