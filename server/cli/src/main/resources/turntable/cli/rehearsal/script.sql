@@ -72,6 +72,13 @@ INSERT INTO $s.events VALUES (?, 2, 'paid')
 SELECT balance FROM $s.accounts WHERE id = ?
 COMMIT
 
+== 20 a transaction in steps, on a busy row
+BEGIN
+UPDATE $s.entries SET fee = fee + 1 WHERE id = -500 - ?
+UPDATE $s.entries SET fee = fee - 1 WHERE id = -1000
+INSERT INTO $s.events VALUES (?, 1, 'fee', current_timestamp)
+COMMIT
+
 == 20 a transaction in one piece, on a busy row
 BEGIN; UPDATE $s.entries SET amount = amount - 1 WHERE id = 0 - ?; UPDATE $s.accounts SET balance = balance + 1 WHERE id = 0; COMMIT
 
