@@ -67,6 +67,7 @@ final class Registry {
           effective = Casts.max(effective, Casts.outputVolatility(type));
         }
       }
+      Body body = new Body(implementation, types.parameters());
       return new ScalarFunction(
           name,
           types.parameters(),
@@ -74,7 +75,7 @@ final class Registry {
           effective,
           strict,
           intrinsic,
-          new Body(implementation, types.parameters()));
+          implementation instanceof InProxy ? new BodyInProxy(body) : body);
     }
   }
 
@@ -90,6 +91,16 @@ final class Registry {
    */
   record Table(List<String> names, List<SqlType> laterColumns, boolean strict, Rows rows)
       implements Overload {}
+
+  /** One that a proxy runs for each row, even in a write, as it does a stored function. */
+  interface InProxy extends Implementation {}
+
+  private record BodyInProxy(Body body) implements ScalarFunction.ProxyBody {
+    @Override
+    public @Nullable Object apply(@Nullable Object[] arguments, Environment environment) {
+      return body.apply(arguments, environment);
+    }
+  }
 
   /** A record, so that two resolutions of one call are equal, as GROUP BY needs. */
   record Body(Implementation implementation, List<SqlType> types)

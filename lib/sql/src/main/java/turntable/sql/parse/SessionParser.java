@@ -211,10 +211,11 @@ final class SessionParser {
   }
 
   static Unlisten unlisten(Tokens in) {
-    if (!in.accept("*")) {
-      in.name();
-    }
-    return new Unlisten();
+    return new Unlisten(in.accept("*") ? null : in.name());
+  }
+
+  static Statement.Notify notification(Tokens in) {
+    return new Statement.Notify(in.name(), in.accept(",") ? in.string() : "");
   }
 
   static Prepare prepare(Tokens in) {

@@ -89,8 +89,12 @@ public sealed interface Statement
 
   record Discard(Discarded what) implements SessionCommand {}
 
-  /** UNLISTEN, which pools send to reset a connection. No session can listen. */
-  record Unlisten() implements SessionCommand {}
+  record Listen(String channel) implements SessionCommand {}
+
+  /** With null, every channel. */
+  record Unlisten(@Nullable String channel) implements SessionCommand {}
+
+  record Notify(String channel, String payload) implements SessionCommand {}
 
   /** No names means ALL. */
   record SetConstraints(List<QualifiedName> names, boolean deferred) implements SessionCommand {}

@@ -40,7 +40,18 @@ final class SessionCommands {
       case Statement.Show show -> new SettingCommands(session).show(show, call);
       case Statement.Discard discard -> discard(discard.what(), call);
       case Statement.SetConstraints set -> new ConstraintTiming(context).setConstraints(set);
-      case Statement.Unlisten _ -> Answer.done("UNLISTEN");
+      case Statement.Listen(String channel) -> {
+        session.channels().listen(channel);
+        yield Answer.done("LISTEN");
+      }
+      case Statement.Unlisten unlisten -> {
+        session.channels().unlisten(unlisten.channel());
+        yield Answer.done("UNLISTEN");
+      }
+      case Statement.Notify(String channel, String payload) -> {
+        session.channels().send(channel, payload);
+        yield Answer.done("NOTIFY");
+      }
       case Statement.Prepare prepare -> {
         Planned planned =
             planning.plan(
@@ -123,6 +134,7 @@ final class SessionCommands {
     }
     if (what == Statement.Discarded.ALL) {
       session.transaction().unlockSessionLocks();
+      session.channels().unlisten(null);
       context.portals().closeAll();
       context.statements().closeAll();
       session.settings().resetAll();

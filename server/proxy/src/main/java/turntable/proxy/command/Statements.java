@@ -255,6 +255,8 @@ public final class Statements {
         || tree instanceof Statement.Show
         || tree instanceof Statement.SetConstraints
         || tree instanceof Statement.Fetch
+        || tree instanceof Statement.Listen
+        || tree instanceof Statement.Notify
         || tree instanceof Statement.Unlisten);
   }
 

@@ -34,6 +34,9 @@ public interface Dispatcher extends Runner {
    */
   @Nullable EarlyRead startEarly(Statement statement, Invocation invocation);
 
+  /** Refuses a feature until the cluster has been raised to this version. */
+  void requireVersion(int version, String feature);
+
   SequenceAccess sequences();
 
   Courier courier();

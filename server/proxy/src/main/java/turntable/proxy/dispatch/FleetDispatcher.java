@@ -59,6 +59,7 @@ import turntable.proxy.dispatch.staged.NamedLocks;
 import turntable.proxy.dispatch.statement.Shipments;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.dispatch.write.Writing;
+import turntable.sql.SqlException;
 import turntable.sql.memory.Futures;
 import turntable.sql.memory.Overdue;
 import turntable.sql.plan.Plan;
@@ -186,6 +187,18 @@ public final class FleetDispatcher implements Dispatcher {
   @Override
   public NamedLocks namedLocks(Runnable onLoss) {
     return new NamedLocks(links, onLoss);
+  }
+
+  @Override
+  public void requireVersion(int version, String feature) {
+    // A read point brings the newest, in case it has only just been raised.
+    if (links.catalog().version() < version) {
+      readPoint(new long[0]);
+    }
+    if (links.catalog().version() < version) {
+      throw SqlException.unsupported(feature + " before the upgrade is finalized")
+          .with('H', "Run turntable upgrade finalize.");
+    }
   }
 
   @Override

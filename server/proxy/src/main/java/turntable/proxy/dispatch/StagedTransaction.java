@@ -339,6 +339,11 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public void announce(byte[] message) {
+    work.announce(message);
+  }
+
+  @Override
   public void require(List<EntryChange> requirements) {
     work.require(requirements);
   }
@@ -525,9 +530,6 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public void setIsolation(Isolation isolation) {
-    if (isolation == Isolation.SERIALIZABLE) {
-      links.requireVersion(5, "SERIALIZABLE");
-    }
     repeatable = isolation != Isolation.READ_COMMITTED;
     work.keepReads(isolation == Isolation.SERIALIZABLE);
   }

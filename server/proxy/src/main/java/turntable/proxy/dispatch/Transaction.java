@@ -49,6 +49,9 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   /** Puts another in the place of each staged change. No staged row's layout may differ. */
   void restage(UnaryOperator<EntryChange> renewed);
 
+  /** Has the log announce a message if the transaction commits. Only once, just before that. */
+  void announce(byte[] message);
+
   /** Sets what the commit requires of sequences, if it has anything to commit. */
   void require(List<EntryChange> requirements);
 

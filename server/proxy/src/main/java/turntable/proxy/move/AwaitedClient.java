@@ -1,7 +1,9 @@
 package turntable.proxy.move;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import turntable.proxy.notify.Notification;
 import turntable.proxy.session.Client;
 import turntable.proxy.wire.Connection;
 import turntable.sql.SqlException;
@@ -39,5 +41,15 @@ record AwaitedClient(InetSocketAddress address, CompletableFuture<Connection> co
   @Override
   public void hurry() {
     connection.resultNow().seat().hurry();
+  }
+
+  @Override
+  public void whenIdle(Runnable delivery) {
+    var _ = connection.thenAccept(arrived -> arrived.tellBetweenTransactions(delivery));
+  }
+
+  @Override
+  public void hear(int processId, List<Notification> notifications) {
+    connection.resultNow().replies().notifications(processId, notifications);
   }
 }

@@ -1,6 +1,8 @@
 package turntable.proxy.protocol;
 
 import java.net.InetSocketAddress;
+import java.util.List;
+import turntable.proxy.notify.Notification;
 import turntable.proxy.session.Client;
 import turntable.proxy.wire.Connection;
 import turntable.sql.SqlException;
@@ -35,5 +37,15 @@ record ConnectedClient(Connection connection) implements Client {
   @Override
   public void abort(SqlException reason) {
     connection.abort(reason);
+  }
+
+  @Override
+  public void whenIdle(Runnable delivery) {
+    connection.tellBetweenTransactions(delivery);
+  }
+
+  @Override
+  public void hear(int processId, List<Notification> notifications) {
+    connection.replies().notifications(processId, notifications);
   }
 }

@@ -1,10 +1,11 @@
 package turntable.proxy.session;
 
 import java.net.InetSocketAddress;
+import turntable.proxy.notify.Mailbox;
 import turntable.sql.SqlException;
 
 /** All that a session knows of whoever sends its statements. */
-public interface Client {
+public interface Client extends Mailbox.Reader {
   InetSocketAddress address();
 
   /** True while another proxy, which has offered the session to this one, may still serve it. */
@@ -22,7 +23,4 @@ public interface Client {
   void hurry();
 
   void notice(String severity, SqlException notice);
-
-  /** Ends the session, from any thread. */
-  void abort(SqlException reason);
 }

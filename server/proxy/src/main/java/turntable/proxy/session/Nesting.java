@@ -47,7 +47,7 @@ public final class Nesting implements RoutineCall.Runner {
 
   @Override
   public @Nullable Object call(RoutineCall call, @Nullable Object[] arguments, Environment caller) {
-    calls++;
+    countCall();
     return requireNonNull(runner).call(call, arguments, caller);
   }
 
@@ -73,7 +73,14 @@ public final class Nesting implements RoutineCall.Runner {
     return triggerDepth;
   }
 
-  /** Counts the calls of routines. A statement that has made one cannot start again. */
+  void countCall() {
+    calls++;
+  }
+
+  /**
+   * Counts the calls of routines and of pg_notify. A statement that has made one cannot start
+   * again.
+   */
   public long calls() {
     return calls;
   }

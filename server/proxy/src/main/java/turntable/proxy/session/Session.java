@@ -14,6 +14,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.net.Address;
 import turntable.proxy.dispatch.retry.Cancellation;
+import turntable.proxy.notify.Mailbox;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.settings.Settings;
@@ -48,6 +49,7 @@ public final class Session implements AdvisoryLocks.Holder {
 
   private final DrawnValues drawn = new DrawnValues(this::transaction);
   private final TransactionState transaction;
+  private final Mailbox mailbox;
   private final TemporarySchema temporary;
   private final StatementClock clock;
   private final Nesting nesting = new Nesting();
@@ -104,8 +106,11 @@ public final class Session implements AdvisoryLocks.Holder {
     this.secret = secret;
     this.settings = settings;
     this.peer = client.address();
+    this.mailbox =
+        new Mailbox(
+            services.sessions().feed(), client, database.id(), processId, services.memory());
     this.transaction =
-        new TransactionState(services.cluster(), services.memory(), settings, cursors);
+        new TransactionState(services.cluster(), services.memory(), settings, cursors, mailbox);
     this.clock = new StatementClock(processId, services.timer(), this::cancelRunning);
     this.roles = new SessionRoles(role, settings);
     this.temporary = new TemporarySchema(services, processId);
@@ -168,6 +173,10 @@ public final class Session implements AdvisoryLocks.Holder {
 
   public TransactionState transaction() {
     return transaction;
+  }
+
+  public Channels channels() {
+    return new Channels(transaction, mailbox, nesting);
   }
 
   public TemporarySchema temporary() {
@@ -325,6 +334,9 @@ public final class Session implements AdvisoryLocks.Holder {
     char status = transaction.status();
     stateTime = now();
     state = status == 'I' ? State.IDLE : status == 'T' ? State.IN_TRANSACTION : State.ABORTED;
+    if (status == 'I') {
+      mailbox.deliver();
+    }
     tell.run();
     if (ending && status == 'I') {
       client.abort(proxyIsStopping());
@@ -410,7 +422,8 @@ public final class Session implements AdvisoryLocks.Holder {
       long stateTime,
       long highestEntryId,
       long unnamedCursors,
-      long tracedStatements) {}
+      long tracedStatements,
+      Mailbox.@Nullable Carried mailbox) {}
 
   /** Only between transactions. */
   public Carried carry() {
@@ -430,7 +443,8 @@ public final class Session implements AdvisoryLocks.Holder {
         stateTime,
         services.entryIds().highest(),
         unnamedCursors,
-        tracedStatements);
+        tracedStatements,
+        mailbox.carry());
   }
 
   /** Takes up what the constructor was not given. */
@@ -440,6 +454,9 @@ public final class Session implements AdvisoryLocks.Holder {
     temporary.setName(carried.temporarySchema());
     if (carried.advisory() != null) {
       transaction.advisory(this).resume(carried.advisory());
+    }
+    if (carried.mailbox() != null) {
+      mailbox.resume(carried.mailbox());
     }
     transaction.memory().chargeSettings();
     // The ids of the objects that a session makes give their order.
@@ -456,6 +473,7 @@ public final class Session implements AdvisoryLocks.Holder {
   /** The session goes on at that proxy, so closing this copy must free nothing in the cluster. */
   public void leaveTo(Address proxy) {
     temporary.setName(null);
+    mailbox.close();
     if (transaction.advisoryOwnerId() != 0) {
       transaction.advisory(this).leaveTo(proxy);
     }
@@ -465,6 +483,7 @@ public final class Session implements AdvisoryLocks.Holder {
   public void close(Runnable dropNamed) {
     stopRunning();
     clock.pause();
+    mailbox.close();
     transaction.rollback();
     transaction.memory().close();
     transaction.unlockSessionLocks();

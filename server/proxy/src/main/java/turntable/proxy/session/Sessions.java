@@ -21,6 +21,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.retry.RetryBudget;
+import turntable.proxy.notify.Feed;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.settings.ProxySettings;
 import turntable.proxy.spi.Activity;
@@ -53,6 +54,7 @@ public final class Sessions {
 
   private final Transport transport;
   private final Catalog catalog;
+  private final Feed feed;
   private final ProxySettings settings;
   private final Map<Integer, Session> byProcessId = new ConcurrentHashMap<>();
 
@@ -68,6 +70,7 @@ public final class Sessions {
   public Sessions(Transport transport, Catalog catalog, ProxySettings settings) {
     this.transport = transport;
     this.catalog = catalog;
+    this.feed = new Feed(catalog);
     this.settings = settings;
     transport.serve(
         SIGNAL, signal -> CompletableFuture.completedFuture(new Delivered(deliver(signal))));
@@ -88,6 +91,10 @@ public final class Sessions {
       due += gap.toNanos();
       LockSupport.parkNanos(due - System.nanoTime());
     }
+  }
+
+  Feed feed() {
+    return feed;
   }
 
   public int count() {

@@ -17,6 +17,7 @@ import turntable.proxy.spi.SessionSequences;
 import turntable.sql.bind.Assignments;
 import turntable.sql.bind.Binder;
 import turntable.sql.function.AdvisoryFunctions;
+import turntable.sql.function.NotifyFunctions;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
@@ -103,6 +104,9 @@ public final class StatementContext implements Environment, RowShape.Finder {
   public <T> T service(Class<T> type) {
     if (type == AdvisoryFunctions.Locks.class) {
       return type.cast(session.transaction().advisory(session));
+    }
+    if (type == NotifyFunctions.Channels.class) {
+      return type.cast(session.channels());
     }
     if (type == RoutineCall.Runner.class) {
       return type.cast(session.nesting());

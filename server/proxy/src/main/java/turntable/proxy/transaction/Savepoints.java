@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.notify.Outbox;
 import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -29,6 +30,7 @@ public final class Savepoints {
       boolean readOnly,
       DeferredChecks checks,
       SessionMemory.Mark memory,
+      Outbox.Mark outbox,
       int advisory) {}
 
   private final TransactionState transaction;
@@ -145,6 +147,7 @@ public final class Savepoints {
         transaction.modes().readOnly(),
         transaction.checks(),
         memory.mark(),
+        transaction.outbox().mark(),
         advisory == null ? 0 : advisory.mark());
   }
 
@@ -157,6 +160,7 @@ public final class Savepoints {
     Runnable release = transaction.work().rollbackKeepingLocks(savepoint.work());
     transaction.staged().undoTo(savepoint.staged());
     memory.undoTo(savepoint.memory());
+    transaction.outbox().undoTo(savepoint.outbox());
     transaction.view().undoTo(savepoint.view());
     transaction.definitionLocks().forgetAfter(savepoint.definitionLocks());
     transaction.modesTaken().forgetAfter(savepoint.modesTaken());

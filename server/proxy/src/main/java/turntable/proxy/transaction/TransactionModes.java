@@ -54,16 +54,17 @@ public final class TransactionModes {
   }
 
   public boolean repeatable() {
-    return isolationOfWork() != Transaction.Isolation.READ_COMMITTED;
+    return isolation.equals("repeatable read") || isolation.equals("serializable");
   }
 
   public void setIsolation(String level) {
     if (!level.equals(isolation)) {
       requireModesOpen("SET TRANSACTION ISOLATION LEVEL must be called");
+      Transaction.Isolation wanted = isolationOf(level);
       isolation = level;
       Transaction work = transaction.workIfBegun();
       if (work != null) {
-        work.setIsolation(isolationOfWork());
+        work.setIsolation(wanted);
       }
     }
   }
@@ -104,8 +105,15 @@ public final class TransactionModes {
   }
 
   Transaction.Isolation isolationOfWork() {
-    return switch (isolation) {
-      case "serializable" -> Transaction.Isolation.SERIALIZABLE;
+    return isolationOf(isolation);
+  }
+
+  private Transaction.Isolation isolationOf(String level) {
+    return switch (level) {
+      case "serializable" -> {
+        transaction.requireVersion(5, "SERIALIZABLE");
+        yield Transaction.Isolation.SERIALIZABLE;
+      }
       case "repeatable read" -> Transaction.Isolation.REPEATABLE_READ;
       default -> Transaction.Isolation.READ_COMMITTED;
     };

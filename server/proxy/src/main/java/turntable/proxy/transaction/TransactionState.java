@@ -10,6 +10,8 @@ import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.dispatch.sequence.SequenceUse;
+import turntable.proxy.notify.Mailbox;
+import turntable.proxy.notify.Outbox;
 import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -38,6 +40,7 @@ public final class TransactionState {
   private final StagedChanges staged;
   private final Savepoints savepoints;
   private final PastReading past;
+  private final Outbox outbox;
 
   private DeferredChecks checks = DeferredChecks.NONE;
 
@@ -73,7 +76,12 @@ public final class TransactionState {
   private boolean loneStatement;
 
   public TransactionState(
-      ClusterAccess cluster, MemoryAccount account, Settings settings, OpenCursors cursors) {
+      ClusterAccess cluster,
+      MemoryAccount account,
+      Settings settings,
+      OpenCursors cursors,
+      Mailbox mailbox) {
+    this.outbox = new Outbox(mailbox, account);
     this.cluster = cluster;
     this.settings = settings;
     this.cursors = cursors;
@@ -114,6 +122,21 @@ public final class TransactionState {
 
   public Savepoints savepoints() {
     return savepoints;
+  }
+
+  public Outbox outbox() {
+    return outbox;
+  }
+
+  /** For adding to it. No later statement then commits by itself. */
+  public Outbox openOutbox() {
+    requireVersion(5, "LISTEN and NOTIFY");
+    work();
+    return outbox;
+  }
+
+  void requireVersion(int version, String feature) {
+    cluster.dispatcher().requireVersion(version, feature);
   }
 
   public char status() {
@@ -178,6 +201,7 @@ public final class TransactionState {
         && savepoints.isEmpty()
         && sequences == null
         && staged.isEmpty()
+        && outbox.isEmpty()
         && view.reads().count() == 0
         && ownerId() == 0
         && advisoryOwnerId() == 0;
@@ -478,14 +502,27 @@ public final class TransactionState {
     work().require(sequenceRequirements());
     boolean protect = view.reads().count() > 0 && work().hasChanges();
     Transaction.ReadGuard reads = first -> protect ? locks.protectReads(work(), first) : List.of();
-    if (Effect.committing(() -> work().commit(reads, staged::rebase)) != 0) {
+    if (outbox.isEmpty()) {
+      submit(reads);
+    } else {
+      outbox.message().ifPresent(work()::announce);
+      outbox.commit(
+          () -> cluster.dispatcher().readPoint(new long[0]).position(), () -> submit(reads));
+    }
+  }
+
+  private long submit(Transaction.ReadGuard reads) {
+    long position = Effect.committing(() -> work().commit(reads, staged::rebase));
+    if (position != 0) {
       Effect.noteMade();
     }
+    return position;
   }
 
   public void discardWork() {
     checks = DeferredChecks.NONE;
     savepoints.forgetTimings();
+    outbox.clear();
     view.clear();
     definitionLocks.forgetAfter(0);
     modesTaken.forgetAfter(0);

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -88,6 +89,9 @@ public final class Connection {
   /** What the serving thread is to do once it is between transactions. */
   private volatile @Nullable Runnable errand;
 
+  /** Likewise, what it is to tell the client. */
+  private final AtomicReference<@Nullable Runnable> news = new AtomicReference<>();
+
   private volatile boolean betweenTransactions;
 
   /** Null unless reading has stopped for a hand-over. Only the network thread uses it. */
@@ -129,6 +133,14 @@ public final class Connection {
   /** From any thread. The serving thread runs it once, and it replaces any that has not yet run. */
   public void runBetweenTransactions(Runnable next) {
     errand = next;
+    if (betweenTransactions) {
+      LockSupport.unpark(server);
+    }
+  }
+
+  /** As {@link #runBetweenTransactions}, but neither takes the other's place. */
+  public void tellBetweenTransactions(Runnable tell) {
+    news.set(tell);
     if (betweenTransactions) {
       LockSupport.unpark(server);
     }
@@ -335,10 +347,9 @@ public final class Connection {
 
   private @Nullable Message poll() {
     server = Thread.currentThread();
-    Runnable due = errand;
-    if (due != null && betweenTransactions) {
-      errand = null;
-      due.run();
+    // Either may block, and so use up the wake-up that was meant for the next.
+    for (boolean again = betweenTransactions; again; ) {
+      again = runWhatIsDue() && inbox.isEmpty() && end == null;
     }
     ConnectionEnded ended = stoppedSending && end == null ? new ConnectionEnded(null) : end;
     Message next = inbox.peek();
@@ -347,6 +358,19 @@ public final class Connection {
       throw ended;
     }
     return next;
+  }
+
+  private boolean runWhatIsDue() {
+    Runnable tell = news.get() == null ? null : news.getAndSet(null);
+    if (tell != null) {
+      tell.run();
+    }
+    Runnable due = errand;
+    if (due != null) {
+      errand = null;
+      due.run();
+    }
+    return tell != null || due != null;
   }
 
   private void send(ByteBuf bytes) {

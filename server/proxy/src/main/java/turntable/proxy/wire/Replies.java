@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.notify.Notification;
 import turntable.sql.SqlException;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -69,6 +70,16 @@ public final class Replies {
     string(name);
     string(value);
     setLength();
+  }
+
+  public void notifications(int processId, List<Notification> notifications) {
+    for (Notification each : notifications) {
+      begin('A').writeInt(processId);
+      string(each.channel());
+      string(each.payload());
+      end();
+    }
+    flush();
   }
 
   public void readyForQuery(char status) {

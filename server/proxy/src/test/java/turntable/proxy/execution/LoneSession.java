@@ -33,6 +33,7 @@ import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.drift.Quarantines;
+import turntable.proxy.notify.Notification;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.ResultCache;
 import turntable.proxy.session.Client;
@@ -187,6 +188,12 @@ final class LoneSession implements AutoCloseable {
   }
 
   private static final class NoClient implements Client {
+    @Override
+    public void whenIdle(Runnable delivery) {}
+
+    @Override
+    public void hear(int processId, List<Notification> notifications) {}
+
     @Override
     public void hurry() {}
 

@@ -14,6 +14,7 @@ import turntable.proxy.cursor.Cursor;
 import turntable.proxy.cursor.Portal;
 import turntable.proxy.cursor.Portals;
 import turntable.proxy.dispatch.staged.NamedLocks;
+import turntable.proxy.notify.Mailbox;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.PreparedStatements;
 import turntable.proxy.session.DrawnValues;
@@ -36,8 +37,12 @@ class CarriedStateTest {
     return List.of(
         Arguments.of(
             Session.class,
-            "database processId secret settings roles drawn temporary startTime peer tracedStatements unnamedCursors query statementTime stateTime",
+            "mailbox database processId secret settings roles drawn temporary startTime peer tracedStatements unnamedCursors query statementTime stateTime",
             "services client introspection transaction clock nesting scopeBasis scope gaveWayAt lastTerms runningSince running cursorRunning state ending"),
+        Arguments.of(
+            Mailbox.class,
+            "since through letters",
+            "feed reader databaseId processId memory missedSome"),
         Arguments.of(SessionRoles.class, "authenticated assumed", "settings owner"),
         Arguments.of(DrawnValues.class, "values cache", "transaction"),
         Arguments.of(TemporarySchema.class, "name", "services processId"),

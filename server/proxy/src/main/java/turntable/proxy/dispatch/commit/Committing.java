@@ -124,7 +124,12 @@ public final class Committing {
             new CommitId(position, links.newId()),
             seals.stream().map(Reply.Sealed::part).toList(),
             Stream.of(
-                    changes, work.requirements(), work.premises(), work.readConditions(), unwritten)
+                    changes,
+                    work.requirements(),
+                    work.premises(),
+                    work.readConditions(),
+                    unwritten,
+                    work.announcements())
                 .flatMap(List::stream)
                 .toList());
     NamedLocks guard = work.guard();

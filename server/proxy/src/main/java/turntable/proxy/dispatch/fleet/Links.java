@@ -48,17 +48,6 @@ public record Links(
         : null;
   }
 
-  public void requireVersion(int version, String feature) {
-    // A read point brings the newest, in case it has only just been raised.
-    if (catalog.version() < version) {
-      RetryBudget.waitFor(mirror::confirmed);
-    }
-    if (catalog.version() < version) {
-      throw SqlException.unsupported(feature + " before the upgrade is finalized")
-          .with('H', "Run turntable upgrade finalize.");
-    }
-  }
-
   public long newId() {
     try {
       return ids.next();

@@ -45,6 +45,7 @@ public final class StagedWork {
   private List<EntryChange> requirements = List.of();
 
   private List<EntryChange> premises = List.of();
+  private List<EntryChange> announcements = List.of();
   private List<EntryChange> readConditions = List.of();
   private final Map<Long, EntryChange.Create> created = new HashMap<>(0);
 
@@ -121,7 +122,15 @@ public final class StagedWork {
   }
 
   public boolean isEmpty() {
-    return undo.isEmpty();
+    return undo.isEmpty() && announcements.isEmpty();
+  }
+
+  public void announce(byte[] message) {
+    announcements = List.of(new EntryChange.Announce(message));
+  }
+
+  public List<EntryChange> announcements() {
+    return announcements;
   }
 
   public List<EntryChange> changes() {
