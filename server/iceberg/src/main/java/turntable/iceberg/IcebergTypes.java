@@ -70,7 +70,7 @@ final class IcebergTypes {
           CHAR,
           REGCLASS,
           REGTYPE,
-          REGPROC,
+          REGPROC, REGPROCEDURE,
           REGNAMESPACE,
           VOID,
           RECORD,

@@ -27,7 +27,7 @@ public enum Form {
           OID,
           REGCLASS,
           REGTYPE,
-          REGPROC,
+          REGPROC, REGPROCEDURE,
           REGNAMESPACE,
           ENUM,
           TIMETZ ->

@@ -23,7 +23,7 @@ public final class Constants {
   }
 
   private static final Set<TypeKind> NAMING =
-      Set.of(TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC);
+      Set.of(TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC, TypeKind.REGPROCEDURE);
 
   private Constants() {}
 

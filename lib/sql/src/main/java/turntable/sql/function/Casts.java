@@ -199,7 +199,7 @@ public final class Casts {
           : null;
     }
     return switch (from) {
-      case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE ->
+      case OID, REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE ->
           to == TypeKind.INT4 || to == TypeKind.INT8 ? Context.ASSIGNMENT : null;
       case CHAR ->
           to == TypeKind.TEXT ? Context.IMPLICIT : to == TypeKind.INT4 ? Context.EXPLICIT : null;
@@ -256,7 +256,7 @@ public final class Casts {
   static Volatility outputVolatility(SqlType type) {
     return switch (type.kind()) {
       case TIMESTAMPTZ, INTERVAL, RECORD -> Volatility.ZONED;
-      case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> Volatility.SESSION;
+      case REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE -> Volatility.SESSION;
       default -> Volatility.IMMUTABLE;
     };
   }

@@ -113,7 +113,7 @@ final class Conversions {
       case FLOAT4, FLOAT8 -> (value, _) -> toFloat(value, to.kind());
       case NUMERIC -> (value, _) -> Numerics.fit(toNumeric(value, from), to);
       case CHAR -> (value, _) -> toChar((Long) value);
-      case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE ->
+      case OID, REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE ->
           (value, _) -> toObjectId((Long) value, from);
       case DATE -> (value, environment) -> DateTimes.date(local((Long) value, from, environment));
       case TIMETZ -> (value, environment) -> toZonedTime((Long) value, from, environment);

@@ -58,7 +58,7 @@ public enum SessionFunction {
   NUMERIC_SCALE("_pg_numeric_scale(oid, int4): int4"),
   SECOND_DIGITS("_pg_datetime_precision(oid, int4): int4"),
   TO_REGCLASS("to_regclass(text): regclass"),
-  TO_REGTYPE("to_regtype(text): regtype"),
+  TO_REGPROC("to_regproc(text): regproc"), TO_REGPROCEDURE("to_regprocedure(text): regprocedure"), TO_REGTYPE("to_regtype(text): regtype"),
   TO_REGNAMESPACE("to_regnamespace(text): regnamespace"),
   TABLE_PRIVILEGE(withRoles("has_table_privilege", "text", "oid")),
   SEQUENCE_PRIVILEGE(withRoles("has_sequence_privilege", "text", "oid")),

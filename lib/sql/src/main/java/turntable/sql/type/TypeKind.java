@@ -51,5 +51,4 @@ public enum TypeKind {
   TIMETZ,
   INET,
   BIT,
-  VARBIT
-}
+  VARBIT, REGPROCEDURE }

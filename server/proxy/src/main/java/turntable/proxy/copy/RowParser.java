@@ -159,7 +159,7 @@ final class RowParser {
   /** Such a value may be the name of an object, which only one thread at a time can look up. */
   private static boolean needsSession(TableColumn column) {
     return switch (column.type().kind()) {
-      case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> true;
+      case REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE -> true;
       default -> false;
     };
   }

@@ -65,7 +65,7 @@ final class BuiltInFunctions {
     return null;
   }
 
-  private static List<BuiltIns.Row> named(String name) {
+  static List<BuiltIns.Row> named(String name) {
     return BY_NAME.getOrDefault(name, List.of());
   }
 

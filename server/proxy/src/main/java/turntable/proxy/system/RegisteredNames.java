@@ -1,5 +1,9 @@
 package turntable.proxy.system;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import turntable.sql.syntax.RoutineChange;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +26,7 @@ import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
-/** The names of regclass, regtype, regnamespace and regproc values. */
+/** The names of regclass, regtype, regnamespace, regproc and regprocedure values. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 record RegisteredNames(Directory directory) implements ObjectNames {
   private static final Pattern ID = Pattern.compile("[0-9]{1,10}");
@@ -42,7 +46,8 @@ record RegisteredNames(Directory directory) implements ObjectNames {
           TypeInfo.find(oid, directory) instanceof TypeInfo type
               ? type.shortestName(directory)
               : BuiltIns.find("pg_type", oid) instanceof BuiltIns.Row row ? row.text("name") : null;
-      case REGPROC -> {
+      case REGPROCEDURE -> procedures().filter(row -> row.id() == oid).map(this::signature).findFirst().orElse(null);
+case REGPROC -> {
         StoredRoutines stored = new StoredRoutines(directory);
         yield stored.find(oid).map(stored::shortestName).orElse(BuiltInFunctions.nameOf(oid));
       }
@@ -57,7 +62,8 @@ record RegisteredNames(Directory directory) implements ObjectNames {
       case REGTYPE ->
           typeId(Parser.parseTypeName(name, directory.session().namespace().database()));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
-      default -> {
+      case REGPROCEDURE -> procedure(name);
+default -> {
         QualifiedName function = Parser.parseRelationName(name);
         yield BuiltInFunctions.oidOf(
             function, new StoredRoutines(directory).named(function).map(Item::id));
@@ -65,7 +71,21 @@ record RegisteredNames(Directory directory) implements ObjectNames {
     };
   }
 
-  /** A stored name, or an array of them, as this session would write it. */
+  private Stream<BuiltIns.Row> procedures() { return Stream.concat(BuiltIns.rows("pg_proc"), new StoredRoutines(directory).rows()); }
+
+private String signature(BuiltIns.Row row) {
+ StoredRoutines stored = new StoredRoutines(directory);
+ return stored.find(row.id()).filter(item -> !stored.isVisible(item)).map(stored::qualifiedName).orElse(Identifiers.quote(row.text("proname")))
+  + ID.matcher(row.text("proargtypes")).results().map(type -> nameOf(TypeKind.REGTYPE, Long.parseLong(type.group()))).collect(Collectors.joining(",", "(", ")")); }
+
+private long procedure(String text) {
+ RoutineChange.Target target = Parser.parseRoutineName(text);
+ if (BuiltInFunctions.exists(target.name())) {
+  String types = requireNonNull(target.parameters()).stream().map(each -> each.type() instanceof RoutineChange.Named(TypeName type) ? Long.toString(typeId(type)) : "").collect(Collectors.joining(" "));
+  for (BuiltIns.Row row : BuiltInFunctions.named(target.name().name())) { if (row.text("proargtypes").equals(types)) { return row.id(); } } }
+ return new StoredRoutines(directory).withSignature(text).id(); }
+
+/** A stored name, or an array of them, as this session would write it. */
   String shown(SqlType type, String stored) {
     try {
       if (type.array()) {
@@ -149,7 +169,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
       return oidOf(kind, name);
     } catch (SqlException e) {
       if (Set.of(
-              SqlState.UNDEFINED_TABLE,
+              SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_FUNCTION, SqlState.AMBIGUOUS_FUNCTION,
               SqlState.UNDEFINED_OBJECT,
               SqlState.INVALID_SCHEMA_NAME,
               SqlState.FEATURE_NOT_SUPPORTED)

@@ -33,7 +33,7 @@ public final class UsedTypes {
               : new SqlException(
                   SqlState.INVALID_TABLE_DEFINITION,
                   "column \"" + column + "\" has pseudo-type " + Types.displayName(type));
-      case REGCLASS, REGPROC, REGNAMESPACE, REGTYPE ->
+      case REGCLASS, REGPROC, REGPROCEDURE, REGNAMESPACE, REGTYPE ->
           throw SqlException.unsupported("a column of type " + Types.displayName(type));
       default -> type;
     };
