@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import turntable.sql.function.Variadics;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -98,7 +99,12 @@ final class CallBinder {
     if (!exists && call.arguments().stream().anyMatch(NamedArgument.class::isInstance)) {
       throw Functions.missing(name, List.of());
     }
-    List<Expr> arguments =
+    if (!call.arguments().isEmpty() && call.arguments().getLast() instanceof NamedArgument last && last.isVariadic() && Functions.kind(Variadics.nameFor(name)) != null) {
+ List<Expr> all = scope.bind(call.arguments().subList(0, call.arguments().size() - 1));
+ all.add(scope.bind(last.value()));
+ if (!all.getLast().type().array()) { throw new SqlException(SqlState.DATATYPE_MISMATCH, "VARIADIC argument must be an array"); }
+ return scalar(binding, Variadics.nameFor(name), all); }
+List<Expr> arguments =
         JsonPaths.arguments(name, positional(name, call, scope.binding()), scope);
     if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {
       // f(row) is another way to write row.f.

@@ -26,7 +26,7 @@ final class BinaryFunctions {
 
   static void register(Registry r) {
     for (String type :
-        List.of("int2", "int4", "int8", "float8", "uuid", "timestamp", "timestamptz")) {
+        List.of("int2", "int4", "int8", "float4", "float8", "uuid", "timestamp", "timestamptz")) {
       TypeCodec codec = Types.codec(Types.named(type, List.of()));
       r.add(
           type + (type.matches(".*\\d") ? "" : "_") + "send(" + type + "): bytea",

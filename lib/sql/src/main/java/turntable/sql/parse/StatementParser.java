@@ -24,7 +24,7 @@ final class StatementParser {
   private static final Set<String> PLANNABLE =
       Keywords.words("select with values table ( insert update delete merge");
   private static final Set<String> UNSUPPORTED =
-      Keywords.words("checkpoint cluster import listen load notify reassign reindex security");
+      Keywords.words("checkpoint cluster import listen load notify reassign security");
   private static final Set<String> DEFINING = Keywords.words("create alter drop");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
@@ -80,7 +80,8 @@ final class StatementParser {
           in.accept("database")
               ? DatabaseParser.drop(in)
               : role ? AccessParser.dropRole(in) : SchemaParser.drop(in);
-      case "refresh" -> SchemaParser.refresh(in);
+      case "reindex" -> SchemaParser.reindex(in);
+case "refresh" -> SchemaParser.refresh(in);
       case "truncate" -> SchemaParser.truncate(in);
       case "comment" -> SchemaParser.comment(in);
       case "grant", "revoke" -> AccessParser.grant(in, word.equals("revoke"));

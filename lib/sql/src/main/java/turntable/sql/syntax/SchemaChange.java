@@ -210,7 +210,9 @@ public sealed interface SchemaChange extends Statement {
       boolean concurrently)
       implements SchemaChange {}
 
-  record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
+  record Reindex(ObjectKind kind, QualifiedName name, boolean concurrently) implements SchemaChange {}
+
+record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
       implements SchemaChange {}
 
   /** For a column, {@code name} is its table. A null text removes the comment. */

@@ -119,7 +119,8 @@ public final class SchemaChanges {
         Drops.drop(drop, editor);
         yield "DROP " + drop.kind();
       }
-      case Truncate truncate -> {
+      case SchemaChange.Reindex reindex -> { Vacuums.check(reindex, editor); yield "REINDEX"; }
+case Truncate truncate -> {
         truncate(truncate, editor);
         yield "TRUNCATE TABLE";
       }

@@ -232,7 +232,7 @@ final class Parameters {
             plain("maintenance_work_mem", "64MB", NO_EFFECT),
             plain("effective_cache_size", "4GB", NO_EFFECT),
             plain("ssl_renegotiation_limit", "0", NO_EFFECT),
-            plain("random_page_cost", "4", NO_EFFECT),
+            plain("random_page_cost", "4", NO_EFFECT),plain("vacuum_cost_delay", "0", NO_EFFECT),plain("vacuum_cost_limit", "200", NO_EFFECT),plain("jit_above_cost", "100000", NO_EFFECT),plain("parallel_setup_cost", "1000", NO_EFFECT),plain("parallel_tuple_cost", "0.1", NO_EFFECT),plain("min_parallel_table_scan_size", "8MB", NO_EFFECT),plain("min_parallel_index_scan_size", "512kB", NO_EFFECT),plain("max_parallel_workers", "8", NO_EFFECT),plain("max_parallel_maintenance_workers", "2", NO_EFFECT),plain("parallel_leader_participation", "on", NO_EFFECT),plain("seq_page_cost", "1", NO_EFFECT),plain("cpu_tuple_cost", "0.01", NO_EFFECT),plain("hash_mem_multiplier", "2", NO_EFFECT),plain("constraint_exclusion", "partition", NO_EFFECT),plain("default_statistics_target", "100", NO_EFFECT),plain("cursor_tuple_fraction", "0.1", NO_EFFECT),plain("geqo_threshold", "12", NO_EFFECT),plain("force_parallel_mode", "off", NO_EFFECT),
             plain("max_parallel_workers_per_gather", "2", NO_EFFECT));
     return Stream.concat(switches, others).toList();
   }

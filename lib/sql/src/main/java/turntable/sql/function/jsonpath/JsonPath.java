@@ -1,5 +1,6 @@
 package turntable.sql.function.jsonpath;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,7 +26,7 @@ public final class JsonPath {
   public List<Json> query(
       Json document, Json.Fields variables, boolean silent, Environment environment) {
     List<Json> found = new ArrayList<>();
-    Walk walk = new Walk(lax, document, variables, environment, document, 0);
+    Walk walk = new Walk(lax, document, variables, environment, document, 0, new AtomicInteger());
     Supplier<Boolean> search = () -> walk.each(root, value -> Walk.keep(value, found));
     var _ = silent ? Walk.unlessFailed(search) : search.get();
     return found;
@@ -35,7 +36,7 @@ public final class JsonPath {
   public @Nullable Boolean exists(
       Json document, Json.Fields variables, boolean silent, Environment environment) {
     Supplier<Boolean> search =
-        () -> new Walk(lax, document, variables, environment, document, 0).findsAny(root);
+        () -> new Walk(lax, document, variables, environment, document, 0, new AtomicInteger()).findsAny(root);
     return silent ? Walk.unlessFailed(search) : search.get();
   }
 }
