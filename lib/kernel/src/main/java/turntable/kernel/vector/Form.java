@@ -27,7 +27,8 @@ public enum Form {
           OID,
           REGCLASS,
           REGTYPE,
-          REGPROC, REGPROCEDURE,
+          REGPROC,
+          REGPROCEDURE,
           REGNAMESPACE,
           ENUM,
           TIMETZ ->

@@ -1,6 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.function.Variadics;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.function.Variadics;
 import turntable.sql.parse.RoutineForms;
 import turntable.sql.plan.Expr;
 import turntable.sql.schema.Namespace;
@@ -99,12 +99,18 @@ final class CallBinder {
     if (!exists && call.arguments().stream().anyMatch(NamedArgument.class::isInstance)) {
       throw Functions.missing(name, List.of());
     }
-    if (!call.arguments().isEmpty() && call.arguments().getLast() instanceof NamedArgument last && last.isVariadic() && Functions.kind(Variadics.nameFor(name)) != null) {
- List<Expr> all = scope.bind(call.arguments().subList(0, call.arguments().size() - 1));
- all.add(scope.bind(last.value()));
- if (!all.getLast().type().array()) { throw new SqlException(SqlState.DATATYPE_MISMATCH, "VARIADIC argument must be an array"); }
- return scalar(binding, Variadics.nameFor(name), all); }
-List<Expr> arguments =
+    if (!call.arguments().isEmpty()
+        && call.arguments().getLast() instanceof NamedArgument last
+        && last.isVariadic()
+        && Functions.kind(Variadics.nameFor(name)) != null) {
+      List<Expr> all = scope.bind(call.arguments().subList(0, call.arguments().size() - 1));
+      all.add(scope.bind(last.value()));
+      if (!all.getLast().type().array()) {
+        throw new SqlException(SqlState.DATATYPE_MISMATCH, "VARIADIC argument must be an array");
+      }
+      return scalar(binding, Variadics.nameFor(name), all);
+    }
+    List<Expr> arguments =
         JsonPaths.arguments(name, positional(name, call, scope.binding()), scope);
     if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {
       // f(row) is another way to write row.f.

@@ -23,7 +23,12 @@ public final class Constants {
   }
 
   private static final Set<TypeKind> NAMING =
-      Set.of(TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC, TypeKind.REGPROCEDURE);
+      Set.of(
+          TypeKind.REGCLASS,
+          TypeKind.REGTYPE,
+          TypeKind.REGNAMESPACE,
+          TypeKind.REGPROC,
+          TypeKind.REGPROCEDURE);
 
   private Constants() {}
 

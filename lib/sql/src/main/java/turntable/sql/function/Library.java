@@ -76,7 +76,8 @@ final class Library {
     new JsonPathFunctions().register(registry);
     JsonRecordFunctions.register(registry);
     ElementEdits.register(registry);
-    Hashes.register(registry); Variadics.register(registry);
+    Hashes.register(registry);
+    Variadics.register(registry);
     EnumFunctions.register(registry);
     InetFunctions.register(registry);
     BitFunctions.register(registry);

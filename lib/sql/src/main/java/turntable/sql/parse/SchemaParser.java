@@ -314,12 +314,14 @@ final class SchemaParser {
   }
 
   static SchemaChange reindex(Tokens in) {
- in.refuse("this form of REINDEX", "(", "schema", "database", "system");
- ObjectKind kind = in.expectAny("index", "table").equals("index") ? ObjectKind.INDEX : ObjectKind.TABLE;
- boolean concurrently = in.accept("concurrently");
- return new SchemaChange.Reindex(kind, in.qualifiedName(), concurrently); }
+    in.refuse("this form of REINDEX", "(", "schema", "database", "system");
+    ObjectKind kind =
+        in.expectAny("index", "table").equals("index") ? ObjectKind.INDEX : ObjectKind.TABLE;
+    boolean concurrently = in.accept("concurrently");
+    return new SchemaChange.Reindex(kind, in.qualifiedName(), concurrently);
+  }
 
-static Truncate truncate(Tokens in) {
+  static Truncate truncate(Tokens in) {
     in.accept("table");
     List<QualifiedName> tables = in.list(FromParser::relation);
     boolean restart = !in.accept("continue", "identity") && in.accept("restart", "identity");

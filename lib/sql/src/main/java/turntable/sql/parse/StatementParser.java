@@ -81,7 +81,7 @@ final class StatementParser {
               ? DatabaseParser.drop(in)
               : role ? AccessParser.dropRole(in) : SchemaParser.drop(in);
       case "reindex" -> SchemaParser.reindex(in);
-case "refresh" -> SchemaParser.refresh(in);
+      case "refresh" -> SchemaParser.refresh(in);
       case "truncate" -> SchemaParser.truncate(in);
       case "comment" -> SchemaParser.comment(in);
       case "grant", "revoke" -> AccessParser.grant(in, word.equals("revoke"));

@@ -44,7 +44,12 @@ public record SessionValues(BoundStatement statement, List<Expr> calls, List<Exp
           "pg_get_serial_sequence");
 
   private static final Set<TypeKind> NAMES =
-      Set.of(TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC, TypeKind.REGPROCEDURE);
+      Set.of(
+          TypeKind.REGCLASS,
+          TypeKind.REGTYPE,
+          TypeKind.REGNAMESPACE,
+          TypeKind.REGPROC,
+          TypeKind.REGPROCEDURE);
 
   public SessionValues(BoundStatement statement, List<Expr> calls) {
     this(statement, calls, GuardedCalls.among(calls, statement.program()));

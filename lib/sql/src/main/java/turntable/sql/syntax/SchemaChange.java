@@ -210,9 +210,10 @@ public sealed interface SchemaChange extends Statement {
       boolean concurrently)
       implements SchemaChange {}
 
-  record Reindex(ObjectKind kind, QualifiedName name, boolean concurrently) implements SchemaChange {}
+  record Reindex(ObjectKind kind, QualifiedName name, boolean concurrently)
+      implements SchemaChange {}
 
-record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
+  record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
       implements SchemaChange {}
 
   /** For a column, {@code name} is its table. A null text removes the comment. */

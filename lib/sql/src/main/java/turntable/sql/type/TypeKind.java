@@ -51,4 +51,6 @@ public enum TypeKind {
   TIMETZ,
   INET,
   BIT,
-  VARBIT, REGPROCEDURE }
+  VARBIT,
+  REGPROCEDURE
+}

@@ -65,7 +65,6 @@ public final class Types {
           "tid",
           "xid",
           "regrole",
-          
           "regoper",
           "regoperator",
           "regconfig",
@@ -335,7 +334,7 @@ public final class Types {
       case REGTYPE -> new Facts(2206, 2211, 4, 'N', "regtype");
       case REGPROC -> new Facts(24, 1008, 4, 'N', "regproc");
       case REGPROCEDURE -> new Facts(2202, 2207, 4, 'N', "regprocedure");
-case REGNAMESPACE -> new Facts(4089, 4090, 4, 'N', "regnamespace");
+      case REGNAMESPACE -> new Facts(4089, 4090, 4, 'N', "regnamespace");
       case VOID -> new Facts(2278, 0, 4, 'P', "void");
       case RECORD -> new Facts(2249, 2287, -1, 'P', "record");
       case UNKNOWN -> new Facts(705, 0, -2, 'X', "unknown");
@@ -360,7 +359,8 @@ case REGNAMESPACE -> new Facts(4089, 4090, 4, 'N', "regnamespace");
       case INTERVAL -> new IntervalCodec(type);
       case UUID -> new UuidCodec();
       case JSON, JSONB -> new JsonCodec(type.kind());
-      case OID, REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE -> new ObjectIdCodec(type.kind());
+      case OID, REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE ->
+          new ObjectIdCodec(type.kind());
       case RECORD -> new RecordCodec(null);
       case TIMETZ -> new ZonedTimeCodec();
       case INET -> new InetCodec();

@@ -119,8 +119,11 @@ public final class SchemaChanges {
         Drops.drop(drop, editor);
         yield "DROP " + drop.kind();
       }
-      case SchemaChange.Reindex reindex -> { Vacuums.check(reindex, editor); yield "REINDEX"; }
-case Truncate truncate -> {
+      case SchemaChange.Reindex reindex -> {
+        Vacuums.check(reindex, editor);
+        yield "REINDEX";
+      }
+      case Truncate truncate -> {
         truncate(truncate, editor);
         yield "TRUNCATE TABLE";
       }

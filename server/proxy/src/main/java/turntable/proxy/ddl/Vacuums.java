@@ -1,6 +1,5 @@
 package turntable.proxy.ddl;
 
-import turntable.sql.syntax.SchemaChange;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -13,6 +12,7 @@ import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Statement;
 
 /**
@@ -102,11 +102,22 @@ public final class Vacuums {
     }
   }
 
-/** Upkeep also rewrites indexes, so they never bloat. */
-static void check(SchemaChange.Reindex reindex, Editor editor) {
- if (reindex.concurrently() && !editor.commitsAtOnce()) { throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "REINDEX CONCURRENTLY cannot run inside a transaction block"); }
- if (editor.systemRelation(reindex.name()) != null) { throw SqlException.unsupported("REINDEX of a system catalog"); }
- Item item = editor.relation(reindex.name());
- if (reindex.kind() == SchemaChange.ObjectKind.INDEX) { Editor.ofKind(item, Entry.Kind.INDEX); } else if (item.partition() == null) { Editor.ofKind(item, Entry.Kind.TABLE); }
- editor.rights().requireOwner(item); }
+  /** Upkeep also rewrites indexes, so they never bloat. */
+  static void check(SchemaChange.Reindex reindex, Editor editor) {
+    if (reindex.concurrently() && !editor.commitsAtOnce()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "REINDEX CONCURRENTLY cannot run inside a transaction block");
+    }
+    if (editor.systemRelation(reindex.name()) != null) {
+      throw SqlException.unsupported("REINDEX of a system catalog");
+    }
+    Item item = editor.relation(reindex.name());
+    if (reindex.kind() == SchemaChange.ObjectKind.INDEX) {
+      Editor.ofKind(item, Entry.Kind.INDEX);
+    } else if (item.partition() == null) {
+      Editor.ofKind(item, Entry.Kind.TABLE);
+    }
+    editor.rights().requireOwner(item);
+  }
 }

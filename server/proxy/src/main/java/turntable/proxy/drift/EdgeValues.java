@@ -132,7 +132,8 @@ final class EdgeValues {
       case UUID ->
           List.of("00000000-0000-0000-0000-000000000001", "ffffffff-0000-4000-8000-00000000000a");
       case JSON, JSONB -> List.of("{\"a\": 1.50, \"b\": [null, \"x\"]}", "[]", "null");
-      case OID, REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE, VOID, RECORD, ENUM -> List.of();
+      case OID, REGCLASS, REGTYPE, REGPROC, REGPROCEDURE, REGNAMESPACE, VOID, RECORD, ENUM ->
+          List.of();
     };
   }
 
@@ -159,7 +160,8 @@ final class EdgeValues {
           OID,
           REGCLASS,
           REGTYPE,
-          REGPROC, REGPROCEDURE,
+          REGPROC,
+          REGPROCEDURE,
           REGNAMESPACE,
           VOID,
           RECORD,

@@ -40,7 +40,8 @@ final class OpenQuery implements AutoCloseable {
     this.own = own;
     this.cancellation = session.cancellation();
     this.view =
-        confirmed.plan().statement().tableIds().length == 0 && (!confirmed.plan().callsRoutines() || confirmed.point() == null)
+        confirmed.plan().statement().tableIds().length == 0
+                && (!confirmed.plan().callsRoutines() || confirmed.point() == null)
             ? null
             : CallerSnapshot.viewFor(confirmed, session.transaction());
     this.confirmed =

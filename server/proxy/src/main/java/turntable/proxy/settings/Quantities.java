@@ -81,7 +81,7 @@ final class Quantities {
     }
     Scale scale = Scale.of(kind);
     for (int i = 0; amount > 0 && i < scale.units().size(); i++) {
-      if (amount % scale.factor(i) == 0) {
+      if (amount % scale.factor(i) == 0 || i == scale.units().size() - 1) {
         return bare(kind, amount / scale.factor(i)) + scale.units().get(i).name();
       }
     }

@@ -1,13 +1,13 @@
 package turntable.proxy.system;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import turntable.sql.syntax.RoutineChange;
-import java.util.stream.Stream;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
@@ -19,6 +19,7 @@ import turntable.sql.parse.Parser;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.RoutineChange;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.ObjectNames;
 import turntable.sql.type.SqlType;
@@ -46,8 +47,9 @@ record RegisteredNames(Directory directory) implements ObjectNames {
           TypeInfo.find(oid, directory) instanceof TypeInfo type
               ? type.shortestName(directory)
               : BuiltIns.find("pg_type", oid) instanceof BuiltIns.Row row ? row.text("name") : null;
-      case REGPROCEDURE -> procedures().filter(row -> row.id() == oid).map(this::signature).findFirst().orElse(null);
-case REGPROC -> {
+      case REGPROCEDURE ->
+          procedures().filter(row -> row.id() == oid).map(this::signature).findFirst().orElse(null);
+      case REGPROC -> {
         StoredRoutines stored = new StoredRoutines(directory);
         yield stored.find(oid).map(stored::shortestName).orElse(BuiltInFunctions.nameOf(oid));
       }
@@ -63,7 +65,7 @@ case REGPROC -> {
           typeId(Parser.parseTypeName(name, directory.session().namespace().database()));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
       case REGPROCEDURE -> procedure(name);
-default -> {
+      default -> {
         QualifiedName function = Parser.parseRelationName(name);
         yield BuiltInFunctions.oidOf(
             function, new StoredRoutines(directory).named(function).map(Item::id));
@@ -71,21 +73,43 @@ default -> {
     };
   }
 
-  private Stream<BuiltIns.Row> procedures() { return Stream.concat(BuiltIns.rows("pg_proc"), new StoredRoutines(directory).rows()); }
+  private Stream<BuiltIns.Row> procedures() {
+    return Stream.concat(BuiltIns.rows("pg_proc"), new StoredRoutines(directory).rows());
+  }
 
-private String signature(BuiltIns.Row row) {
- StoredRoutines stored = new StoredRoutines(directory);
- return stored.find(row.id()).filter(item -> !stored.isVisible(item)).map(stored::qualifiedName).orElse(Identifiers.quote(row.text("proname")))
-  + ID.matcher(row.text("proargtypes")).results().map(type -> nameOf(TypeKind.REGTYPE, Long.parseLong(type.group()))).collect(Collectors.joining(",", "(", ")")); }
+  private String signature(BuiltIns.Row row) {
+    StoredRoutines stored = new StoredRoutines(directory);
+    return stored
+            .find(row.id())
+            .filter(item -> !stored.isVisible(item))
+            .map(stored::qualifiedName)
+            .orElse(Identifiers.quote(row.text("proname")))
+        + ID.matcher(row.text("proargtypes"))
+            .results()
+            .map(type -> nameOf(TypeKind.REGTYPE, Long.parseLong(type.group())))
+            .collect(Collectors.joining(",", "(", ")"));
+  }
 
-private long procedure(String text) {
- RoutineChange.Target target = Parser.parseRoutineName(text);
- if (BuiltInFunctions.exists(target.name())) {
-  String types = requireNonNull(target.parameters()).stream().map(each -> each.type() instanceof RoutineChange.Named(TypeName type) ? Long.toString(typeId(type)) : "").collect(Collectors.joining(" "));
-  for (BuiltIns.Row row : BuiltInFunctions.named(target.name().name())) { if (row.text("proargtypes").equals(types)) { return row.id(); } } }
- return new StoredRoutines(directory).withSignature(text).id(); }
+  private long procedure(String text) {
+    RoutineChange.Target target = Parser.parseRoutineName(text);
+    if (BuiltInFunctions.exists(target.name())) {
+      String types =
+          requireNonNull(target.parameters()).stream()
+              .map(each ->
+                  each.type() instanceof RoutineChange.Named(TypeName type)
+                      ? Long.toString(typeId(type))
+                      : "")
+              .collect(Collectors.joining(" "));
+      for (BuiltIns.Row row : BuiltInFunctions.named(target.name().name())) {
+        if (row.text("proargtypes").equals(types)) {
+          return row.id();
+        }
+      }
+    }
+    return new StoredRoutines(directory).withSignature(text).id();
+  }
 
-/** A stored name, or an array of them, as this session would write it. */
+  /** A stored name, or an array of them, as this session would write it. */
   String shown(SqlType type, String stored) {
     try {
       if (type.array()) {
@@ -169,7 +193,9 @@ private long procedure(String text) {
       return oidOf(kind, name);
     } catch (SqlException e) {
       if (Set.of(
-              SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_FUNCTION, SqlState.AMBIGUOUS_FUNCTION,
+              SqlState.UNDEFINED_TABLE,
+              SqlState.UNDEFINED_FUNCTION,
+              SqlState.AMBIGUOUS_FUNCTION,
               SqlState.UNDEFINED_OBJECT,
               SqlState.INVALID_SCHEMA_NAME,
               SqlState.FEATURE_NOT_SUPPORTED)

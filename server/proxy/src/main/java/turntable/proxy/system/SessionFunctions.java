@@ -116,7 +116,9 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case NUMERIC_SCALE -> ofType(a, InformationSchema::scale);
       case SECOND_DIGITS -> ofType(a, InformationSchema::secondDigits);
       case TO_REGCLASS -> names.oidOrNull(TypeKind.REGCLASS, a.text(0));
-      case TO_REGPROC -> names.oidOrNull(TypeKind.REGPROC, a.text(0)); case TO_REGPROCEDURE -> names.oidOrNull(TypeKind.REGPROCEDURE, a.text(0)); case TO_REGTYPE -> names.oidOrNull(TypeKind.REGTYPE, a.text(0));
+      case TO_REGPROC -> names.oidOrNull(TypeKind.REGPROC, a.text(0));
+      case TO_REGPROCEDURE -> names.oidOrNull(TypeKind.REGPROCEDURE, a.text(0));
+      case TO_REGTYPE -> names.oidOrNull(TypeKind.REGTYPE, a.text(0));
       case TO_REGNAMESPACE -> names.oidOrNull(TypeKind.REGNAMESPACE, a.text(0));
       case TABLE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onTable();
       case SEQUENCE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onSequence();

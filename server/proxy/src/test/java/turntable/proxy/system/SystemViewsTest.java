@@ -271,7 +271,9 @@ class SystemViewsTest {
         java.lang.reflect.Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, _) ->
-                method.getName().equals("setting") ? "UTC" : answers.get(method.getName())));
+            (_, method, arguments) ->
+                method.getName().equals("setting")
+                    ? (arguments[0].equals("intervalstyle") ? "postgres" : "UTC")
+                    : answers.get(method.getName())));
   }
 }

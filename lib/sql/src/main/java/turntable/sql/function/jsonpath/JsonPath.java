@@ -1,8 +1,8 @@
 package turntable.sql.function.jsonpath;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.Environment;
@@ -36,7 +36,9 @@ public final class JsonPath {
   public @Nullable Boolean exists(
       Json document, Json.Fields variables, boolean silent, Environment environment) {
     Supplier<Boolean> search =
-        () -> new Walk(lax, document, variables, environment, document, 0, new AtomicInteger()).findsAny(root);
+        () ->
+            new Walk(lax, document, variables, environment, document, 0, new AtomicInteger())
+                .findsAny(root);
     return silent ? Walk.unlessFailed(search) : search.get();
   }
 }

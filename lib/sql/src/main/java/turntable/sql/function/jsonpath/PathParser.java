@@ -182,8 +182,15 @@ final class PathParser {
   }
 
   private Step member(Step of) {
-    if (accept("**")) { if (!accept("{")) { return new Step.Descendants(of, 0, Integer.MAX_VALUE); }
-int from = depth(); int to = accept("to") ? depth() : from; expect("}"); return new Step.Descendants(of, from, to); }
+    if (accept("**")) {
+      if (!accept("{")) {
+        return new Step.Descendants(of, 0, Integer.MAX_VALUE);
+      }
+      int from = depth();
+      int to = accept("to") ? depth() : from;
+      expect("}");
+      return new Step.Descendants(of, from, to);
+    }
     if (accept("*")) {
       return new Step.Member(of, null);
     }
@@ -205,9 +212,17 @@ int from = depth(); int to = accept("to") ? depth() : from; expect("}"); return 
     return new Step.Method(of, method);
   }
 
-  private int depth() { if (accept("last")) { return Integer.MAX_VALUE; } if (!symbol().matches("\\d{1,9}")) { throw syntaxError(); } return Integer.parseInt(next()); }
+  private int depth() {
+    if (accept("last")) {
+      return Integer.MAX_VALUE;
+    }
+    if (!symbol().matches("\\d{1,9}")) {
+      throw syntaxError();
+    }
+    return Integer.parseInt(next());
+  }
 
-private Step elements(Step of) {
+  private Step elements(Step of) {
     List<Step.Range> ranges = new ArrayList<>();
     subscripts++;
     for (boolean more = !accept("*"); more; more = accept(",")) {

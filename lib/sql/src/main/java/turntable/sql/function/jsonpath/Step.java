@@ -23,10 +23,12 @@ sealed interface Step {
   /** With no ranges, every element. */
   record Elements(Step of, List<Range> ranges) implements Step {}
 
-  /** A value and those inside it, between two depths. Both are the largest int for just the leaves. */
-record Descendants(Step of, int from, int to) implements Step {}
+  /**
+   * A value and those inside it, between two depths. Both are the largest int for just the leaves.
+   */
+  record Descendants(Step of, int from, int to) implements Step {}
 
-record Range(Step from, Step to) {}
+  record Range(Step from, Step to) {}
 
   record Filter(Step of, Condition condition) implements Step {}
 

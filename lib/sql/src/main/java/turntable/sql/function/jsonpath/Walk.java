@@ -1,6 +1,5 @@
 package turntable.sql.function.jsonpath;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -32,10 +32,17 @@ import turntable.sql.type.Types;
  *
  * @param current what {@code @} stands for
  * @param last the last index of the array whose subscript is being evaluated
- * @param descents how many steps of {@code .**} are under way. What follows one may miss without error.
+ * @param descents how many steps of {@code .**} are under way. What follows one may miss without
+ *     error.
  */
 record Walk(
-    boolean lax, Json root, Fields variables, Environment environment, Json current, int last, AtomicInteger descents) {
+    boolean lax,
+    Json root,
+    Fields variables,
+    Environment environment,
+    Json current,
+    int last,
+    AtomicInteger descents) {
   /** Returns false if the sink stopped it. */
   boolean each(Step step, Predicate<Json> sink) {
     environment.checkCancelled();
@@ -53,12 +60,14 @@ record Walk(
           unwrapped(of, value -> members(value, key).stream().allMatch(sink));
       case Step.Elements(Step of, var ranges) -> each(of, value -> elements(value, ranges, sink));
       case Step.Descendants all -> each(all.of(), value -> descend(value, 0, all, sink));
-case Step.Filter(Step of, var condition) ->
+      case Step.Filter(Step of, var condition) ->
           unwrapped(
               of,
               value ->
                   !Boolean.TRUE.equals(
-                          new Conditions(new Walk(lax, root, variables, environment, value, last, descents))
+                          new Conditions(
+                                  new Walk(
+                                      lax, root, variables, environment, value, last, descents))
                               .test(condition))
                       || sink.test(value));
       case Step.Method(Step of, String name) when name.equals("type") ->
@@ -92,19 +101,44 @@ case Step.Filter(Step of, var condition) ->
   }
 
   private boolean descend(Json value, int depth, Step.Descendants step, Predicate<Json> sink) {
- environment.checkCancelled();
- List<Json> inside = switch (value) { case Items array -> array.items(); case Fields object -> object.fields().stream().map(Map.Entry::getValue).toList(); default -> null; };
- if (depth > step.to()) { return true; }
- if (depth >= step.from() || (step.from() == Integer.MAX_VALUE && step.to() == Integer.MAX_VALUE && depth > 0 && inside == null)) {
-  descents.incrementAndGet();
-  try { if (!sink.test(value)) { return false; } } finally { descents.decrementAndGet(); } }
- for (Json each : inside == null ? List.<Json>of() : inside) { if (!descend(each, depth + 1, step, sink)) { return false; } }
- return true; }
+    environment.checkCancelled();
+    List<Json> inside =
+        switch (value) {
+          case Items array -> array.items();
+          case Fields object -> object.fields().stream().map(Map.Entry::getValue).toList();
+          default -> null;
+        };
+    if (depth > step.to()) {
+      return true;
+    }
+    if (depth >= step.from()
+        || (step.from() == Integer.MAX_VALUE
+            && step.to() == Integer.MAX_VALUE
+            && depth > 0
+            && inside == null)) {
+      descents.incrementAndGet();
+      try {
+        if (!sink.test(value)) {
+          return false;
+        }
+      } finally {
+        descents.decrementAndGet();
+      }
+    }
+    for (Json each : inside == null ? List.<Json>of() : inside) {
+      if (!descend(each, depth + 1, step, sink)) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-/** Where an array is expected. */
-private boolean isPassedOver(Json value) { return !lax && descents.get() > 0 && !(value instanceof Items); }
+  /** Where an array is expected. */
+  private boolean isPassedOver(Json value) {
+    return !lax && descents.get() > 0 && !(value instanceof Items);
+  }
 
-private boolean unwrapped(Step step, Predicate<Json> sink) {
+  private boolean unwrapped(Step step, Predicate<Json> sink) {
     return each(
         step,
         value ->
@@ -169,7 +203,9 @@ private boolean unwrapped(Step step, Predicate<Json> sink) {
         return found;
       }
     }
-    if (lax || descents.get() > 0) { return List.of(); }
+    if (lax || descents.get() > 0) {
+      return List.of();
+    }
     throw key == null
         ? new SqlException(
             SqlState.SQL_JSON_OBJECT_NOT_FOUND,
@@ -189,8 +225,12 @@ private boolean unwrapped(Step step, Predicate<Json> sink) {
   }
 
   private boolean elements(Json value, List<Step.Range> ranges, Predicate<Json> sink) {
-    if (isPassedOver(value)) { return true; } List<Json> items = asArray(value);
-    Walk inside = new Walk(lax, root, variables, environment, current, items.size() - 1, descents); return ranges.isEmpty()
+    if (isPassedOver(value)) {
+      return true;
+    }
+    List<Json> items = asArray(value);
+    Walk inside = new Walk(lax, root, variables, environment, current, items.size() - 1, descents);
+    return ranges.isEmpty()
         ? items.stream().allMatch(sink)
         : ranges.stream()
             .allMatch(range -> {
