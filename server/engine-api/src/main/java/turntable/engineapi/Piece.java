@@ -23,6 +23,10 @@ public record Piece(
   public static final Method<Foretold, Method.Nothing> FORETELL =
       Method.of("proxy.foretell", Foretold.class, Method.Nothing.class);
 
+  /** Has a node run a piece of the other engine's without effect. It says if it wants more. */
+  public static final Method<Request, Boolean> REHEARSE =
+      Method.of("engine.rehearsePiece", Request.class, Boolean.class);
+
   /** {@code definition} is null if the target may be old. No writer is then opened for it. */
   public record Table(
       Request.Target target, Definition.@Nullable Table definition, boolean atPartner) {
@@ -46,6 +50,7 @@ public record Piece(
       boolean atPartner,
       Map<Integer, Long> lastValues) {
     public static final long ANY_SEQUENCE = 0;
+public Step with(Call other) { return new Step(other, checks, passing, last, atPartner, lastValues); }
   }
 
   /**

@@ -142,6 +142,8 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(
         EngineProtocol.STILL_OPEN,
         owners -> CompletableFuture.completedFuture(writer.pieces().stillOpen(owners)));
+    transport.serveBlocking(
+        Piece.REHEARSE, piece -> !queries.computesElsewhere() && writer.pieces().rehearse(piece));
     Assistant assistant = writer.pieces().assistant();
     transport.serveBlocking(Partnership.RUN, assistant::run);
     transport.serveBlocking(Partnership.AWAIT, assistant::await);

@@ -107,13 +107,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
   }
 
   private Piece.Step edit(Piece.Step step) {
-    return new Piece.Step(
-        edit(step.call()),
-        step.checks(),
-        step.passing(),
-        step.last(),
-        step.atPartner(),
-        step.lastValues());
+return step.with(edit(step.call()));
   }
 
   private Object edit(Object message) {

@@ -23,6 +23,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.control.entries.EntryCache;
 import turntable.control.shapes.Survey;
@@ -52,6 +53,9 @@ public final class Migrator {
 
   /** Proxies report their traffic this often. */
   private static final Duration BETWEEN_WAVES = Duration.ofMillis(250);
+
+  /** In a larger move, only tables that are written together count as busy. */
+  private static final int FEW_TABLES = 25;
 
   private final Catalog catalog;
   private final EntryCache entries;
@@ -131,14 +135,22 @@ public final class Migrator {
     String evidence =
         migration.undoes() == 0 ? checked : checked + "; undo of migration " + migration.undoes();
     EngineTraffic before = traffic.recent().a();
+    Fleet fleet = catalog.fleet();
+    Set<Long> grouped =
+        fleet.homes().keySet().stream()
+            .flatMap(table -> Stream.of(table, fleet.homeOf(table)))
+            .collect(Collectors.toSet());
     long moved = movedBefore;
     for (List<Long> wave : waves) {
-      // A way back is wanted in a hurry, and engine A has the tables cached or loads them as they
-      // are used.
       if (to == Engine.B) {
         pace.awaitCalm();
         preloading.load(wave);
       }
+      preloading.catchUp(
+          wave.stream()
+              .filter(table -> elsewhere.size() <= FEW_TABLES || grouped.contains(table))
+              .toList(),
+          to);
       if (haltedForHarm(migration, before, startedAt)
           || !flip(migration, wave, moved, chosen.size(), evidence, position)) {
         return;

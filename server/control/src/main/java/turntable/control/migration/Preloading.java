@@ -19,6 +19,12 @@ import turntable.sql.schema.Relation;
 final class Preloading {
   private static final int TABLES_PER_NODE_AT_ONCE = 50;
 
+  /** Enough for large tables, since giving up leaves the rest of a node's share cold. */
+  private static final Duration LONGEST_LOAD = Duration.ofSeconds(8);
+
+  /** A way back is wanted in a hurry. */
+  private static final Duration LONGEST_CATCH_UP = Duration.ofMillis(500);
+
   private final EntryCache entries;
   private final Warmer warmer;
   private final Pace pace;
@@ -59,6 +65,20 @@ final class Preloading {
         entries.table(table).ifPresent(changed::add);
       }
     }
-    warmer.warm(changed, Engine.B, entries.refresh());
+    warmer.warm(changed, Engine.B, entries.refresh(), LONGEST_LOAD);
+  }
+
+  /**
+   * For busy tables, just before they flip either way. Their clients then wait only while the new
+   * writer replays the last few commits.
+   */
+  void catchUp(List<Long> tables, Engine to) {
+    if (!tables.isEmpty()) {
+      warmer.warm(
+          tables.stream().flatMap(table -> entries.table(table).stream()).toList(),
+          to,
+          entries.refresh(),
+          LONGEST_CATCH_UP);
+    }
   }
 }

@@ -24,9 +24,6 @@ import turntable.sql.schema.Relation;
 public final class Warmer {
   private static final int TABLES_PER_REQUEST = 25;
 
-  /** Enough for large tables, since giving up leaves the rest of a node's share cold. */
-  private static final Duration MAX_WAIT = Duration.ofSeconds(8);
-
   /** A table takes a node about this much work, beside its round trips. */
   private static final long WORK_NANOS = 250_000;
 
@@ -44,7 +41,7 @@ public final class Warmer {
    * Each node gets only as many requests at a time as fill the waits of one, so that warming cannot
    * crowd out its statements.
    */
-  void warm(List<Relation> tables, Engine engine, long position) {
+  void warm(List<Relation> tables, Engine engine, long position, Duration patience) {
     Fleet fleet = catalog.fleet();
     Map<Member, List<Relation>> shares = new HashMap<>();
     for (Relation table : tables) {
@@ -58,11 +55,11 @@ public final class Warmer {
       shares.forEach((writer, share) ->
           share.stream()
               .gather(Gatherers.windowFixed(Math.ceilDiv(share.size(), atOnce)))
-              .forEach(part -> threads.execute(() -> warm(writer, part, position))));
+              .forEach(part -> threads.execute(() -> warm(writer, part, position, patience))));
     }
   }
 
-  private void warm(Member writer, List<Relation> tables, long position) {
+  private void warm(Member writer, List<Relation> tables, long position, Duration patience) {
     try {
       for (int from = 0; from < tables.size(); from += TABLES_PER_REQUEST) {
         EngineProtocol.Warm request =
@@ -70,7 +67,7 @@ public final class Warmer {
                 position, tables.subList(from, Math.min(tables.size(), from + TABLES_PER_REQUEST)));
         Transport.await(
             transport.call(
-                writer.address(), EngineProtocol.WARM, request, Deadline.after(MAX_WAIT)));
+                writer.address(), EngineProtocol.WARM, request, Deadline.after(patience)));
       }
     } catch (RpcException _) {
       // The first statements will load the rest.

@@ -7,12 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.Services;
 import turntable.engine.write.lock.Places;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Piece;
@@ -37,20 +39,31 @@ final class Arrival {
 
   /** Does all that needs no lock. {@code atPartner} says which of its two writers this node is. */
   Arrival(Job job, Request request, Workshop shop, boolean atPartner) {
+    this(
+        job,
+        request,
+        shop.services(),
+        atPartner,
+        shop.opening(((Request.RunPiece) request.work()).piece(), atPartner));
+  }
+
+  Arrival(
+      Job job,
+      Request request,
+      Services services,
+      boolean atPartner,
+      Function<Piece.Table, TableWriter> writerOf) {
     this.job = job;
     this.request = request;
     this.work = (Request.RunPiece) request.work();
     this.atPartner = atPartner;
-    piece().tables().stream()
-        .filter(table -> isHere(table.atPartner()))
-        .skip(1)
-        .forEach(shop::startOpening);
+
     for (Piece.Step step : piece().steps()) {
-      steps.add(isHere(step.atPartner()) ? new Execution(shop.services(), job, step.call()) : null);
+      steps.add(isHere(step.atPartner()) ? new Execution(services, job, step.call()) : null);
     }
     for (Piece.Table table : piece().tables()) {
       if (isHere(table.atPartner())) {
-        writers.put(table.id(), shop.writerOf(table));
+        writers.put(table.id(), writerOf.apply(table));
       }
     }
   }

@@ -19,6 +19,7 @@ import turntable.net.Address;
 public final class Pieces {
   private final Workshop shop;
   private final Assistant assistant;
+  private final Understudy understudy;
 
   /**
    * By the lowest id among the tables that a piece writes here. A lane is here only while it has
@@ -29,10 +30,16 @@ public final class Pieces {
   public Pieces(Services services, Transactions transactions, Waits waits, Address self) {
     this.shop = new Workshop(services, transactions, waits, self);
     this.assistant = new Assistant(shop);
+    this.understudy = new Understudy(new Workshop(services, transactions, waits, self));
   }
 
   public Assistant assistant() {
     return assistant;
+  }
+
+  /** See {@link Understudy}. */
+  public boolean rehearse(Request request) {
+    return understudy.rehearse(request);
   }
 
   /** It blocks until the tables' writers are open. */
@@ -40,6 +47,7 @@ public final class Pieces {
     if (shop.services().tables().filesOnly()) {
       throw AgainException.stepByStep();
     }
+    understudy.noteRealRun();
     Arrival piece = new Arrival(job, request, shop, false);
     long key = piece.lowestTarget();
     Lane lane = lanes.get(key);

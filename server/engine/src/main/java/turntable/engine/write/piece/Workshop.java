@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import turntable.engine.run.Services;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.table.TableWriter;
@@ -49,7 +50,15 @@ record Workshop(
    * After a flip, each table's writer must fetch its locks and its rows. They can do so side by
    * side.
    */
-  void startOpening(Piece.Table table) {
+  Function<Piece.Table, TableWriter> opening(Piece piece, boolean atPartner) {
+    piece.tables().stream()
+        .filter(table -> table.atPartner() == atPartner)
+        .skip(1)
+        .forEach(this::startOpening);
+    return this::writerOf;
+  }
+
+  private void startOpening(Piece.Table table) {
     if (table.definition() != null && !transactions.writers().has(table.target().head())) {
       var _ = CompletableFuture.runAsync(() -> writerOf(table), Thread::startVirtualThread);
     }

@@ -45,7 +45,7 @@ public final class TableWriter {
 
   private volatile int chainsLost;
 
-  TableWriter(Services services, Request.Target target, Definition.Table definition) {
+  public TableWriter(Services services, Request.Target target, Definition.Table definition) {
     this.id = services.ids().next();
     this.tableId = target.head().id();
     this.definedAt = target.head().definedAt();

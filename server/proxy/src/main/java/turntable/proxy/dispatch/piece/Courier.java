@@ -39,9 +39,11 @@ public final class Courier {
       new ConcurrentHashMap<>();
 
   private final Companions companions;
+  private final Understudies understudies;
 
   public Courier(Links links) {
     this.links = links;
+    this.understudies = new Understudies(links);
     this.companions = new Companions(links.catalog()::askForOneWriter);
     links.transport().serve(Piece.FORETELL, this::takeIn);
   }
@@ -94,7 +96,7 @@ public final class Courier {
     }
     return new HashSet<>(writers.values()).size() > 2
         ? null
-        : new Delivery(links, foretold, writers, lead, targets, point);
+        : new Delivery(links, understudies, foretold, writers, lead, targets, point);
   }
 
   public boolean isWorthTrying(long shape) {

@@ -20,6 +20,7 @@ import turntable.engineapi.Call;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.Terms;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Premises;
@@ -48,7 +49,11 @@ public final class Delivery {
   /** It has had no effect. */
   public record Returned(Reply.Why why) implements Receipt {}
 
+  private record Sent(Statement statement, Invocation invocation) {}
+
   private final Links links;
+  private final Understudies understudies;
+  private final List<Sent> sent = new ArrayList<>();
   private final Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold;
   private final Map<Long, Member> writers;
   private final Member leader;
@@ -58,12 +63,14 @@ public final class Delivery {
 
   Delivery(
       Links links,
+      Understudies understudies,
       Map<Long, AtomicReference<Reply.@Nullable Ran>> foretold,
       Map<Long, Member> writers,
       long lead,
       List<Request.Target> targets,
       @Nullable ReadPoint confirmed) {
     this.links = links;
+    this.understudies = understudies;
     this.foretold = foretold;
     this.writers = writers;
     this.leader = requireNonNull(writers.get(lead));
@@ -127,6 +134,7 @@ public final class Delivery {
       return null;
     }
     Member writer = nodeFor(statement);
+    sent.add(new Sent(statement, invocation));
     notesOfTexts.add(() -> shipment.noteCachedOn(writer));
     // The writer has the tables' newest rows, so the call names no versions.
     ReadPoint none = new ReadPoint(targets.getFirst().position(), 0, Map.of());
@@ -141,11 +149,7 @@ public final class Delivery {
     for (Request.Target target : targets) {
       Member writer = requireNonNull(writers.get(target.head().id()));
       partner = writer.equals(leader) ? partner : writer.address();
-      Definition.Table definition =
-          confirmed == null
-              ? null
-              : StagedTable.definitionOf(
-                  entries.asRelation(requireNonNull(entries.byId(target.head().id()))));
+      Definition.Table definition = confirmed == null ? null : definitionOf(target, entries);
       tables.add(new Piece.Table(target, definition, !writer.equals(leader)));
     }
     long id = links.newId();
@@ -163,6 +167,9 @@ public final class Delivery {
         return new Returned(why);
       }
       notesOfTexts.forEach(Runnable::run);
+      if (partner == null) {
+        understudies.offer(targets.getFirst().head(), node -> copyFor(node, request, entries));
+      }
       return switch (reply) {
         case Reply.Ran ran -> new Answered(ran, false);
         case Reply.Written _ ->
@@ -173,6 +180,40 @@ public final class Delivery {
       foretold.remove(id);
       links.open().close(id);
     }
+  }
+
+  private static Definition.Table definitionOf(Request.Target target, Entries entries) {
+    return StagedTable.definitionOf(
+        entries.asRelation(requireNonNull(entries.byId(target.head().id()))));
+  }
+
+  /** The same piece for a node of the other engine. Null if that has no form of it. */
+  private @Nullable Request copyFor(Member node, Request.RunPiece work, Entries entries) {
+    Map<Long, Member> there = new HashMap<>(writers);
+    there.replaceAll((_, _) -> node);
+    Delivery other =
+        new Delivery(
+            links, understudies, foretold, there, targets.getFirst().head().id(), targets, null);
+    List<Piece.Step> steps = new ArrayList<>();
+    for (Sent each : sent) {
+      Call call = other.callOf(each.statement(), each.invocation(), false);
+      if (call == null) {
+        return null;
+      }
+      steps.add(work.piece().steps().get(steps.size()).with(call));
+    }
+    other.notesOfTexts.forEach(Runnable::run);
+    List<Piece.Table> tables =
+        targets.stream()
+            .map(target -> new Piece.Table(target, definitionOf(target, entries), false))
+            .toList();
+    long id = work.id().unique();
+    return new Request(
+        id,
+        id,
+        links.self(),
+        new Request.RunPiece(work.id(), new Piece(work.piece().premises(), tables, steps, null)),
+        Terms.NONE);
   }
 
   private static Reply.Ran usualFor(List<Piece.Step> steps) {
