@@ -27,16 +27,17 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.control.entries.EntryCache;
 import turntable.control.shapes.Survey;
-import turntable.control.traffic.TrafficWindow;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.EngineTraffic;
 import turntable.controlapi.Flip;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Migration.State;
+import turntable.controlapi.Pace;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
+import turntable.controlapi.TrafficWindow;
 import turntable.controlapi.Wave;
 
 /**
@@ -309,7 +310,7 @@ public final class Migrator {
             entries.records().filter(report -> report.definedAt() > sincePosition));
     Optional<String> harm =
         drift.isEmpty()
-            ? TrafficWindow.harm(before, traffic.recent())
+            ? traffic.lastingHarm(before)
             : Optional.of(
                 "drift was found: see report " + drift.getFirst().id() + " in turntable.drift");
     if (harm.isEmpty()) {

@@ -12,6 +12,7 @@ import java.util.stream.Gatherers;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.TableHead;
 import turntable.control.entries.EntryCache;
+import turntable.controlapi.Pace;
 import turntable.net.Deadline;
 import turntable.sql.schema.Relation;
 

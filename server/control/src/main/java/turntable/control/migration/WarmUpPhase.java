@@ -5,8 +5,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import turntable.control.traffic.TrafficWindow;
 import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.TrafficWindow;
 import turntable.net.Deadline;
 
 /**

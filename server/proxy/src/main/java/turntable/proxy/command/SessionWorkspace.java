@@ -354,6 +354,10 @@ public final class SessionWorkspace implements Workspace {
     transaction.modes().requireWritable("ALTER TABLE");
     Dispatcher dispatcher = session.services().dispatcher();
     try (RetryBudget budget = RetryBudget.resume()) {
+      if (!force && table.entry().definedAt() != 0) {
+        new StatementContext(session)
+            .sleep(session.services().drift().flips().nextTurn(System.nanoTime()));
+      }
       RecordWriter records = session.services().records();
       String user = session.settings().values().sessionUser();
       TableNames names = new Naming(entries).ofAll(table.id());

@@ -13,6 +13,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.ControlProtocol.*;
+import turntable.controlapi.FlipRate;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.Runs;
 import turntable.net.Deadline;
@@ -33,6 +34,7 @@ final class ControllerLink {
   private final Meter meter;
   private final Rehearsal rehearsal;
   private final Slowdowns slowdowns;
+  private final FlipRate flips;
   private final Set<Watch> untoldShapes = new HashSet<>();
   private final List<Use> untoldUses = new ArrayList<>();
   private List<Runs> untoldRuns = List.of();
@@ -46,7 +48,9 @@ final class ControllerLink {
       RunCounts runs,
       Meter meter,
       Rehearsal rehearsal,
-      Slowdowns slowdowns) {
+      Slowdowns slowdowns,
+      FlipRate flips) {
+    this.flips = flips;
     this.slowdowns = slowdowns;
     this.rehearsal = rehearsal;
     this.transport = transport;
@@ -77,6 +81,7 @@ final class ControllerLink {
   private void send(long builds) {
     List<Member> controllers = catalog.fleet().withRole(Member.Role.CONTROLLER);
     Traffic traffic = meter.take();
+    flips.note(traffic);
     if (controllers.isEmpty()) {
       throw new RpcException(RpcException.Reason.NOT_SENT, "no controller is running");
     }

@@ -22,6 +22,7 @@ import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.Flip;
+import turntable.controlapi.FlipRate;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
 import turntable.controlapi.Quarantine;
@@ -65,6 +66,7 @@ public final class DriftGuard implements AutoCloseable {
   private final RunCounts counts;
   private final NeedNotes needs;
   private final Meter meter = new Meter();
+  private final FlipRate flips = new FlipRate();
   private final WitnessCheck witnesses;
   private final Bans bans;
   private final ClusterCheck onCluster;
@@ -101,7 +103,7 @@ public final class DriftGuard implements AutoCloseable {
     counts = new RunCounts(quarantines::entries);
     needs = new NeedNotes(records, counts);
     ControllerLink link =
-        new ControllerLink(transport, catalog, shapes, counts, meter, rehearsal, slowdowns);
+        new ControllerLink(transport, catalog, shapes, counts, meter, rehearsal, slowdowns, flips);
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
     transport.serveBlocking(ControlProtocol.REPORT, _ -> report(link));
     transport.serveBlocking(
@@ -136,6 +138,10 @@ public final class DriftGuard implements AutoCloseable {
             0,
             pauseMillis,
             TimeUnit.MILLISECONDS);
+  }
+
+  public FlipRate flips() {
+    return flips;
   }
 
   public Quarantine quarantine() {

@@ -1,20 +1,18 @@
-package turntable.control.migration;
+package turntable.controlapi;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import turntable.control.traffic.TrafficWindow;
 import turntable.controlapi.ControlProtocol.Traffic;
-import turntable.controlapi.EngineTraffic;
 import turntable.net.Deadline;
 
 /** Holds a move back while statements take longer than they did before it. */
-final class Pace {
+public final class Pace {
   /** Two of each proxy's reports. */
   private static final Duration LATELY = Duration.ofMillis(500);
 
   private static final Duration STEP = Duration.ofMillis(100);
 
-  /** The traffic may have grown by itself, and the move must still end. */
+  /** The traffic may have grown by itself, so waits that outlast it are then taken as usual. */
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(3);
 
   /** Queues show here before they show in the median, and it is steadier than the p99. */
@@ -25,19 +23,31 @@ final class Pace {
   private static final double UNNOTICED_MILLIS = 1;
 
   private final TrafficWindow traffic;
-  private final Traffic before;
+  private Traffic before;
 
-  Pace(TrafficWindow traffic) {
+  public Pace(TrafficWindow traffic) {
     this.traffic = traffic;
     before = traffic.recent();
   }
 
-  boolean isCalm() {
-    return !isStrained(before, traffic.within(LATELY));
+  public boolean isCalm() {
+    return !isStrainedBy(traffic.within(LATELY));
   }
 
-  void awaitCalm() {
-    for (Deadline end = Deadline.after(LONGEST_HOLD); !isCalm() && !end.passed(); ) {
+  boolean isStrainedBy(Traffic lately) {
+    return isStrained(before, lately);
+  }
+
+  boolean hasTraffic() {
+    return before.a().plus(before.b()).statements() >= LEAST_STATEMENTS;
+  }
+
+  public void awaitCalm() {
+    for (Deadline end = Deadline.after(LONGEST_HOLD); !isCalm(); ) {
+      if (end.passed()) {
+        before = traffic.within(LONGEST_HOLD);
+        return;
+      }
       LockSupport.parkNanos(STEP.toNanos());
     }
   }

@@ -1,10 +1,11 @@
-package turntable.control.migration;
+package turntable.controlapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import turntable.controlapi.ControlProtocol.Traffic;
-import turntable.controlapi.EngineTraffic;
 
 class PaceTest {
   private final Traffic before = traffic(waits(10_000, 2), EngineTraffic.NONE);
@@ -20,6 +21,33 @@ class PaceTest {
     assertThat(Pace.isStrained(before, traffic(waits(500, 2), waits(500, 2)))).isFalse();
     assertThat(Pace.isStrained(before, traffic(waits(50, 900), waits(50, 900)))).isFalse();
     assertThat(Pace.isStrained(Traffic.NONE, before)).isFalse();
+  }
+
+  @Test
+  void aBurstOfFlipsSlowsUnderStrainAndSpeedsUpWithout() {
+    FlipRate rate = new FlipRate();
+    rate.note(before);
+    assertThat(rate.nextTurn(0)).isZero();
+    IntStream.range(0, 30).forEach(_ -> rate.nextTurn(0));
+    Duration first = gapOf(rate);
+    rate.note(traffic(waits(100, 2), waits(900, 40)));
+    assertThat(gapOf(rate)).isEqualTo(first.multipliedBy(2));
+    IntStream.range(0, 5).forEach(_ -> rate.note(before));
+    assertThat(gapOf(rate)).isPositive().isLessThan(first);
+  }
+
+  @Test
+  void aLastingStrainDoesNotSlowItForEver() {
+    FlipRate rate = new FlipRate();
+    rate.note(before);
+    IntStream.range(0, 30).forEach(_ -> rate.nextTurn(0));
+    Duration first = gapOf(rate);
+    IntStream.range(0, 40).forEach(_ -> rate.note(traffic(waits(900, 40), waits(900, 40))));
+    assertThat(gapOf(rate)).isLessThan(first);
+  }
+
+  private static Duration gapOf(FlipRate rate) {
+    return rate.nextTurn(0).minus(rate.nextTurn(0)).negated();
   }
 
   private static Traffic traffic(EngineTraffic a, EngineTraffic b) {

@@ -1,4 +1,4 @@
-package turntable.control.traffic;
+package turntable.controlapi;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -6,9 +6,9 @@ import java.util.Deque;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import turntable.controlapi.ControlProtocol;
+import java.util.concurrent.locks.LockSupport;
 import turntable.controlapi.ControlProtocol.Traffic;
-import turntable.controlapi.EngineTraffic;
+import turntable.net.Deadline;
 
 /** The fleet's traffic over the last few seconds. */
 public final class TrafficWindow {
@@ -21,6 +21,9 @@ public final class TrafficWindow {
 
   /** A median below this harms nobody, whatever it was before. */
   private static final double HARMLESS_MILLIS = 50;
+
+  private static final Duration TIME_TO_CATCH_UP = Duration.ofSeconds(3);
+  private static final Duration LATELY = Duration.ofMillis(500);
 
   private record Timed(long nanoTime, Traffic traffic) {}
 
@@ -51,29 +54,55 @@ public final class TrafficWindow {
     }
   }
 
+  /** As {@link #harm}, but it waits to see whether a slow engine B is only cold or catching up. */
+  public Optional<String> lastingHarm(EngineTraffic before) {
+    Optional<String> harm = harm(before, recent());
+    for (Deadline end = Deadline.after(TIME_TO_CATCH_UP);
+        harm.isPresent() && !isFaulty(before, recent()) && !end.passed(); ) {
+      Traffic lately = within(LATELY);
+      if (lately.b().statements() > 0 && !isSlow(before, lately)) {
+        return Optional.empty();
+      }
+      LockSupport.parkNanos(LATELY.toNanos() / 4);
+    }
+    return harm;
+  }
+
   /**
    * Why engine B is doing harm, judged against engine A before the move and now, so that a fault
    * that hits both is not blamed on it.
    */
-  public static Optional<String> harm(EngineTraffic before, Traffic now) {
+  private static Optional<String> harm(EngineTraffic before, Traffic now) {
     EngineTraffic b = now.b();
     if (b.statements() < LEAST_STATEMENTS) {
       return Optional.empty();
     }
-    if (faultShare(b)
-        > Math.max(
-            MAX_FAULT_SHARE, MAX_SLOWDOWN * Math.max(faultShare(before), faultShare(now.a())))) {
+    if (isFaulty(before, now)) {
       return Optional.of(b.faults() + " of " + b.statements() + " statements failed on engine B");
     }
-    double usual = Math.max(before.millisAt(0.5), now.a().millisAt(0.5));
-    return usual > 0 && b.millisAt(0.5) > Math.max(HARMLESS_MILLIS, MAX_SLOWDOWN * usual)
+    return isSlow(before, now)
         ? Optional.of(
             String.format(
                 Locale.ROOT,
                 "the median statement took %.0f ms on engine B, against %.1f ms on A",
                 b.millisAt(0.5),
-                usual))
+                usualMillis(before, now)))
         : Optional.empty();
+  }
+
+  private static boolean isFaulty(EngineTraffic before, Traffic now) {
+    return faultShare(now.b())
+        > Math.max(
+            MAX_FAULT_SHARE, MAX_SLOWDOWN * Math.max(faultShare(before), faultShare(now.a())));
+  }
+
+  private static boolean isSlow(EngineTraffic before, Traffic now) {
+    double usual = usualMillis(before, now);
+    return usual > 0 && now.b().millisAt(0.5) > Math.max(HARMLESS_MILLIS, MAX_SLOWDOWN * usual);
+  }
+
+  private static double usualMillis(EngineTraffic before, Traffic now) {
+    return Math.max(before.millisAt(0.5), now.a().millisAt(0.5));
   }
 
   private static double faultShare(EngineTraffic traffic) {
