@@ -46,6 +46,15 @@ class PaceTest {
     assertThat(gapOf(rate)).isLessThan(first);
   }
 
+  @Test
+  void aSlowEngineHaltsAMoveOnlyIfItDoesNotRecover() {
+    TrafficWindow window = new TrafficWindow();
+    window.add(traffic(EngineTraffic.NONE, waits(5_000, 300)));
+    assertThat(window.lastingHarm(before.a())).isPresent();
+    window.add(traffic(EngineTraffic.NONE, waits(500, 3)));
+    assertThat(window.lastingHarm(before.a())).isEmpty();
+  }
+
   private static Duration gapOf(FlipRate rate) {
     return rate.nextTurn(0).minus(rate.nextTurn(0)).negated();
   }

@@ -50,7 +50,10 @@ public record Piece(
       boolean atPartner,
       Map<Integer, Long> lastValues) {
     public static final long ANY_SEQUENCE = 0;
-public Step with(Call other) { return new Step(other, checks, passing, last, atPartner, lastValues); }
+
+    public Step with(Call other) {
+      return new Step(other, checks, passing, last, atPartner, lastValues);
+    }
   }
 
   /**

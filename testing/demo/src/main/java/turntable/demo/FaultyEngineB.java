@@ -107,7 +107,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
   }
 
   private Piece.Step edit(Piece.Step step) {
-return step.with(edit(step.call()));
+    return step.with(edit(step.call()));
   }
 
   private Object edit(Object message) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +169,29 @@ class PieceLocksTest extends TappedCluster {
     one.must("BEGIN", ADD);
     assertThat(two.must("SELECT v FROM t WHERE id = 1; UPDATE t SET v = 5 WHERE id = 2"))
         .isEqualTo("0");
+  }
+
+  @Test
+  void theOtherEngineRehearsesABusyTableWithoutEffect() {
+    List<AtomicInteger> rehearsed =
+        Stream.of("engine-b-1", "engine-b-2")
+            .map(node ->
+                tap(node)
+                    .countServed((message, reply) ->
+                        message instanceof Request && Boolean.TRUE.equals(reply)))
+            .toList();
+    one.must(
+        "CREATE TABLE own (id serial PRIMARY KEY, v int)",
+        "INSERT INTO own VALUES (-1, 0), (0, 0)");
+    two.must("BEGIN", "UPDATE own SET v = 1 WHERE id = -1");
+    for (int i = 0; i < 600; i++) {
+      one.must("UPDATE own SET v = v + 1 WHERE id = 0; INSERT INTO own DEFAULT VALUES");
+    }
+
+    assertThat(rehearsed).anyMatch(count -> count.get() > 0);
+    assertThat(one.run("SELECT FROM own WHERE id = -1 FOR UPDATE NOWAIT")).isEqualTo("error 55P03");
+    assertThat(two.must("COMMIT", "SELECT count(*), sum(v), nextval('own_id_seq') FROM own"))
+        .isEqualTo("602|601|601");
   }
 
   @Test
