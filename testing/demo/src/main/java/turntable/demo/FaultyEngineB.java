@@ -110,24 +110,26 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
     return step.with(edit(step.call()));
   }
 
+  private static Request with(Request request, Request.Work work) {
+    return new Request(
+        request.id(),
+        request.owner(),
+        request.caller(),
+        work,
+        request.terms(),
+        request.patienceNanos());
+  }
+
   private Object edit(Object message) {
     return switch (message) {
       case Trial.Request trial when !hiddenFromWitnesses ->
           new Trial.Request(edit(trial.statement()), trial.trial());
       case Request request when request.work() instanceof Request.Read read ->
-          new Request(
-              request.id(),
-              request.owner(),
-              request.caller(),
-              new Request.Read(edit(read.call()), read.purpose()));
+          with(request, new Request.Read(edit(read.call()), read.purpose()));
       case Request request when request.work() instanceof Request.Write write ->
-          new Request(request.id(), request.owner(), request.caller(), edit(write));
+          with(request, edit(write));
       case Request request when request.work() instanceof Request.RunPiece run ->
-          new Request(
-              request.id(),
-              request.owner(),
-              request.caller(),
-              new Request.RunPiece(run.id(), edit(run.piece())));
+          with(request, new Request.RunPiece(run.id(), edit(run.piece())));
       default -> message;
     };
   }

@@ -4,9 +4,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import turntable.engineapi.RanPlans;
 import turntable.kernel.DataSource;
 import turntable.kernel.PreparedQuery;
@@ -44,8 +44,10 @@ public final class Profiles {
 
   public synchronized RanPlans take(long id) {
     return new RanPlans(
-        Stream.ofNullable(byId.remove(id))
-            .flatMap(queries -> List.copyOf(queries.values()).stream())
+        List.copyOf(
+                Objects.requireNonNullElse(byId.remove(id), Map.<PlannedQuery, Watched>of())
+                    .values())
+            .stream()
             .flatMap(each -> each.profile().lines().stream())
             .toList());
   }

@@ -41,7 +41,6 @@ final class Watch {
   /** The drift reports that cover it by its {@link Likeness}. */
   final Set<Long> likeReports = new CopyOnWriteArraySet<>();
 
-  /** When a run was last offered as a sample. */
   /** What a dry run samples if no run is on offer. */
   volatile Sampler.@Nullable Offer firstRun;
 
