@@ -125,7 +125,7 @@ public final class StoredTables implements Tables, AutoCloseable {
   public Snapshot atPosition(long tableId, long position, Definition.Table definition) {
     return at(
         tableId,
-        Failures.translate(() -> history.versionAt(tableId, position)),
+        Failures.translate(() -> history.versionAt(tableId, position, versions.recent(tableId).head())),
         position,
         definition);
   }

@@ -82,8 +82,19 @@ public record TableHistory(Catalog catalog, FileStore store) {
     return Transport.await(catalog.formerLog(tableId, position, deadline()));
   }
 
-  long versionAt(long tableId, long position) {
-    return versionAt(log(tableId, 0, position), position);
+  /** The answer is usually just before {@code near}, so the end of the tail is tried first. */
+  long versionAt(long tableId, long position, long near) {
+    for (long back = 8; ; back *= 32) {
+      long after = Math.max(0, near - back);
+      TableLog log = log(tableId, after, position);
+      if (after <= log.checkpointVersion()) {
+        return versionAt(log, position);
+      }
+      long reached = log.tail().stream().filter(commit -> commit.position() <= position).count();
+      if (reached > 0) {
+        return after + reached;
+      }
+    }
   }
 
   private long versionAt(TableLog log, long position) {
