@@ -125,7 +125,8 @@ public final class StoredTables implements Tables, AutoCloseable {
   public Snapshot atPosition(long tableId, long position, Definition.Table definition) {
     return at(
         tableId,
-        Failures.translate(() -> history.versionAt(tableId, position, versions.recent(tableId).head())),
+        Failures.translate(
+            () -> history.versionAt(tableId, position, versions.recent(tableId).head())),
         position,
         definition);
   }

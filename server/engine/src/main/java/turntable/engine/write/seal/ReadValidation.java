@@ -101,7 +101,7 @@ public final class ReadValidation {
             : request.version();
     ReadValidation validation =
         new ReadValidation(tables, request, new Version(version, request.position()));
-    if (validation.changes.mayHaveBetween(
+    if (validation.changes.anyBetween(
         version,
         new Version(head.version(), request.target().position()),
         row -> {
