@@ -167,11 +167,12 @@ public final class EngineNode implements AutoCloseable {
         });
     transport.serveBlocking(
         EngineProtocol.WARM,
-        silently(warm ->
-            warm.tables()
-                .forEach(table ->
-                    tables.warm(
-                        table.id(), warm.position(), (Definition.Table) table.definition()))));
+        silently(warm -> {
+          warm.tables()
+              .forEach(table ->
+                  tables.warm(table.id(), warm.position(), (Definition.Table) table.definition()));
+          transactions.writers().expectTables();
+        }));
     IndexService.serve(transport, tables);
     transport.serveBlocking(
         EngineProtocol.HISTORY,

@@ -3,9 +3,9 @@ package turntable.engine.write.piece;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -31,7 +31,7 @@ final class Arrival {
   private final Request request;
   private final Request.RunPiece work;
   private final boolean atPartner;
-  private final SequencedMap<Long, TableWriter> writers = new LinkedHashMap<>(8);
+  private final Map<Long, TableWriter> writers = new HashMap<>(8);
   private final List<@Nullable Execution> steps = new ArrayList<>();
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private final List<Need> waitedFor = new ArrayList<>(0);
@@ -101,11 +101,6 @@ final class Arrival {
 
   TableWriter writer(long tableId) {
     return requireNonNull(writers.get(tableId));
-  }
-
-  /** The writer of its first table here. */
-  TableWriter lead() {
-    return writers.firstEntry().getValue();
   }
 
   /** The lowest id among the tables that its steps here write or lock. */

@@ -66,6 +66,9 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
 
   /** A piece whose plan, rights or routes are out of date must draw nothing. */
   List<EntryChange> premisesOfDraws(Collection<PieceRun> runs) {
+    if (!serials.hasGuessed()) {
+      return List.of();
+    }
     Set<EntryChange> all = new LinkedHashSet<>();
     for (PieceRun run : runs) {
       if (run.hasAnswers() && !run.requirements().isEmpty()) {

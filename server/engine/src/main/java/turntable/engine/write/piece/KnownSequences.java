@@ -3,9 +3,20 @@ package turntable.engine.write.piece;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.SequenceReply;
+import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
+import turntable.catalog.api.TableHead;
+import turntable.engine.run.Services;
+import turntable.engineapi.Piece;
+import turntable.engineapi.SequenceClient;
 import turntable.net.Deadline;
+import turntable.sql.type.SequenceRef;
 
 /** What a node's batches guess their serial values from. The catalog checks every guess. */
 final class KnownSequences {
@@ -18,20 +29,62 @@ final class KnownSequences {
   /**
    * Where a sequence stands once the commits on their way have applied.
    *
-   * @param writerId that of the table whose pieces drew. Under a later one, others may have drawn.
+   * @param lead under any other, others may have drawn
    */
-  record Standing(SequenceState state, long alterations, long writerId) {}
+  record Standing(SequenceState state, long alterations, Lead lead) {}
+
+  /** The first table of the pieces that draw. */
+  record Lead(long tableId, long epoch) {
+    static Lead of(Piece piece) {
+      TableHead table = piece.tables().getFirst().target().head();
+      return new Lead(table.id(), table.route().epoch());
+    }
+  }
+
+  private record Question(Lead lead, CompletableFuture<SequenceReply> reply) {}
 
   private final Cache<Long, Standing> standings = newCache();
   private final Cache<Long, Deadline> sharedUntil = newCache();
+
+  private final Cache<Long, SequenceRef> lastByTable = newCache();
+  private final Cache<Long, Question> askedAhead = newCache();
+  private final Catalog catalog;
+
+  KnownSequences(Catalog catalog) {
+    this.catalog = catalog;
+  }
 
   private static <V> Cache<Long, V> newCache() {
     return Caffeine.newBuilder().maximumSize(MOST).executor(Runnable::run).build();
   }
 
-  @Nullable Standing find(long id, long writerId) {
+  @Nullable Standing find(long id, Lead lead) {
     Standing known = standings.getIfPresent(id);
-    return known != null && known.writerId() == writerId ? known : null;
+    return known != null && known.lead().equals(lead) ? known : null;
+  }
+
+  /** While a flipped table's writer opens, starts to find where its last sequence stands. */
+  void askAhead(Lead lead) {
+    SequenceRef sequence = lastByTable.asMap().remove(lead.tableId());
+    if (sequence != null) {
+      askedAhead.put(sequence.id(), new Question(lead, draw(sequence, 0, List.of())));
+    }
+  }
+
+  CompletableFuture<SequenceReply> ask(SequenceRef sequence, Lead lead) {
+    lastByTable.put(lead.tableId(), sequence);
+    Question asked = askedAhead.asMap().remove(sequence.id());
+    return asked != null && asked.lead().equals(lead)
+        ? asked.reply()
+        : draw(sequence, 0, List.of());
+  }
+
+  CompletableFuture<SequenceReply> draw(
+      SequenceRef sequence, int count, List<EntryChange> premises) {
+    return catalog.useSequence(
+        SequenceClient.request(sequence, 0, false, new SequenceRequest.Draw(count)),
+        premises,
+        Services.catalogDeadline());
   }
 
   void put(long id, Standing standing) {
@@ -43,7 +96,7 @@ final class KnownSequences {
     return standings
         .asMap()
         .replace(
-            id, from, new Standing(from.state().after(count), from.alterations(), from.writerId()));
+            id, from, new Standing(from.state().after(count), from.alterations(), from.lead()));
   }
 
   void forget(long id) {

@@ -12,13 +12,10 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.SequenceReply;
-import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
-import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Reply;
-import turntable.engineapi.SequenceClient;
 import turntable.net.Transport;
 import turntable.sql.type.SequenceRef;
 
@@ -37,7 +34,7 @@ final class Serials {
 
   private static final class Supply {
     final SequenceRef sequence;
-    final long writerId;
+    final KnownSequences.Lead lead;
     final List<SequenceRef.Drawn> drawn = new ArrayList<>(1);
     int drawnCount;
     int used;
@@ -50,8 +47,8 @@ final class Serials {
     /** What this batch last learnt of it, or told the other batches. */
     KnownSequences.@Nullable Standing known;
 
-    Supply(SequenceRef sequence, long writerId) {
-      this.writerId = writerId;
+    Supply(SequenceRef sequence, KnownSequences.Lead lead) {
+      this.lead = lead;
       this.sequence = sequence;
     }
   }
@@ -75,23 +72,22 @@ final class Serials {
     return services.catalog().version() >= 5;
   }
 
-  /** {@code lead} is the writer of the piece's first table. */
-  SequenceRef.Drawn take(SequenceRef sequence, int count, TableWriter lead) {
+  SequenceRef.Drawn take(SequenceRef sequence, int count, KnownSequences.Lead lead) {
     if (sequence.cache() != 1) {
       // The values that a session has in hand are at its proxy.
       throw AgainException.stepByStep();
     }
-    Supply supply = supplies.computeIfAbsent(sequence.id(), _ -> open(sequence, lead.id()));
+    Supply supply = supplies.computeIfAbsent(sequence.id(), _ -> open(sequence, lead));
     SequenceRef.Drawn values = next(supply, count);
     supply.used += values.count();
     return values;
   }
 
-  private Supply open(SequenceRef sequence, long writerId) {
-    Supply supply = new Supply(sequence, writerId);
-    supply.known = shop.sequences().find(sequence.id(), writerId);
+  private Supply open(SequenceRef sequence, KnownSequences.Lead lead) {
+    Supply supply = new Supply(sequence, lead);
+    supply.known = shop.sequences().find(sequence.id(), lead);
     if (supply.known == null) {
-      takeIn(supply, Transport.await(ask(supply, 0, List.of())));
+      takeIn(supply, Transport.await(shop.sequences().ask(sequence, lead)));
     } else {
       supply.state = supply.known.state();
       supply.alterations = supply.known.alterations();
@@ -265,12 +261,7 @@ final class Serials {
 
   private CompletableFuture<SequenceReply> ask(
       Supply supply, int count, List<EntryChange> premises) {
-    return shop.services()
-        .catalog()
-        .useSequence(
-            SequenceClient.request(supply.sequence, 0, false, new SequenceRequest.Draw(count)),
-            premises,
-            Services.catalogDeadline());
+    return shop.sequences().draw(supply.sequence, count, premises);
   }
 
   private void takeIn(Supply supply, SequenceReply reply) {
@@ -285,7 +276,7 @@ final class Serials {
       supply.state = done.state();
       supply.drawn.add(endingAt(done.state(), done.drawn()));
       supply.drawnCount += done.drawn();
-      supply.known = new KnownSequences.Standing(done.state(), done.alterations(), supply.writerId);
+      supply.known = new KnownSequences.Standing(done.state(), done.alterations(), supply.lead);
       shop.sequences().put(supply.sequence.id(), supply.known);
     }
   }

@@ -35,12 +35,14 @@ record Workshop(
         waits,
         self,
         ConcurrentHashMap.newKeySet(),
-        new KnownSequences(),
+        new KnownSequences(services.catalog()),
         Caffeine.newBuilder().weakKeys().executor(Runnable::run).build());
   }
 
   /** It blocks until the writer is open. */
   TableWriter writerOf(Piece.Table table) {
+    // Sending it back would cost its proxy a read point.
+    transactions.writers().awaitReady(table.id());
     return table.definition() == null
         ? transactions.writers().ifOpen(table.target())
         : transactions.writers().of(table.target(), table.definition());
@@ -51,6 +53,9 @@ record Workshop(
    * side.
    */
   Function<Piece.Table, TableWriter> opening(Piece piece, boolean atPartner) {
+    if (piece.partner() == null && isToBeOpened(piece.tables().getFirst())) {
+      sequences.askAhead(KnownSequences.Lead.of(piece));
+    }
     piece.tables().stream()
         .filter(table -> table.atPartner() == atPartner)
         .skip(1)
@@ -58,8 +63,12 @@ record Workshop(
     return this::writerOf;
   }
 
+  private boolean isToBeOpened(Piece.Table table) {
+    return table.definition() != null && !transactions.writers().has(table.target().head());
+  }
+
   private void startOpening(Piece.Table table) {
-    if (table.definition() != null && !transactions.writers().has(table.target().head())) {
+    if (isToBeOpened(table)) {
       var _ = CompletableFuture.runAsync(() -> writerOf(table), Thread::startVirtualThread);
     }
   }

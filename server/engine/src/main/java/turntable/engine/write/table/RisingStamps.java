@@ -1,5 +1,6 @@
 package turntable.engine.write.table;
 
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,10 +18,14 @@ import turntable.net.TimeLimits;
 final class RisingStamps {
   private static final Logger LOG = LoggerFactory.getLogger(RisingStamps.class);
 
+  private static final Duration BETWEEN_AHEAD = Duration.ofMillis(200);
+
   private final Services services;
 
   /** The version of the fleet when it last took a block. A node that has left cannot be asked. */
   private volatile long fleetVersion = -1;
+
+  private volatile Deadline nextAhead = Deadline.after(Duration.ZERO);
 
   RisingStamps(Services services) {
     this.services = services;
@@ -39,8 +44,20 @@ final class RisingStamps {
     if (!unheard && version == fleetVersion && highestFloor(ids, others) <= ids.floor()) {
       return;
     }
+    renew(version);
+  }
+
+  /** Takes the block before the flip, while no client waits for it. */
+  void renewAhead() {
+    if (nextAhead.passed()) {
+      nextAhead = Deadline.after(BETWEEN_AHEAD);
+      renew(services.catalog().fleet().version());
+    }
+  }
+
+  private void renew(long version) {
     try {
-      ids.renew(Deadline.after(TimeLimits.RELEASE));
+      services.ids().renew(Deadline.after(TimeLimits.RELEASE));
       fleetVersion = version;
     } catch (RpcException failure) {
       // The table's locks must not wait for a catalog that is away.

@@ -72,7 +72,7 @@ public final class TableWriter {
     chainsLost = chainsLost + 1;
   }
 
-  public long id() {
+  long id() {
     return id;
   }
 

@@ -111,6 +111,11 @@ public final class TableWriters {
     return writer;
   }
 
+  /** For when tables are about to flip to this node. */
+  public void expectTables() {
+    stamps.renewAhead();
+  }
+
   /** Whether its writer is open, or is being opened. */
   public boolean has(TableHead table) {
     TableWriter writer = current.get(table.id());
@@ -336,7 +341,7 @@ public final class TableWriters {
   }
 
   /** Returns once any locks that are on their way to this table's writer have arrived. */
-  void awaitReady(long tableId) {
+  public void awaitReady(long tableId) {
     TableWriter writer = current.get(tableId);
     if (writer != null) {
       writer.ready().join();
