@@ -1,5 +1,6 @@
 package turntable.control.subscription;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.controlapi.Subscription;
+import turntable.sql.parse.Identifiers;
 
 /** Keeps one subscription following, on a thread of its own. */
 final class Worker implements AutoCloseable {
@@ -18,6 +20,7 @@ final class Worker implements AutoCloseable {
 
   final Subscription subscription;
   final Follower follower;
+  private final String application;
   private final Subscriptions.Cluster cluster;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final Thread thread;
@@ -26,9 +29,15 @@ final class Worker implements AutoCloseable {
 
   Worker(Subscription subscription, Subscriptions.Cluster cluster) {
     this.subscription = subscription;
-    this.cluster = cluster;
+    application = Subscription.APPLICATION + " " + subscription.id();
+    this.cluster =
+        (role, database) -> {
+          Connection connection = cluster.connect(role, database);
+          new Sql(connection).run("SET application_name = " + Identifiers.literal(application));
+          return connection;
+        };
     follower = new Follower(subscription);
-    servers = new Servers(subscription, cluster);
+    servers = new Servers(subscription, this.cluster);
     thread = Thread.ofPlatform().daemon().name("subscription").start(this::run);
   }
 
@@ -37,6 +46,7 @@ final class Worker implements AutoCloseable {
     try {
       for (; !closed; servers = new Servers(subscription, cluster)) {
         try (Servers attempt = servers) {
+          endEarlierSessions(attempt);
           follower.attempt(attempt, Long.MAX_VALUE);
         } catch (SQLException e) {
           String state = String.valueOf(e.getSQLState());
@@ -51,6 +61,15 @@ final class Worker implements AutoCloseable {
       }
     } finally {
       ended.complete(true);
+    }
+  }
+
+  /** Those of a frozen controller would keep their locks for as long as it stays so. */
+  private void endEarlierSessions(Servers attempt) throws SQLException {
+    try (Sql target = attempt.target()) {
+      target.run(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = current_user AND pid <> pg_backend_pid()",
+          application);
     }
   }
 

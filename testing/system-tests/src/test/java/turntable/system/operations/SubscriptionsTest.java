@@ -257,6 +257,24 @@ class SubscriptionsTest {
   }
 
   @Test
+  void aTransactionThatAFrozenControllerLeftOpenDoesNotHoldUpTheNext() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY)");
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    String application =
+        ask(cluster, "SELECT application_name FROM pg_stat_activity WHERE application_name ~ 'subscription'");
+    cluster.stop("controller-1");
+    try (Connection frozen = cluster.connect();
+        Statement statement = frozen.createStatement()) {
+      statement.execute("SET application_name = '" + application + "'");
+      statement.execute("BEGIN; INSERT INTO t VALUES (1)");
+      run(source, "INSERT INTO t VALUES (1), (2)");
+      cluster.start("controller-1");
+      await("SELECT count(*) FROM t", "2");
+    }
+  }
+
+  @Test
   void theLagGrowsWhileTheSourceIsSilent() throws Exception {
     subscribe("");
     await("SELECT state FROM turntable.subscriptions", "following");
