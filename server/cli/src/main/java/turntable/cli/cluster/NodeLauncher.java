@@ -41,6 +41,13 @@ public final class NodeLauncher {
           "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED",
           "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED");
 
+  /**
+   * Where nodes outnumber the cores, their compilers would take most of the machine for minutes.
+   * With less inlining they need under half the time. See journal/decisions/rehearsals.md.
+   */
+  private static final List<String> SPARING_COMPILER =
+      List.of("-XX:InlineSmallCode=700", "-XX:FreqInlineSize=100", "-XX:MaxInlineLevel=8");
+
   private NodeLauncher() {}
 
   private static List<String> jvmOptions(NodeDescription node, int nodesHere, Collector collector) {
@@ -70,6 +77,9 @@ public final class NodeLauncher {
     int threads = Math.clamp(THREADS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores);
     command.add("-Djdk.virtualThreadScheduler.parallelism=" + threads);
     command.add("-XX:ParallelGCThreads=" + threads);
+    if (nodesHere > cores) {
+      command.addAll(SPARING_COMPILER);
+    }
     command.addAll(given);
     return Stream.concat(
             SparkNodes.commandPrefix(directory, node).stream(),
