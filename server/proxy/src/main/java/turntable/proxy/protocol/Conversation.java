@@ -3,7 +3,9 @@ package turntable.proxy.protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.net.Deadline;
@@ -38,6 +40,7 @@ final class Conversation {
   private final WorkMemory memory;
   private final Tracing tracing;
   private final RetryBudget budget;
+  private final Triage.Request request;
   private final Effect effect = new Effect();
 
   /** After an error in the extended protocol, everything up to the next Sync is ignored. */
@@ -55,7 +58,9 @@ final class Conversation {
       Connection connection,
       NamedStatements named,
       Admission admission,
+      Triage triage,
       Tally tally) {
+    this.request = triage.new Request();
     this.named = named;
     this.tally = tally;
     this.inbox = new Inbox(session, connection, admission);
@@ -87,6 +92,7 @@ final class Conversation {
       throw reason == null ? ended : new ConnectionEnded(effect.explain(reason));
     } finally {
       memory.finish();
+      request.end();
       inbox.leavePlace();
       statements.endEarlyRead();
       tidyUp();
@@ -118,7 +124,7 @@ final class Conversation {
         session.clock().forgetCancel();
         beginStatement();
       } else if (follows) {
-        budget.goOnToNext();
+        goOnToNext(this::statementsQueued);
         beginStatement();
       }
       finishedStatement = skipping || (type != 'P' && type != 'B' && type != 'D');
@@ -154,6 +160,7 @@ final class Conversation {
         tally.ran(System.nanoTime() - start);
       }
       if (answeredWithReady) {
+        request.end();
         inbox.leavePlace();
         statements.endEarlyRead();
         session.ready(this::sayReady);
@@ -163,6 +170,22 @@ final class Conversation {
       }
       idle = answeredWithReady;
     }
+  }
+
+  private void goOnToNext(IntSupplier statementsLeft) {
+    if (request.isGivenUp(budget.waitedNanos(), budget.remaining().remainingNanos(), statementsLeft)) {
+      budget.expire();
+    }
+    budget.goOnToNext();
+  }
+
+  /** Those that will share this request's deadline. */
+  private int statementsQueued() {
+    return (int)
+        StreamSupport.stream(connection.queued().spliterator(), false)
+            .filter(message -> message.type() == 'E')
+            .limit(Triage.MOST_STATEMENTS)
+            .count();
   }
 
   /** Undoes the failed work, and gives the error that tells the truth about what remains. */
@@ -301,7 +324,8 @@ final class Conversation {
     for (int i = 0; i < script.size(); i++) {
       boolean last = i == script.size() - 1;
       if (i > 0) {
-        budget.goOnToNext();
+        int left = script.size() - i;
+        goOnToNext(() -> left);
         beginStatement();
         throwIfCancelWasMissed();
       }

@@ -45,6 +45,7 @@ public final class Login {
 
   private final Services services;
   private final Admission admission;
+  private final Triage triage = new Triage();
   private final Tally tally;
   private final Departures departures;
   private final Authenticator authenticator;
@@ -193,7 +194,7 @@ public final class Login {
     try {
       resident.connection().admit(() -> session.cancel("lost connection"));
       Conversation conversation =
-          new Conversation(session, resident.connection(), resident.named(), admission, tally);
+          new Conversation(session, resident.connection(), resident.named(), admission, triage, tally);
       opening.accept(conversation);
       departures.during(resident, conversation::run);
     } finally {

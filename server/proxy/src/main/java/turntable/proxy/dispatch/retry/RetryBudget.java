@@ -231,6 +231,16 @@ public final class RetryBudget implements AutoCloseable {
     }
   }
 
+  /** How long the present statement is known to have waited. */
+  public long waitedNanos() {
+    return waitedNanos;
+  }
+
+  /** Brings the deadline forward to now. */
+  public void expire() {
+    deadline = Deadline.after(Duration.ZERO);
+  }
+
   /** Says that the present step makes a second round trip beside its own. */
   public void noteTripBeside() {
     pace.noteTripBeside();
