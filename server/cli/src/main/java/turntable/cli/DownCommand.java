@@ -11,7 +11,7 @@ final class DownCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    where.cluster().down();
+    where.cluster().down(System.out::println);
     return 0;
   }
 }

@@ -89,7 +89,7 @@ final class UpCommand implements Callable<Integer> {
     }
     size.spark().applyTo(directory);
     if (!detach) {
-      AtExit.run(cluster::down);
+      AtExit.run(() -> cluster.down(System.out::println));
     }
     cluster.up();
     if (directory.machine().isPresent()) {

@@ -20,7 +20,9 @@ import turntable.engine.write.table.TableWriter;
 import turntable.engine.write.table.TableWriters;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
+import turntable.net.Deadline;
 import turntable.net.Method;
+import turntable.net.TimeLimits;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 
@@ -35,7 +37,7 @@ record Departure(Services services, Member self, TableWriters writers, Jobs jobs
   private static final int STEP = 4;
 
   /** A table may flip, or its new writer fail, while it is being passed on. */
-  private static final int ATTEMPTS = 3;
+  private static final int PASSES = 3;
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
@@ -82,7 +84,8 @@ record Departure(Services services, Member self, TableWriters writers, Jobs jobs
 
   /** A new writer asks for a table's locks only at its first request, which may never come. */
   private void passTablesOn() {
-    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+    Deadline patience = Deadline.after(TimeLimits.PROMISED);
+    for (int passes = 0; passes < PASSES && !patience.passed(); ) {
       List<TableWriter> left = writers.all();
       if (left.isEmpty()) {
         return;
@@ -100,6 +103,7 @@ record Departure(Services services, Member self, TableWriters writers, Jobs jobs
                 left.stream()
                     .map(writer -> passOn(writer, point))
                     .toArray(CompletableFuture[]::new)));
+        passes++;
       } catch (RpcException failure) {
         LOG.info("Not every table could be passed on yet: {}", failure.getMessage());
         if (failure.reason() == RpcException.Reason.TIMED_OUT) {

@@ -54,7 +54,7 @@ public final class DemoCommand implements Callable<Integer> {
     LocalCluster cluster = new LocalCluster(directory);
     AtomicBoolean passed = new AtomicBoolean();
     AtExit.run(() -> {
-      cluster.down();
+      cluster.down(_ -> {});
       delete(passed.get() ? directory.root() : directory.root().resolve("data"));
     });
     System.out.printf(

@@ -35,6 +35,9 @@ public final class LocalCluster {
   /** A proxy with thousands of clients takes 35 s to hand them over. */
   private static final Duration STOP_WAIT = Duration.ofSeconds(45);
 
+  /** An engine node keeps no data, and nobody is left to take what it still computes. */
+  private static final Duration STOP_WAIT_WITHOUT_CLIENTS = Duration.ofSeconds(10);
+
   private static final Duration SHORT_REFILL = Duration.ofSeconds(10);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(3);
   private static final Duration STATUS_WAIT = Duration.ofSeconds(15);
@@ -217,6 +220,11 @@ public final class LocalCluster {
     return SparePorts.allowOverlap(node);
   }
 
+  /** Whether each node that is launched gets a session of its own. */
+  static boolean givesSessions() {
+    return Files.isExecutable(SETSID);
+  }
+
   private Process launch(NodeDescription node) throws IOException {
     Process process = launch(node, List.of());
     process.getOutputStream().close();
@@ -230,7 +238,7 @@ public final class LocalCluster {
     // A session of its own keeps the node alive when the terminal that started it closes.
     List<String> command =
         Stream.concat(
-                Files.isExecutable(SETSID) ? Stream.of(SETSID.toString()) : Stream.empty(),
+                givesSessions() ? Stream.of(SETSID.toString()) : Stream.empty(),
                 Stream.concat(
                     NodeLauncher.command(directory, node, nodes().size()).stream(),
                     options.stream()))
@@ -274,9 +282,15 @@ public final class LocalCluster {
             + String.join("\n", log.subList(Math.max(0, log.size() - 8), log.size())));
   }
 
-  public void down() throws IOException {
+  /** {@code report} is told what a slow node waits for. */
+  public void down(Consumer<String> report) throws IOException {
+    boolean endsAllClients = nodes().containsAll(description.withRole(Role.PROXY));
     for (Set<Role> roles : STOP_ORDER) {
-      stop(nodes().stream().filter(node -> roles.contains(node.memberRole())).toList());
+      stop(
+          nodes().stream().filter(node -> roles.contains(node.memberRole())).toList(),
+          _ -> true,
+          endsAllClients && roles.contains(Role.ENGINE_A) ? STOP_WAIT_WITHOUT_CLIENTS : STOP_WAIT,
+          report);
     }
   }
 

@@ -78,7 +78,11 @@ public final class NodeProcess {
    * If they end first, so does this process.
    */
   public void replace(Runnable warmUp, InputStream orders) throws IOException {
-    warmUp.run();
+    if (LocalCluster.givesSessions()) {
+      Background.run(warmUp);
+    } else {
+      warmUp.run();
+    }
     note.say(Stage.STANDING_BY, "");
     if (orders.read() < 0) {
       return;

@@ -53,6 +53,9 @@ public final class Restart {
   /** Of the roles that keep data, or that cannot overlap, only one node is away at a time. */
   private final Lock away = new ReentrantLock();
 
+  /** The others take their work over in turn, since each compiles much as that arrives. */
+  private final Lock switching = new ReentrantLock();
+
   public Restart(
       LocalCluster cluster, CatalogClient catalog, Settings settings, Consumer<String> report) {
     this.cluster = cluster;
@@ -115,7 +118,14 @@ public final class Restart {
   private void startSuccessor(NodeDescription node) throws IOException {
     boolean roomy = slack.hasMemoryToDouble(List.of(node));
     if (roomy && LocalCluster.canOverlap(node)) {
-      cluster.switchTo(cluster.standBy(node), node);
+      Process successor = cluster.standBy(node);
+      switching.lock();
+      try {
+        cluster.switchTo(successor, node);
+        awaitHandOver(node, Deadline.after(Duration.ZERO));
+      } finally {
+        switching.unlock();
+      }
     } else if (node.memberRole() == Member.Role.PROXY) {
       throw new IllegalStateException(
           node.name()
@@ -159,8 +169,7 @@ public final class Restart {
     }
   }
 
-  private void awaitPredecessors(NodeDescription node) throws IOException {
-    Deadline patience = Deadline.after(settings.patience());
+  private void awaitHandOver(NodeDescription node, Deadline patience) {
     // Until it says what it waits for, it is still handing over.
     Deadline handOver = Deadline.after(MAX_HAND_OVER);
     while (cluster.runs(node).stream()
@@ -169,6 +178,10 @@ public final class Restart {
                 && (!patience.passed() || (run.waitsFor().isEmpty() && !handOver.passed())))) {
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
+  }
+
+  private void awaitPredecessors(NodeDescription node) throws IOException {
+    awaitHandOver(node, Deadline.after(settings.patience()));
     for (ProcessNote.Run run : cluster.runs(node)) {
       if (run.isOnItsWayOut() && !run.waitsFor().isEmpty()) {
         report.accept(

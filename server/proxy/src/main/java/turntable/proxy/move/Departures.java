@@ -35,6 +35,11 @@ public final class Departures {
   /** A session with more in its held cursors stays until it has closed them. */
   private static final long MAX_CURSOR_BYTES = 64 << 20;
 
+  /** A proxy that takes longer over an offer has all the work that it can do for now. */
+  private static final Duration PROMPT = Duration.ofMillis(25);
+
+  private static final Duration CATCHING_UP = Duration.ofMillis(150);
+
   private record Setback(String why, int count, Deadline restUntil) {}
 
   private final Transport transport;
@@ -42,6 +47,7 @@ public final class Departures {
   private final Map<Integer, Resident> residents = new ConcurrentHashMap<>();
   private final Map<Integer, Setback> setbacks = new ConcurrentHashMap<>();
   private final Map<Address, Deadline> silentProxies = new ConcurrentHashMap<>();
+  private volatile Deadline behindUntil = Deadline.after(Duration.ZERO);
 
   public Departures(Transport transport, Member self) {
     this.transport = transport;
@@ -62,6 +68,11 @@ public final class Departures {
 
   List<Resident> residents() {
     return List.copyOf(residents.values());
+  }
+
+  /** Whether a proxy has just been slow to take a session. */
+  boolean isReceiverBehind() {
+    return !behindUntil.passed() || silentProxies.values().stream().anyMatch(rest -> !rest.passed());
   }
 
   /** Why the last try to move this session failed. */
@@ -133,7 +144,11 @@ public final class Departures {
               socket.unread());
       CompletableFuture<String> door =
           transport.call(to.address(), Offer.METHOD, offer, Deadline.after(TimeLimits.PROMISED));
-      if (!Futures.awaitFor(door, patience.toNanos())) {
+      Deadline giveUp = Deadline.after(patience);
+      while (!Futures.awaitFor(door, PROMPT.toNanos()) && !giveUp.passed()) {
+        behindUntil = Deadline.after(CATCHING_UP);
+      }
+      if (!door.isDone()) {
         var _ = door.thenAcceptAsync(socket::withdrawFrom, Thread::startVirtualThread);
         throw new RpcException(
             RpcException.Reason.TIMED_OUT, to.name() + " did not take it in time");

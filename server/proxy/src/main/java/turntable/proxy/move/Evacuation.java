@@ -17,9 +17,13 @@ import turntable.proxy.wire.Listener;
 /** Empties a proxy that is to stop. */
 public record Evacuation(Services services, Listener listener, Departures departures) {
   /**
-   * Sessions go one by one over this time, so that the next proxy plans their statements in turn.
+   * Sessions go one by one over this time, so that the next proxy plans and compiles the cluster's busy
+   * statements while few clients depend on it.
    */
-  private static final Duration SPREAD = Duration.ofSeconds(3);
+  private static final Duration SPREAD = Duration.ofSeconds(10);
+
+  /** In all, they wait this long for a proxy that falls behind. The whole machine may be busy. */
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
 
   private static final Duration LEAST_GAP = Duration.ofMillis(2);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
@@ -36,7 +40,7 @@ public record Evacuation(Services services, Listener listener, Departures depart
     while (listener.served() > 0 || services.sessions().count() > 0) {
       waitingFor.accept(describeRest());
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
-      departures.residents().forEach(resident -> departures.ask(resident, successor));
+      askAgain(departures.residents(), successor);
     }
     awaitEngines();
   }
@@ -52,7 +56,7 @@ public record Evacuation(Services services, Listener listener, Departures depart
         !end.passed() && !free().isEmpty() && any.get().isPresent(); ) {
       waitingFor.accept(describeRest());
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
-      free().forEach(resident -> departures.ask(resident, any));
+      askAgain(free(), any);
     }
     awaitEngines();
   }
@@ -62,11 +66,23 @@ public record Evacuation(Services services, Listener listener, Departures depart
   }
 
   private void askInTurn(List<Resident> residents, Supplier<Optional<Member>> where) {
+    long holds = LONGEST_HOLD.dividedBy(LOOK_EVERY);
     for (Resident resident : residents) {
+      while (departures.isReceiverBehind() && holds-- > 0) {
+        LockSupport.parkNanos(LOOK_EVERY.toNanos());
+      }
       departures.ask(resident, where);
       LockSupport.parkNanos(
           Math.clamp(
               SPREAD.toNanos() / residents.size(), LEAST_GAP.toNanos(), LOOK_EVERY.toNanos()));
+    }
+  }
+
+  /** All at once, they would swamp a proxy that was too slow for them the first time. */
+  private void askAgain(List<Resident> residents, Supplier<Optional<Member>> where) {
+    for (Resident resident : residents) {
+      departures.ask(resident, where);
+      LockSupport.parkNanos(LEAST_GAP.toNanos());
     }
   }
 

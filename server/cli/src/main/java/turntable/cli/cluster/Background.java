@@ -1,0 +1,45 @@
+package turntable.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import turntable.net.Deadline;
+
+/**
+ * Gives this process a small share of busy processors for a while. Linux divides them between
+ * sessions first, so a thread's own priority counts only against the other threads of its node.
+ */
+final class Background {
+  private static final Path SESSION_NICENESS = Path.of("/proc/self/autogroup");
+
+  /** About a sixth of another node's share. */
+  private static final int NICENESS = 8;
+
+  /** The kernel takes ten changes a second from the whole machine. */
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
+  private Background() {}
+
+  /** Only for a process that has a session to itself. */
+  static void run(Runnable work) {
+    boolean lowered = Files.exists(SESSION_NICENESS) && set(NICENESS, Duration.ofSeconds(1));
+    work.run();
+    if (lowered && !set(0, Duration.ofSeconds(30))) {
+      throw new IllegalStateException("cannot write 0 to " + SESSION_NICENESS);
+    }
+  }
+
+  private static boolean set(int niceness, Duration patience) {
+    for (Deadline end = Deadline.after(patience); !end.passed(); ) {
+      try {
+        Files.writeString(SESSION_NICENESS, String.valueOf(niceness));
+        return true;
+      } catch (IOException _) {
+        LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+      }
+    }
+    return false;
+  }
+}
