@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
 # Usage: testing/benchmarks/stalls.sh RATE EVENT...
 # Sends the peak day at RATE to a cluster in three zones while its tables keep moving, and prints each event's longest wait.
-#   kill:WHO, freeze:WHO   WHO is a node's name, "leader", or "zone" for the leader's. It comes back after 8 s.
-#   restart                every node is replaced from $TURNTABLE
-#   upgrade                every node is replaced from this checkout
-# FAULT_S and RESTART_S are the seconds allowed for each event. WARM_UP is as in turntable.sh. See also common.sh.
+#   kill:WHO, freeze:WHO   WHO comes back after 8 s.
+#   restart:WHO            WHO is replaced from $TURNTABLE, which also starts the cluster.
+#   upgrade:WHO            WHO is replaced from $NEXT, the launcher of another build.
+# WHO is a node's name, "leader", "zone" for the leader's, or "all". Add the seconds to allow, as in kill:zone:40.
+# A write that loses its connection has no wait; the summary counts it as in doubt.
+# NODES is the number of proxies, and of nodes of each engine: 3 by default. WARM_UP is as in turntable.sh. See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
 . "$(dirname "$0")/common.sh"
@@ -15,13 +17,11 @@ dir=$WORK/zones
 
 note() { echo "$(date -u +%FT%TZ),$*" >>"$WORK/stalls.events"; }
 
-seconds_for() { if [[ $1 = *:* ]]; then echo "${FAULT_S:-45}"; else echo "${RESTART_S:-150}"; fi; }
-
 victims() {
   local leader
   leader=$("$TURNTABLE" status --dir "$dir" --json | jq -r '.nodes[] | select(.leader) | .name')
   jq -r --arg who "${1/leader/$leader}" --arg leader "$leader" '(.nodes[] | select(.name == $leader).zone) as $zone
-    | .nodes[] | select(.name == $who or $who == "zone" and .zone == $zone).name' "$dir/cluster.json"
+    | .nodes[] | select(.name == $who or $who == "all" or $who == "zone" and .zone == $zone).name' "$dir/cluster.json"
 }
 
 strike() {
@@ -46,30 +46,40 @@ strike() {
   [ ${#starts[@]} = 0 ] || wait "${starts[@]}"
 }
 
+replace() {
+  local names
+  mapfile -t names < <(victims "${1#*:}")
+  note "$1"
+  "$2" restart --dir "$dir" "${names[@]}" >/dev/null
+  note afterwards
+}
+
 play() {
   local event
   until grep -qs '^\(During\|Moving\)' "$WORK/stalls.txt"; do sleep 0.2; done
   note "only the move"
-  sleep 10
+  sleep 5
   for event; do
-    sleep "$(seconds_for "$event")" &
+    sleep "${event##*:}" &
+    event=${event%:*}
     case $event in
-      restart) note restart && "$TURNTABLE" restart --dir "$dir" >/dev/null && note afterwards ;;
-      upgrade) note upgrade && "$benchmarks/../../turntable" restart --dir "$dir" >/dev/null && note afterwards ;;
+      restart:*) replace "$event" "$TURNTABLE" ;;
+      upgrade:*) replace "$event" "$NEXT" ;;
       *) strike "$event" ;;
     esac
     wait
   done
 }
 
-during=12
+during=6
 for event; do
-  [[ $event =~ ^(restart|upgrade|(kill|freeze):.+)$ ]] || usage
-  during=$((during + $(seconds_for "$event")))
+  [[ $event =~ ^(restart|upgrade|kill|freeze):[^:]+:[0-9]+$ ]] || usage
+  during=$((during + ${event##*:}))
 done
 rm -rf "$dir" "$WORK"/stalls.*
 trap 'kill "${player:-}" 2>/dev/null || true; stop_cluster "$dir"' EXIT
-"$TURNTABLE" up --dir "$dir" --port "$PORT" --memory "${MEMORY:-0}" --zones 3 --detach >/dev/null
+"$TURNTABLE" up --dir "$dir" --port "$PORT" --memory "${MEMORY:-0}" --zones 3 \
+  --{proxies,engines-a,engines-b}="${NODES:-3}" --detach >/dev/null
 start_cluster "$dir"
 play "$@" &
 player=$!
@@ -81,7 +91,7 @@ awk -F, 'FNR == NR { at[++events] = $1; name[events] = $2; next }
     while (event < events && $1 >= at[event + 1]) event++
     seconds[event]++
     slow[event] += $5 > 50
-    if ($6 > worst[event]) worst[event] = $6
+    if ($7 > worst[event]) worst[event] = $7
   }
   END {
     for (i = 1; i <= events; i++)

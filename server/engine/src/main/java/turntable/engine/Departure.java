@@ -22,8 +22,8 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
 import turntable.net.Method;
-import turntable.net.TimeLimits;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /**

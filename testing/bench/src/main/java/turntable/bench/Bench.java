@@ -232,7 +232,16 @@ public final class Bench {
       Move.oneByOne(
           endpoint, engine, options.schema(), counting("Moving to " + engine, options.tables));
     } else {
-      migrateTo(engine, traffic);
+      try {
+        migrateTo(engine, traffic);
+      } catch (SQLException e) {
+        if (!Endpoint.isDoubt(e) && !Endpoint.isRefusal(e)) {
+          throw e;
+        }
+        // A failure met the start of the move, which may be under way all the same.
+        Move.follow(endpoint, _ -> {});
+        migrateTo(engine, traffic);
+      }
     }
     moveSeconds.add((traffic.nowMicros() - from) / 1e6);
   }
@@ -364,19 +373,24 @@ public final class Bench {
 
   private List<String> timeline() {
     Map<Long, Histogram> seconds = new TreeMap<>();
+    Map<Long, Long> answered = new TreeMap<>();
     samples.forEach(sample -> {
       if (sample.isShort()) {
+        if (sample.waitMicros() != Samples.NEVER_MICROS) {
+          answered.merge(sample.dueMicros() / 1_000_000, sample.waitMicros(), Math::max);
+        }
         seconds
             .computeIfAbsent(sample.dueMicros() / 1_000_000, _ -> new Histogram(2))
             .recordValue(sample.waitMicros());
       }
     });
-    List<String> lines = new ArrayList<>(List.of("time,phase,statements,p50_ms,p99_ms,worst_ms"));
+    List<String> lines =
+        new ArrayList<>(List.of("time,phase,statements,p50_ms,p99_ms,worst_ms,worst_answered_ms"));
     seconds.forEach((second, waits) ->
         lines.add(
             String.format(
                 Locale.ROOT,
-                "%s,%s,%d,%.2f,%.2f,%.2f",
+                "%s,%s,%d,%.2f,%.2f,%.2f,%.2f",
                 Instant.ofEpochSecond(second),
                 periods.stream()
                     .filter(period -> period.test(second * 1_000_000))
@@ -386,7 +400,8 @@ public final class Bench {
                 waits.getTotalCount(),
                 waits.getValueAtPercentile(50) / 1e3,
                 waits.getValueAtPercentile(99) / 1e3,
-                waits.getMaxValue() / 1e3)));
+                waits.getMaxValue() / 1e3,
+                answered.getOrDefault(second, 0L) / 1e3)));
     return lines;
   }
 }

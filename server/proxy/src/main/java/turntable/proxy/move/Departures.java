@@ -72,7 +72,8 @@ public final class Departures {
 
   /** Whether a proxy has just been slow to take a session. */
   boolean isReceiverBehind() {
-    return !behindUntil.passed() || silentProxies.values().stream().anyMatch(rest -> !rest.passed());
+    return !behindUntil.passed()
+        || silentProxies.values().stream().anyMatch(rest -> !rest.passed());
   }
 
   /** Why the last try to move this session failed. */

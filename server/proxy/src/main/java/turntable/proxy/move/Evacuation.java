@@ -17,8 +17,8 @@ import turntable.proxy.wire.Listener;
 /** Empties a proxy that is to stop. */
 public record Evacuation(Services services, Listener listener, Departures departures) {
   /**
-   * Sessions go one by one over this time, so that the next proxy plans and compiles the cluster's busy
-   * statements while few clients depend on it.
+   * Sessions go one by one over this time, so that the next proxy plans and compiles the cluster's
+   * busy statements while few clients depend on it.
    */
   private static final Duration SPREAD = Duration.ofSeconds(10);
 

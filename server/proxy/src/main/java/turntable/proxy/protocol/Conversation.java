@@ -173,7 +173,8 @@ final class Conversation {
   }
 
   private void goOnToNext(IntSupplier statementsLeft) {
-    if (request.isGivenUp(budget.waitedNanos(), budget.remaining().remainingNanos(), statementsLeft)) {
+    if (request.isGivenUp(
+        budget.waitedNanos(), budget.remaining().remainingNanos(), statementsLeft)) {
       budget.expire();
     }
     budget.goOnToNext();

@@ -194,7 +194,8 @@ public final class Login {
     try {
       resident.connection().admit(() -> session.cancel("lost connection"));
       Conversation conversation =
-          new Conversation(session, resident.connection(), resident.named(), admission, triage, tally);
+          new Conversation(
+              session, resident.connection(), resident.named(), admission, triage, tally);
       opening.accept(conversation);
       departures.during(resident, conversation::run);
     } finally {

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 class TriageTest {
   private record Outcome(int finished, long nanosLeft) {}
 
-  /** The requests go in step. A statement's wait depends on its number, and on how many are left. */
+  /**
+   * The requests go in step. A statement's wait depends on its number, and on how many are left.
+   */
   private static Outcome play(int requests, int statements, IntBinaryOperator waitMillis) {
     Triage triage = new Triage();
     List<Triage.Request> running =

@@ -262,7 +262,9 @@ class SubscriptionsTest {
     subscribe("");
     await("SELECT state FROM turntable.subscriptions", "following");
     String application =
-        ask(cluster, "SELECT application_name FROM pg_stat_activity WHERE application_name ~ 'subscription'");
+        ask(
+            cluster,
+            "SELECT application_name FROM pg_stat_activity WHERE application_name ~ 'subscription'");
     cluster.stop("controller-1");
     try (Connection frozen = cluster.connect();
         Statement statement = frozen.createStatement()) {
