@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Item;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.schema.Trigger;
@@ -16,16 +17,17 @@ record TriggerInfo(RelationInfo table, Trigger trigger) {
   static final long CATALOG = 2620;
 
   static Stream<TriggerInfo> of(RelationInfo table) {
-    return Stream.ofNullable(table.item())
-        .flatMap(item -> item.triggers().stream())
-        .map(each -> new TriggerInfo(table, each));
+    Item item = table.item();
+    return item == null
+        ? Stream.empty()
+        : item.triggers().stream().map(each -> new TriggerInfo(table, each));
   }
 
   static Optional<TriggerInfo> find(long oid, Directory directory) {
-    return Stream.ofNullable(directory.holderOf(oid))
-        .flatMap(TriggerInfo::of)
-        .filter(each -> each.trigger.id() == oid)
-        .findFirst();
+    RelationInfo table = directory.holderOf(oid);
+    return table == null
+        ? Optional.empty()
+        : of(table).filter(each -> each.trigger.id() == oid).findFirst();
   }
 
   /** The bits of tgtype. */

@@ -52,9 +52,9 @@ public record Firing(Session session, Entries entries, TriggerFormulas formulas)
       session.roles().rights(entries).requireAll(condition.uses());
     }
     @Nullable Object[] none = new Object[relation.rel().definition().columns().size()];
-    List<@Nullable Object> rows =
-        new ArrayList<>(Arrays.asList(event.oldRow() == null ? none : event.oldRow()));
-    rows.addAll(Arrays.asList(event.newRow() == null ? none : event.newRow()));
+    List<@Nullable Object> rows = new ArrayList<>(2 * none.length);
+    rows.addAll(Arrays.<@Nullable Object>asList(event.oldRow() == null ? none : event.oldRow()));
+    rows.addAll(Arrays.<@Nullable Object>asList(event.newRow() == null ? none : event.newRow()));
     return Boolean.TRUE.equals(evaluate(condition.test(), rows));
   }
 
