@@ -24,6 +24,7 @@ KINDS = {
     "relay": {"relay": 0.3},
 }
 CONTROLLERS = 2
+SQL_PORT = 6432
 
 
 def nodes_of(machines):
@@ -36,7 +37,7 @@ def nodes_of(machines):
                 continue
             node = {"name": f"{role}-{numbers[role]}", "role": role, "host": host, "zone": zone}
             node |= {"port": 7000 + place, "http_port": 9100 + place, "memory_mb": int(share * 1024 * int(gigabytes))}
-            yield node | ({"sql_port": 6432} if role == "proxy" else {})
+            yield node | ({"sql_port": SQL_PORT} if role == "proxy" else {})
 
 
 def main(machines):
@@ -44,7 +45,7 @@ def main(machines):
     # The generators list every proxy, so there is no load balancer.
     first_proxy = next(node for node in nodes if node["role"] == "proxy")
     cluster = {"format": 1, "database": "ledger", "administrator": "admin", "console_port": 8080}
-    cluster |= {"endpoint_host": first_proxy["host"], "endpoint_port": 5432, "nodes": nodes}
+    cluster |= {"endpoint_host": first_proxy["host"], "endpoint_port": SQL_PORT, "nodes": nodes}
     json.dump(cluster, sys.stdout, indent=1)
 
 

@@ -9,7 +9,7 @@ import collections
 import sys
 
 GROWTH = 1.03
-KINDS = ["read", "write", "dashboard", "catalog", "flip"]
+KINDS = ["read", "write", "dashboard", "catalog", "payment", "flip"]
 
 
 def load(names, start):
