@@ -75,6 +75,8 @@ public record Endpoint(
             "turntable",
             "loadBalanceHosts",
             "true"));
+    // A statement whose proxy's machine has died would otherwise wait for ever.
+    properties.put("tcpKeepAlive", "true");
     properties.putAll(tls);
     properties.putAll(driverSettings);
     return DriverManager.getConnection(
