@@ -36,8 +36,8 @@ public final class NewAccess {
 
   public static Optional<List<Access.Grant>> stated(
       @Nullable Item holder, long role, Entry.Kind kind) {
-    return Stream.ofNullable(holder)
-        .flatMap(item -> ((StoredObject.Schema) item.object()).defaults().stream())
+    if (holder == null) { return Optional.empty(); }
+return ((StoredObject.Schema) holder.object()).defaults().stream()
         .filter(each -> each.role() == role && each.kind().equals(letter(kind)))
         .map(Access.Default::grants)
         .findFirst();
