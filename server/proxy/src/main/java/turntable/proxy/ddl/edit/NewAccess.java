@@ -36,11 +36,14 @@ public final class NewAccess {
 
   public static Optional<List<Access.Grant>> stated(
       @Nullable Item holder, long role, Entry.Kind kind) {
-    if (holder == null) { return Optional.empty(); }
-return ((StoredObject.Schema) holder.object()).defaults().stream()
-        .filter(each -> each.role() == role && each.kind().equals(letter(kind)))
-        .map(Access.Default::grants)
-        .findFirst();
+    if (holder == null) {
+      return Optional.empty();
+    }
+    return ((StoredObject.Schema) holder.object())
+        .defaults().stream()
+            .filter(each -> each.role() == role && each.kind().equals(letter(kind)))
+            .map(Access.Default::grants)
+            .findFirst();
   }
 
   public static String letter(Entry.Kind kind) {
