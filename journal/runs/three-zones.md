@@ -10,3 +10,41 @@ One machine of 32 cores holds the peak day at about 25,000 statements/s, with th
 
 The smallest cluster that can answer them has one proxy machine and one engine machine of 8 cores in each of three zones, and one of 4 cores for a catalog member and a blob node.
 That is 60 cores, and 12 more make the load.
+
+## The first run: 60 cores, a2df861d
+
+It had 40,000 tables with a tenth of the rows, 9,000 connections and TLS. These are single runs. The machines' traffic passes through a tunnel with one thread on each, and their hosts withheld up to 28% of the time.
+An idle round trip took 2 to 3 ms. Three generators of 4 cores were full at 9,000 to 11,000 statements/s each, a third of it in checking dashboards, so four of 8 cores replaced them.
+
+| Statements/s | Reads, p50 / p99 ms | Writes | Payments | A proxy's round trip | Its tunnel's thread | Its own cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15,000 | 17 / 57 | 27 / 75 | 31 / 74 | 6 | 60% | 2.4 |
+| 25,000 | 26 / 64 | 53 / 199 | 92 / 163 | | | |
+| 35,000 | 36 / 85 | 66 / 6,857 | 113 / 183 | 9 | 70% | 4.0 |
+| 45,000 | 53 / 138 | 90 / never served | 145 / 310 | 10 | 79% | 4.7 |
+
+Each cell is the worst generator's. The first row is from the small generators. No answer was wrong and no write lost, also at 65,000/s.
+
+1. **Packets set the round trip.** For each request of a client, a proxy had about 3.6 packets with that client, 2.3 with engine nodes and 1.5 with the catalog. The last are at a fixed pace.
+   Of the client's, 1.4 are bare acknowledgements, which a connection that rests for half a second cannot avoid. Merging the loops' messages to an engine node could save about 15% of all, so it was not built.
+2. **The busiest row sets the rate.** Most of its time went to [pieces with two writers](../decisions/busier-writer-leads.md), which we had not expected.
+
+Then, in one run of 520 s at 15,000/s:
+
+| Step | What clients saw |
+| --- | --- |
+| `restart`, a zone at a time, 75 to 110 s each | No statement failed. But the worst wait was 3 to 16 s in each zone, and sessions failed to move in time 7,144 times. |
+| The move of 40,004 tables, 51 s | The worst wait was 0.9 s. |
+| The leader's zone was cut off, lost its power, and started again after 42 s | A new leader after 1.1 s, and the median was back under 0.3 s after 4 s. The two proxies that were left ran at 85%, so the busiest table's writes waited for 8 to 36 s or were never served, until the zone was back. |
+
+Of 8.0 million answers none was wrong, and the audit found every write. The long waits that were traced had two causes. A new engine node took tables that it had not loaded, and its pool had a queue of over a second.
+And whatever slowed a proxy lengthened its clients' turns on the busiest row, which was nearly full anyway.
+
+The generators did not end by themselves. Forty-seven statements waited for answers from the dead proxy, as there was no load balancer to cut their connections. We closed those by hand. The tools now ask for TCP keepalive.
+
+## The questions for a second run
+
+4. With twice the proxies and engine nodes, does the rate double? We predict 30,000/s at the waits of the first row, and 60,000/s before the busiest row fills.
+5. Do the paced restart and the new rule for pieces remove the long waits between machines?
+
+That takes 120 cores, with catalog members on machines of their own, and 40 for the load.
