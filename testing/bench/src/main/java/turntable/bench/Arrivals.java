@@ -1,4 +1,6 @@
 package turntable.bench;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
 
 import static java.util.Objects.requireNonNull;
 
@@ -30,7 +32,8 @@ final class Arrivals {
   private final NavigableMap<Long, Double> rates = new ConcurrentSkipListMap<>();
 
   private final Queue<Due> drawn = new ConcurrentLinkedQueue<>();
-  private final Thread drawing =
+  private final Lock taking = new ReentrantLock();
+private final Thread drawing =
       Thread.ofPlatform().daemon().name("arrivals").unstarted(this::draw);
 
   Arrivals(Workload workload, long seed) {
@@ -75,4 +78,22 @@ final class Arrivals {
       LockSupport.parkNanos(PAUSE_NANOS);
     }
   }
+
+/** The next statement, if it has fallen due. */
+@Nullable Due dueBy(long nanoTime) {
+  // No statement may go early, so the look and the taking are one step.
+  if (!taking.tryLock()) {
+    return null;
+  }
+  try {
+    Due next = drawn.peek();
+    return next != null && next.nanoTime() - nanoTime <= 0 ? drawn.poll() : null;
+  } finally {
+    taking.unlock();
+  }
+}
+
+boolean haveEnded() {
+  return !drawing.isAlive() && drawn.isEmpty();
+}
 }

@@ -1,5 +1,4 @@
 package turntable.bench;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +24,7 @@ import turntable.bench.check.Audit;
 import turntable.bench.check.Books;
 import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
+import turntable.bench.client.Lane;
 import turntable.bench.data.Dataset;
 import turntable.bench.data.Loader;
 import turntable.bench.data.Table;
@@ -39,6 +39,12 @@ import turntable.client.Progress;
 
 /** One run: load, connect, send traffic before, during and after a move, and audit. */
 public final class Bench {
+/** Up to this rate each statement has a thread of its own, which times it more exactly. */
+private static final double HIGH_RATE = 5_000;
+
+/** It keeps a lane about half busy. */
+private static final double RATE_PER_LANE = 8_500;
+
   private static final long FLIP_WINDOW_MICROS = 1_000_000;
   private static final int SETTLE_SECONDS = 5;
   private static final double KEEPING_UP = 0.95;
@@ -98,9 +104,9 @@ public final class Bench {
     }
     List<String> setUp =
         options.resultCache ? List.of() : List.of("SET turntable.result_cache = off");
-    List<Client> clients =
-        IntStream.range(0, options.connections)
-            .mapToObj(number -> new Client(endpoint, number, setUp, !options.unnamed))
+    List<Lane> lanes = Stream.generate(Lane::new).limit(options.rate <= HIGH_RATE ? 0 : (long) Math.ceil(options.rate * (options.overload > 0 ? 2 : 1) / RATE_PER_LANE)).toList();
+List<Client> clients = IntStream.range(0, options.connections)
+            .mapToObj(number -> new Client(endpoint, number, setUp, !options.unnamed, lanes.isEmpty() ? null : lanes.get(number / Client.KINDS % lanes.size())))
             .toList();
     Traffic traffic =
         new Traffic(
@@ -112,13 +118,14 @@ public final class Bench {
         awaitStart();
         workload
             .jobs(options.jobSeconds)
-            .forEach(job -> traffic.repeat(job, new Client(endpoint, 0, setUp, !options.unnamed)));
+            .forEach(job -> traffic.repeat(job, new Client(endpoint, 0, setUp, !options.unnamed, null)));
         traffic.setRate(Math.max(1, options.rate / 20.0));
         runPhases(traffic, afterMove);
       }
 
     } finally {
       clients.forEach(Client::close);
+lanes.forEach(Lane::close);
     }
     endpoint.forEach(own, counting("Auditing tables", own.size()), this::audit);
     if (payments != null) {

@@ -1,4 +1,10 @@
 package turntable.bench;
+import turntable.bench.client.Lane;
+import java.util.function.LongSupplier;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 import java.sql.SQLException;
 import java.time.Instant;
@@ -31,8 +37,7 @@ import turntable.client.Endpoint;
  * little else: with thousands of them busy checking answers, one that held a row lock could wait
  * seconds for a processor.
  *
- * <p>At high rates that many sleeps and wake-ups would take processors from the server. One thread
- * then starts a virtual one for each statement, which adds a little to its wait.
+ * <p>At high rates that many sleeps and wake-ups would take processors from the server. The clients are then in {@link Lane}s, which send whatever is due at each tick.
  */
 final class Traffic implements AutoCloseable {
   private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -41,17 +46,13 @@ final class Traffic implements AutoCloseable {
   /** A sleep ends about this late, which would count as the server's. */
   private static final long OVERSLEEP_NANOS = 100_000;
 
-  private static final double HIGH_RATE = 5_000;
-
-  /**
-   * At high rates one wake-up sends all that fell due in this time, which counts in their waits.
-   */
-  private static final long TICK_NANOS = 400_000;
-
   /** Enough threads sleep to cover this much of the traffic, which is time to start another. */
   private static final double SECONDS_AHEAD = 0.002;
 
-  /** About a gigabyte. Past it, the senders check for themselves. */
+  /** After a stall, one lane must not take the whole backlog. */
+private static final int MOST_PER_TICK = 32;
+
+/** About a gigabyte. Past it, the senders check for themselves. */
   private static final int MOST_CHECKS_WAITING = 2_000_000;
 
   /** One keeps up with about 20,000 statements a second. */
@@ -64,7 +65,7 @@ final class Traffic implements AutoCloseable {
   /** Platform threads, which the kernel wakes itself when an answer arrives. */
   private final ExecutorService senders = Executors.newCachedThreadPool();
 
-  private final ExecutorService virtualSenders = Executors.newVirtualThreadPerTaskExecutor();
+  private final Queue<LaneSender> unstarted = new ArrayDeque<>();
   private final AtomicInteger sleepers = new AtomicInteger();
   private final Phaser running = new Phaser(1);
   private final ExecutorService checkers =
@@ -81,12 +82,17 @@ final class Traffic implements AutoCloseable {
   private final LongAdder arrived = new LongAdder();
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
   private final IdleClients idle;
+private final boolean inLanes;
   private final ExecutorService jobs = Executors.newCachedThreadPool();
   private volatile double rate;
 
   Traffic(Arrivals arrivals, List<Client> clients, Samples samples, Findings findings) {
     this.arrivals = arrivals;
     this.idle = new IdleClients(clients);
+this.inLanes = clients.getFirst().lane() != null;
+if (inLanes) {
+clients.stream().collect(Collectors.groupingBy(client -> requireNonNull(client.lane()))).forEach((lane, own) -> unstarted.add(new LaneSender(lane, own)));
+}
     this.samples = samples;
     this.findings = findings;
   }
@@ -112,7 +118,11 @@ final class Traffic implements AutoCloseable {
   void setRate(double perSecond) {
     rate = perSecond;
     arrivals.setRate(perSecond);
-    addSleeperIfShort();
+for (LaneSender sender = unstarted.poll(); sender != null; sender = unstarted.poll()) {
+  running.register();
+  sender.lane.atEachTick(sender);
+}
+if (!inLanes) { addSleeperIfShort(); }
   }
 
   private long wallMicros(long nanoTime) {
@@ -120,7 +130,7 @@ final class Traffic implements AutoCloseable {
   }
 
   private int wantedSleepers() {
-    return rate > HIGH_RATE ? 1 : Math.max(1, (int) (rate * SECONDS_AHEAD));
+    return  Math.max(1, (int) (rate * SECONDS_AHEAD));
   }
 
   private void addSleeperIfShort() {
@@ -142,16 +152,13 @@ final class Traffic implements AutoCloseable {
       sleepUntil(due.nanoTime());
       arrived.increment();
       Client client = idle.takeOrQueue(due);
-      if (client != null && rate <= HIGH_RATE) {
+if (client != null) {
         sleepers.decrementAndGet();
         addSleeperIfShort();
-        serveWhileAnyWait(due, client);
+        serveWhileAnyWait(due, client, idle);
         sleepers.incrementAndGet();
-      } else if (client != null) {
-        Due first = due;
-        virtualSenders.execute(() -> serveWhileAnyWait(first, client));
       }
-      int most = rate > HIGH_RATE ? 1 : 4 * wantedSleepers();
+      int most = 4 * wantedSleepers();
       int present = sleepers.get();
       if (present > most && sleepers.compareAndSet(present, present - 1)) {
         return;
@@ -159,31 +166,56 @@ final class Traffic implements AutoCloseable {
     }
   }
 
-  private void serveWhileAnyWait(Due first, Client client) {
-    serveOnFitThread(first, client, true);
-    for (Due next = idle.nextOrRest(client); next != null; next = idle.nextOrRest(client)) {
-      serveOnFitThread(next, client, false);
+  /** Sends a lane's share, which is whatever has fallen due when it looks. */
+  private final class LaneSender implements Runnable {
+    private final Lane lane;
+    private final IdleClients own;
+    private final AtomicInteger underWay = new AtomicInteger();
+
+    LaneSender(Lane lane, List<Client> clients) {
+      this.lane = lane;
+      this.own = new IdleClients(clients);
+    }
+
+    @Override
+    public void run() {
+      long now = System.nanoTime();
+      for (int i = 0; i < MOST_PER_TICK && arrivals.dueBy(now) instanceof Due due; i++) {
+        send(due);
+      }
+      if (underWay.get() == 0 && arrivals.haveEnded()) {
+        lane.atEachTick(() -> {});
+        running.arriveAndDeregister();
+      }
+    }
+
+    private void send(Due due) {
+      arrived.increment();
+      Client client = own.takeOrQueue(due);
+      if (client != null) {
+        underWay.incrementAndGet();
+        lane.threads().newThread(() -> {
+          try {
+            serveWhileAnyWait(due, client, own);
+          } finally {
+            underWay.decrementAndGet();
+          }
+        }).start();
+      }
     }
   }
 
-  /** One that holds locks must not queue for a carrier, and Linux times only a platform thread. */
-  private void serveOnFitThread(Due due, Client client, boolean clientWasFree) {
-    Runnable work =
-        () -> serve(due, client, clientWasFree ? System.nanoTime() - due.nanoTime() : 0);
-    if (due.operation().isTransaction() && Thread.currentThread().isVirtual()) {
-      CompletableFuture.runAsync(work, senders).join();
-    } else {
-      work.run();
+  private void serveWhileAnyWait(Due first, Client client, IdleClients among) {
+    serve(first, client, System.nanoTime() - first.nanoTime());
+    for (Due next = among.nextOrRest(client); next != null; next = among.nextOrRest(client)) {
+      serve(next, client, 0);
     }
   }
 
-  private void sleepUntil(long nanoTime) {
-    long spin = rate > HIGH_RATE ? 0 : OVERSLEEP_NANOS;
-    for (long early = nanoTime - System.nanoTime();
-        early > 0;
-        early = nanoTime - System.nanoTime()) {
-      if (early > spin) {
-        LockSupport.parkNanos(rate > HIGH_RATE ? Math.max(early, TICK_NANOS) : early - spin);
+  private static void sleepUntil(long nanoTime) {
+    for (long early = nanoTime - System.nanoTime(); early > 0; early = nanoTime - System.nanoTime()) {
+      if (early > OVERSLEEP_NANOS) {
+        LockSupport.parkNanos(early - OVERSLEEP_NANOS);
       }
     }
   }
@@ -203,22 +235,23 @@ final class Traffic implements AutoCloseable {
 
   private final class Timing implements Observer {
     private final Due due;
+private final LongSupplier delays;
+private final long delaysBefore;
     private long waitMicros = Samples.NEVER_MICROS;
     private long lateNanos;
 
-    Timing(Due due) {
-      this.due = due;
-    }
+    Timing(Due due, LongSupplier delays, long sentLateNanos) {
+this.due = due;
+this.delays = delays;
+this.delaysBefore = delays.getAsLong();
+this.lateNanos = sentLateNanos;
+}
 
     @Override
     public void answered() {
       waitMicros = (System.nanoTime() - due.nanoTime()) / 1_000;
-    }
-
-    @Override
-    public void delayed(long nanos) {
-      lateNanos += nanos;
-    }
+lateNanos += delays.getAsLong() - delaysBefore;
+}
 
     @Override
     public void checkLater(Runnable check) {
@@ -240,8 +273,7 @@ final class Traffic implements AutoCloseable {
 
   private boolean serve(Due due, Client client, long lateNanos) {
     Operation operation = due.operation();
-    Timing timing = new Timing(due);
-    timing.delayed(lateNanos);
+    Timing timing = new Timing(due, client.lane() != null || operation.isTransaction() ? client::delayNanos : () -> 0, lateNanos);
     for (long backOff = TimeUnit.MILLISECONDS.toNanos(2);
         ;
         backOff = Math.min(backOff * 2, LONGEST_BACK_OFF_NANOS)) {
@@ -311,7 +343,7 @@ final class Traffic implements AutoCloseable {
     jobs.close();
     arrivals.setRate(0);
     running.arriveAndAwaitAdvance();
-    virtualSenders.close();
+    
     senders.close();
     checkers.close();
   }

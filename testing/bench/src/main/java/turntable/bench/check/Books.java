@@ -1,4 +1,8 @@
 package turntable.bench.check;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.function.LongFunction;
+import java.util.Arrays;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,8 +28,10 @@ import turntable.bench.data.LedgerTable;
 public final class Books {
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final LedgerTable table;
-  private final NavigableMap<Long, Account> accounts = new ConcurrentSkipListMap<>();
+  private static final int IDS_PER_PAGE = 64;
+
+private final LedgerTable table;
+  private final NavigableMap<Long, Page> pages = new ConcurrentSkipListMap<>();
   private final NavigableSet<Long> openReads = new ConcurrentSkipListSet<>();
   private final Queue<Write> deletable = new ConcurrentLinkedQueue<>();
   private final AtomicLong clock = new AtomicLong();
@@ -33,22 +39,42 @@ public final class Books {
   private final AtomicLong sweepsStarted = new AtomicLong();
   private volatile long sweepsDone;
 
-  /** One row: the sum of the writes that every read must see, and the others. */
-  private record Account(Effect settled, List<Write> recent) {
-    static final Account UNWRITTEN = new Account(Effect.NONE, List.of());
+  /**
+   * The writes to some neighbouring rows. It is never changed.
+   *
+   * @param settled for each row with writes that every read must see, its id and their sum
+   * @param recent the other writes
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Page(long[] settled, List<Write> recent) {
+    static final Page UNWRITTEN = new Page(new long[0], List.of());
+    static final int FIELDS = 4;
 
-    Account with(Write write, long oldestRead) {
-      Effect sum = settled;
-      List<Write> unsettled = new ArrayList<>(1);
+    Page with(Write write, long oldestRead) {
+      long[] sums = settled;
+      List<Write> unsettled = new ArrayList<>();
       for (Write earlier : recent) {
         if (earlier.acknowledgedAt < oldestRead) {
-          sum = sum.plus(earlier.effect);
+          sums = plus(sums, earlier);
         } else {
           unsettled.add(earlier);
         }
       }
       unsettled.add(write);
-      return new Account(sum, unsettled);
+      return new Page(sums, List.copyOf(unsettled));
+    }
+
+    private static long[] plus(long[] before, Write write) {
+      int at = 0;
+      while (at < before.length && before[at] != write.id) {
+        at += FIELDS;
+      }
+      long[] sums = Arrays.copyOf(before, Math.max(before.length, at + FIELDS));
+      sums[at] = write.id;
+      sums[at + 1] += write.effect.rows();
+      sums[at + 2] += write.effect.revisions();
+      sums[at + 3] += write.effect.balance();
+      return sums;
     }
   }
 
@@ -81,12 +107,7 @@ public final class Books {
     }
 
     public void refused() {
-      accounts.computeIfPresent(
-          id,
-          (_, account) ->
-              new Account(
-                  account.settled,
-                  account.recent.stream().filter(write -> !write.equals(this)).toList()));
+      pages.computeIfPresent(id / IDS_PER_PAGE, (_, page) -> new Page(page.settled, page.recent.stream().filter(write -> !write.equals(this)).toList()));
     }
   }
 
@@ -102,16 +123,21 @@ public final class Books {
      * had a write.
      */
     public Map<Long, Expectation> expectations(long first, long last, LongUnaryOperator groupOf) {
-      Map<Long, Expectation> groups = new HashMap<>();
-      accounts
-          .subMap(first, true, last, true)
-          .forEach((id, account) -> {
-            Expectation expectation =
-                groups.computeIfAbsent(groupOf.applyAsLong(id), _ -> new Expectation());
-            expectation.add(account.settled, true);
-            account.recent.forEach(
-                write -> expectation.add(write.effect, write.acknowledgedAt < startedAt));
-          });
+Long2ObjectMap<Expectation> groups = new Long2ObjectOpenHashMap<>(2);
+LongFunction<Expectation> of = id -> groups.computeIfAbsent(groupOf.applyAsLong(id), (long _) -> new Expectation());
+for (Page page : pages.subMap(first / IDS_PER_PAGE, true, last / IDS_PER_PAGE, true).values()) {
+  long[] sums = page.settled;
+  for (int at = 0; at < sums.length; at += Page.FIELDS) {
+    if (sums[at] >= first && sums[at] <= last) {
+      of.apply(sums[at]).add(new Effect(sums[at + 1], sums[at + 2], sums[at + 3]), true);
+    }
+  }
+  for (Write write : page.recent) {
+    if (write.id >= first && write.id <= last) {
+      of.apply(write.id).add(write.effect, write.acknowledgedAt < startedAt);
+    }
+  }
+}
       return groups;
     }
 
@@ -155,8 +181,7 @@ public final class Books {
     long now = clock.get() + 1;
     long oldestRead = Math.min(now, requireNonNullElse(openReads.ceiling(0L), now));
     Write write = new Write(id, effect);
-    accounts.compute(
-        id, (_, account) -> requireNonNullElse(account, Account.UNWRITTEN).with(write, oldestRead));
+    pages.compute(id / IDS_PER_PAGE, (_, page) -> requireNonNullElse(page, Page.UNWRITTEN).with(write, oldestRead));
     lastId.accumulateAndGet(id, Math::max);
     return write;
   }

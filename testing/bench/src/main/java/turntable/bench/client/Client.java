@@ -1,4 +1,8 @@
 package turntable.bench.client;
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.HashMap;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -22,7 +26,10 @@ public final class Client implements AutoCloseable {
           .map(ZoneId::of)
           .toList();
 
-  /** Statements that belong together. */
+  /** So many numbers in a row have one client of each kind. */
+public static final int KINDS = 2 * ZONES.size();
+
+/** Statements that belong together. */
   public interface Work<T> {
     T run() throws SQLException;
   }
@@ -31,9 +38,13 @@ public final class Client implements AutoCloseable {
   private final int number;
   private final List<String> setUp;
   private final boolean namesStatements;
-  private @Nullable Connection connection;
+  private final @Nullable Lane lane;
+private @Nullable Connection connection;
+private long unreadNanos;
 
-  public Client(Endpoint endpoint, int number, List<String> setUp, boolean namesStatements) {
+  /** Without a lane, it has an ordinary socket. */
+public Client(Endpoint endpoint, int number, List<String> setUp, boolean namesStatements, @Nullable Lane lane) {
+this.lane = lane;
     this.namesStatements = namesStatements;
     this.endpoint = endpoint;
     this.number = number;
@@ -51,12 +62,7 @@ public final class Client implements AutoCloseable {
   /** The connection, opened again if it was lost. */
   public Connection connection() throws SQLException {
     if (connection == null) {
-      Connection opened =
-          endpoint.connect(
-              // The others prepare nothing on the server, so the driver need keep nothing for them.
-              prepares()
-                  ? Map.of("prepareThreshold", namesStatements ? "1" : "0")
-                  : Map.of("preferQueryMode", "simple", "preparedStatementCacheQueries", "0"));
+Connection opened = ScopedValue.where(LaneSockets.CONNECTING, this).call(this::connect);
       try {
         Endpoint.executeRetrying(opened, "SET TIME ZONE '" + zone() + "'");
         for (String statement : setUp) {
@@ -69,6 +75,31 @@ public final class Client implements AutoCloseable {
       connection = opened;
     }
     return connection;
+  }
+
+  private Connection connect() throws SQLException {
+    Map<String, String> settings = new HashMap<>(
+              // The others prepare nothing on the server, so the driver need keep nothing for them.
+              prepares()
+                  ? Map.of("prepareThreshold", namesStatements ? "1" : "0")
+                  : Map.of("preferQueryMode", "simple", "preparedStatementCacheQueries", "0"));
+    if (lane != null) {
+      settings.put("socketFactory", LaneSockets.class.getName());
+    }
+    return endpoint.connect(settings);
+  }
+
+  Socket newSocket() throws IOException {
+    return new LaneSocket(requireNonNull(lane), nanos -> unreadNanos += nanos);
+  }
+
+  public @Nullable Lane lane() {
+    return lane;
+  }
+
+  /** Grows while an answer waits for the generator. Without a lane, asking is slow. */
+  public long delayNanos() {
+    return lane != null ? unreadNanos : ProcessorWait.nanos();
   }
 
   public PreparedStatement prepare(String sql, @Nullable Object... parameters) throws SQLException {

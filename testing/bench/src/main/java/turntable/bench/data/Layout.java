@@ -1,4 +1,6 @@
 package turntable.bench.data;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +43,13 @@ public record Layout(int number, boolean indexed) {
     return NAMES.get(number);
   }
 
-  public List<Field> fields() {
+  private static final Map<Layout, List<Field>> FIELDS = new ConcurrentHashMap<>();
+
+public List<Field> fields() {
+  return FIELDS.computeIfAbsent(this, Layout::listFields);
+}
+
+private List<Field> listFields() {
     List<Field> fields =
         new ArrayList<>(
             List.of(
@@ -62,7 +70,7 @@ public record Layout(int number, boolean indexed) {
     if (indexed) {
       fields.addAll(List.of(Field.TOKEN, Field.CUSTOMER));
     }
-    return fields;
+    return List.copyOf(fields);
   }
 
   public String type(Field field) {

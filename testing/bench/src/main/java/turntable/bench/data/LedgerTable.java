@@ -34,10 +34,9 @@ public record LedgerTable(
   private static final long DAY = 86_400;
 
   /** Tables start shortly before a clock change in New York or London. */
-  private static final List<Instant> STARTS =
+  private static final long[] STARTS =
       Stream.of("2024-03-10", "2024-03-31", "2024-10-27", "2024-11-03")
-          .map(day -> Instant.parse(day + "T00:00:00Z").minusSeconds(DAY / 4))
-          .toList();
+          .mapToLong(day -> Instant.parse(day + "T00:00:00Z").getEpochSecond() - DAY / 4).toArray();
 
   public Layout layout() {
     return new Layout(number % Layout.COUNT, indexed);
@@ -52,58 +51,56 @@ public record LedgerTable(
     return schema + "." + name();
   }
 
-  private long noise(long id) {
+  public Row row(long id) {
     long linear = (id * 7919 + salt) % MODULUS;
-    return (linear * linear + id) % MODULUS;
+    return new Row((int) ((linear * linear + id) % MODULUS));
   }
 
-  public long ref(long id) {
-    return noise(id) % refs + 1;
+  /** The columns that follow from one number, which scatters the ids. */
+  public record Row(int noise) {
+    public long cents() { return noise % 99_991 - 5_000; }
+
+    /** In ten-thousandths, or NULL. */
+    public long fee() { return noise % 7 == 0 ? NULL : noise % 49_999; }
+
+    public long qty() { return noise % 11 == 0 ? NULL : noise % 29 - 8; }
+
+    /** An index into STATUSES, or NULL. */
+    public long status() { return noise % 13 == 0 ? NULL : noise % 5; }
+
+    /** If it is one of the loaded rows. */
+    public long openingBalance() { return noise % 10_007; }
   }
 
-  public long cents(long id) {
-    return noise(id) % 99_991 - 5_000;
-  }
-
-  /** In ten-thousandths, or NULL. */
-  public long fee(long id) {
-    return noise(id) % 7 == 0 ? NULL : noise(id) % 49_999;
-  }
-
-  public long qty(long id) {
-    return noise(id) % 11 == 0 ? NULL : noise(id) % 29 - 8;
-  }
-
-  /** An index into STATUSES, or NULL. */
-  public long status(long id) {
-    return noise(id) % 13 == 0 ? NULL : noise(id) % 5;
+  public long ref(Row row) {
+    return row.noise % (int) refs + 1;
   }
 
   public long bookedAt(long id) {
-    return start().getEpochSecond() + id * 60;
+    return start() + id * 60;
   }
 
   public long openingBalance(long id) {
-    return id <= rows ? noise(id) % 10_007 : 0;
+    return id <= rows ? row(id).openingBalance() : 0;
   }
 
-  private Instant start() {
-    return STARTS.get((int) (salt % STARTS.size()));
+  private long start() { return STARTS[(int) (salt % STARTS.length)];
   }
 
   public @Nullable Object value(Field field, long id) {
+Row row = row(id);
     return switch (field) {
       case ID -> id;
-      case REF -> ref(id);
-      case AMOUNT -> BigDecimal.valueOf(cents(id), 2);
-      case FEE -> fee(id) == NULL ? null : BigDecimal.valueOf(fee(id), 4);
-      case QTY -> qty(id) == NULL ? null : Long.valueOf(qty(id));
-      case STATUS -> status(id) == NULL ? null : STATUSES.get((int) status(id));
+      case REF -> ref(row);
+      case AMOUNT -> BigDecimal.valueOf(row.cents(), 2);
+      case FEE -> row.fee() == NULL ? null : BigDecimal.valueOf(row.fee(), 4);
+      case QTY -> row.qty() == NULL ? null : Long.valueOf(row.qty());
+      case STATUS -> row.status() == NULL ? null : STATUSES.get((int) row.status());
       case BOOKED_AT -> Instant.ofEpochSecond(bookedAt(id)).atOffset(ZoneOffset.UTC);
-      case MEMO -> "order " + noise(id) % 997;
-      case RISK -> (noise(id) % 1_024) / 1_024.0;
-      case SETTLED -> noise(id) % 3 == 0;
-      case DUE_ON -> LocalDate.of(2024, 1, 1).plusDays(noise(id) % 366);
+      case MEMO -> "order " + row.noise % 997;
+      case RISK -> (row.noise % 1_024) / 1_024.0;
+      case SETTLED -> row.noise % 3 == 0;
+      case DUE_ON -> LocalDate.of(2024, 1, 1).plusDays(row.noise % 366);
       case BATCH -> id / 500;
       case TOKEN -> "key-" + id * SCATTER % SCATTER_PRIME;
       case CUSTOMER -> (id - 1) / ROWS_PER_CUSTOMER * SCATTER % SCATTER_PRIME;
@@ -121,7 +118,7 @@ public record LedgerTable(
           IntStream.range(0, STATUSES.size())
               .mapToObj(i -> " WHEN n % 5 = " + i + " THEN '" + STATUSES.get(i) + "'")
               .collect(Collectors.joining("", "CASE WHEN n % 13 = 0 THEN NULL", " END"));
-      case BOOKED_AT -> "timestamptz '" + start() + "' + id * interval '1 minute'";
+      case BOOKED_AT -> "timestamptz '" + Instant.ofEpochSecond(start()) + "' + id * interval '1 minute'";
       case MEMO -> "'order ' || n % 997";
       case RISK -> "(n % 1024)::float8 / 1024";
       case SETTLED -> "n % 3 = 0";

@@ -1,4 +1,5 @@
 package turntable.bench.work;
+import turntable.bench.data.LedgerTable.Row;
 
 import static turntable.bench.data.LedgerTable.NULL;
 
@@ -21,13 +22,13 @@ enum Condition {
     this.sql = sql;
   }
 
-  boolean keeps(LedgerTable table, long id) {
+  boolean keeps(Row row) {
     return switch (this) {
       case ALL -> true;
-      case PRICED -> table.fee(id) != NULL;
-      case NOT_FAILED -> table.status(id) != NULL && table.status(id) != FAILED_STATUS;
-      case LARGE -> table.cents(id) >= 10_000;
-      case NOT_RETURNED -> table.qty(id) == NULL || table.qty(id) > 0;
+      case PRICED -> row.fee() != NULL;
+      case NOT_FAILED -> row.status() != NULL && row.status() != FAILED_STATUS;
+      case LARGE -> row.cents() >= 10_000;
+      case NOT_RETURNED -> row.qty() == NULL || row.qty() > 0;
     };
   }
 }

@@ -31,7 +31,10 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
     implements Operation {
   private static final long LEFT_OUT = Long.MIN_VALUE;
 
-  record Shape(Grouping grouping, Measure measure, Condition condition, boolean descending) {
+  /** Checking fewer costs less than waking another thread. */
+private static final long QUICKLY_CHECKED_ROWS = 10_000;
+
+record Shape(Grouping grouping, Measure measure, Condition condition, boolean descending) {
     static Shape random(RandomGenerator random, boolean joins) {
       List<Grouping> groupings =
           Arrays.stream(Grouping.values()).filter(grouping -> grouping.joins() == joins).toList();
@@ -88,36 +91,35 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
                 rows.getBigDecimal(3),
                 new Effect(rows.getLong(2), rows.getLong(4), rows.getLong(5))));
       }
-      LedgerTable table = table();
-      LongUnaryOperator grouping = shape.grouping().of(table, joined, zone);
-      LongUnaryOperator groupOf =
-          id -> shape.condition().keeps(table, id) ? grouping.applyAsLong(id) : LEFT_OUT;
+      Grouping.WallClock clock = shape.grouping().clock(zone);
       // Taken now, since every write that is sent meanwhile would widen what is allowed.
-      Map<Long, Expectation> written = read.expectations(first, last, groupOf);
-      observer.checkLater(() ->
-          verify(
-              answer,
-              groupOf,
-              written,
-              () -> sql + " from " + first + " to " + last + " in " + zone));
+      Map<Long, Expectation> written = read.expectations(first, last, id -> groupOf(id, table().row(id), clock));
+      Runnable check = () -> verify(
+              answer, clock, written,
+              () -> sql + " from " + first + " to " + last + " in " + zone);
+if (last - first < QUICKLY_CHECKED_ROWS) { check.run(); } else { observer.checkLater(check); }
     }
+  }
+
+  private long groupOf(long id, LedgerTable.Row row, Grouping.WallClock clock) {
+    return shape.condition().keeps(row) ? shape.grouping().of(id, row, table(), joined, clock) : LEFT_OUT;
   }
 
   private record Group(long key, @Nullable BigDecimal measure, Effect totals) {}
 
   private void verify(
       List<Group> answer,
-      LongUnaryOperator groupOf,
-      Map<Long, Expectation> written,
+      Grouping.WallClock clock, Map<Long, Expectation> written,
       Supplier<String> what) {
     LedgerTable table = table();
     Long2ObjectMap<Measure.Totals> groups = new Long2ObjectOpenHashMap<>();
     for (long id = first; id <= last; id++) {
-      long group = groupOf.applyAsLong(id);
+      LedgerTable.Row row = table.row(id);
+long group = groupOf(id, row, clock);
       if (group != LEFT_OUT) {
         shape
             .measure()
-            .add(groups.computeIfAbsent(group, (long _) -> new Measure.Totals()), table, id);
+            .add(groups.computeIfAbsent(group, (long _) -> new Measure.Totals()), row);
       }
     }
     Comparator<Long> order =

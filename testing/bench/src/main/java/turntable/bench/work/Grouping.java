@@ -1,4 +1,5 @@
 package turntable.bench.work;
+import turntable.bench.data.LedgerTable.Row;
 
 import static turntable.bench.data.LedgerTable.NULL;
 
@@ -43,24 +44,26 @@ enum Grouping {
     return this == JOINED_STATUS || this == JOINED_QTY_BAND;
   }
 
-  LongUnaryOperator of(LedgerTable table, LedgerTable joined, ZoneId sessionZone) {
-    WallClock clock = new WallClock(this == NEW_YORK_DAY ? NEW_YORK : sessionZone);
-    // One lambda for all, so that the compiler inlines it and computes each row's noise once.
-    return id ->
+  WallClock clock(ZoneId sessionZone) {
+return new WallClock(this == NEW_YORK_DAY ? NEW_YORK : sessionZone);
+}
+
+long of(long id, Row row, LedgerTable table, LedgerTable joined, WallClock clock) {
+return
         switch (this) {
-          case STATUS -> table.status(id);
-          case QTY_BAND -> divide(table.qty(id), 3);
-          case UNPRICED -> table.fee(id) == NULL ? 1 : 0;
-          case REF_DIGIT -> table.ref(id) % 10;
+          case STATUS -> row.status();
+          case QTY_BAND -> divide(row.qty(), 3);
+          case UNPRICED -> row.fee() == NULL ? 1 : 0;
+          case REF_DIGIT -> table.ref(row) % 10;
           case NEW_YORK_DAY, LOCAL_DAY -> clock.at(table.bookedAt(id)) / DAY;
           case LOCAL_HOUR -> clock.at(table.bookedAt(id)) % DAY / 3_600;
-          case JOINED_STATUS -> joined.status(table.ref(id));
-          case JOINED_QTY_BAND -> divide(joined.qty(table.ref(id)), 5);
+          case JOINED_STATUS -> joined.row(table.ref(row)).status();
+          case JOINED_QTY_BAND -> divide(joined.row(table.ref(row)).qty(), 5);
         };
   }
 
   long read(ResultSet row, ZoneId sessionZone) throws SQLException {
-    if (row.getString(1) == null) {
+    if (row.getBytes(1) == null) {
       return NULL;
     }
     return switch (this) {
@@ -86,7 +89,7 @@ enum Grouping {
   }
 
   /** Local seconds. It keeps the last offset, since rows come in time order. */
-  private static final class WallClock {
+  static final class WallClock {
     private final ZoneId zone;
     private long from = Long.MAX_VALUE;
     private long until;

@@ -1,4 +1,5 @@
 package turntable.bench.work;
+import turntable.bench.data.LedgerTable.Row;
 
 import static turntable.bench.data.LedgerTable.NULL;
 
@@ -34,18 +35,18 @@ enum Measure {
     private long sum;
   }
 
-  void add(Totals totals, LedgerTable table, long id) {
-    long cents = table.cents(id);
+  void add(Totals totals, Row row) {
+    long cents = row.cents();
     long value =
         switch (this) {
           case VOLUME, LARGEST -> cents;
-          case MEAN_FEE, FEES, TAKE_RATE -> table.fee(id);
-          case MEAN_QTY -> table.qty(id);
-          case PAIRS -> Grouping.divide(table.qty(id), 2);
-          case PAID -> table.status(id) == Condition.PAID_STATUS ? cents : 0;
+          case MEAN_FEE, FEES, TAKE_RATE -> row.fee();
+          case MEAN_QTY -> row.qty();
+          case PAIRS -> Grouping.divide(row.qty(), 2);
+          case PAID -> row.status() == Condition.PAID_STATUS ? cents : 0;
         };
     totals.rows++;
-    totals.balance += table.openingBalance(id);
+    totals.balance += row.openingBalance();
     totals.cents += cents;
     totals.largest = Math.max(totals.largest, cents);
     if (value != NULL) {

@@ -5,8 +5,6 @@ public interface Observer {
   /** The whole answer has arrived. */
   void answered();
 
-  /** The generator itself held up the statement for this long. */
-  void delayed(long nanos);
 
   /** Runs a costly check away from the threads that send statements. It throws if it fails. */
   void checkLater(Runnable check);

@@ -35,11 +35,9 @@ final class Payment implements Operation {
 
   @Override
   public void run(Client client, Observer observer) throws SQLException {
-    long waitedBefore = isTransaction() ? ProcessorWait.nanos() : 0;
+    
     kind = payments.send(client, order) ? Kind.PAYMENT : Kind.UNPAID;
     observer.answered();
-    if (isTransaction()) {
-      observer.delayed(ProcessorWait.nanos() - waitedBefore);
-    }
+    
   }
 }

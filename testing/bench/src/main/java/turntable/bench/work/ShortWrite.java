@@ -112,7 +112,7 @@ record ShortWrite(List<Step> steps, boolean inOnePiece) implements Operation {
     List<Books.Write> writes =
         steps.stream().map(step -> step.books().write(step.id(), step.effect())).toList();
     int[] counts;
-    long waitedBefore = transaction ? ProcessorWait.nanos() : 0;
+    
     try {
       counts =
           inOnePiece
@@ -125,9 +125,7 @@ record ShortWrite(List<Step> steps, boolean inOnePiece) implements Operation {
       throw e;
     }
     observer.answered();
-    if (transaction) {
-      observer.delayed(ProcessorWait.nanos() - waitedBefore);
-    }
+    
     writes.forEach(Books.Write::acknowledged);
     for (int count : counts) {
       WrongAnswer.expect(

@@ -1,4 +1,4 @@
-package turntable.bench.work;
+package turntable.bench.client;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

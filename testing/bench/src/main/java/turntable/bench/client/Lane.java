@@ -1,0 +1,78 @@
+package turntable.bench.client;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Constructor;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * One thread that serves many clients at high rates. It looks at all their sockets a few thousand
+ * times a second, and runs their virtual threads itself. So a statement costs two system calls and
+ * wakes nobody.
+ */
+public final class Lane implements AutoCloseable {
+  /** A statement may be sent this late, and its answer seen this late. Both count in its wait. */
+  private static final long TICK_NANOS = 250_000;
+
+  private final Selector selector;
+  private final Queue<Runnable> turns = new ConcurrentLinkedQueue<>();
+  private final ThreadFactory threads;
+  private volatile Runnable eachTick = () -> {};
+  private volatile boolean closed;
+
+  public Lane() {
+    try {
+      selector = Selector.open();
+      // The JDK has no public way yet to choose a virtual thread's carrier.
+      Constructor<?> builder =
+          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder").getDeclaredConstructor(Executor.class);
+      builder.setAccessible(true);
+      threads = ((Thread.Builder) builder.newInstance((Executor) turns::add)).factory();
+    } catch (IOException | ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+    Thread.ofPlatform().daemon().name("lane").start(this::run);
+  }
+
+  public ThreadFactory threads() {
+    return threads;
+  }
+
+  /** The task must not block. */
+  public void atEachTick(Runnable task) {
+    eachTick = task;
+  }
+
+  void watch(SocketChannel channel, LaneSocket socket) throws IOException {
+    channel.register(selector, SelectionKey.OP_READ, socket);
+  }
+
+  private void run() {
+    try (selector) {
+      for (long looked = System.nanoTime(); !closed; ) {
+        LockSupport.parkNanos(looked + TICK_NANOS - System.nanoTime());
+        long before = looked;
+        looked = System.nanoTime();
+        selector.selectNow(key -> ((LaneSocket) key.attachment()).readableSince(before));
+        eachTick.run();
+        for (Runnable turn = turns.poll(); turn != null; turn = turns.poll()) {
+          turn.run();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

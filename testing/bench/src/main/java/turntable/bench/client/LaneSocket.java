@@ -1,0 +1,153 @@
+package turntable.bench.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.net.SocketException;
+import java.net.SocketImpl;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** As much of a socket as the driver uses. A read waits until its {@link Lane} has seen bytes. */
+final class LaneSocket extends Socket {
+  private static final long FULL_PAUSE_NANOS = 1_000_000;
+
+  private final SocketChannel channel = SocketChannel.open();
+  private final Lane lane;
+  private final LongConsumer delays;
+  private volatile @Nullable Thread reader;
+  private volatile boolean readable;
+  private volatile long readableSince;
+  private int timeoutMillis;
+
+  /** {@code delays} is told for how many nanoseconds, at most, an answer lay unread. */
+  LaneSocket(Lane lane, LongConsumer delays) throws IOException {
+    this.lane = lane;
+    this.delays = delays;
+  }
+
+  @Override
+  public void connect(SocketAddress server, int timeout) throws IOException {
+    channel.socket().connect(server, timeout);
+    channel.configureBlocking(false);
+    lane.watch(channel, this);
+  }
+
+  void readableSince(long nanoTime) {
+    readableSince = nanoTime;
+    readable = true;
+    LockSupport.unpark(reader);
+  }
+
+  private int receive(ByteBuffer into) throws IOException {
+    long began = System.nanoTime();
+    int count = 0;
+    while (count == 0 && into.hasRemaining()) {
+      awaitBytes(began);
+      readable = false;
+      count = channel.read(into);
+    }
+    if (!into.hasRemaining()) {
+      readable = true;
+    }
+    delays.accept(System.nanoTime() - Math.max(began, readableSince));
+    return count;
+  }
+
+  private void awaitBytes(long began) throws SocketTimeoutException {
+    reader = Thread.currentThread();
+    while (!readable && channel.isOpen()) {
+      long left = began + TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - System.nanoTime();
+      if (timeoutMillis == 0) {
+        LockSupport.park();
+      } else if (left > 0) {
+        LockSupport.parkNanos(left);
+      } else {
+        throw new SocketTimeoutException();
+      }
+    }
+    reader = null;
+  }
+
+  @Override
+  public InputStream getInputStream() {
+    return new InputStream() {
+      @Override
+      public int read() throws IOException {
+        ByteBuffer one = ByteBuffer.allocate(1);
+        return receive(one) < 0 ? -1 : Byte.toUnsignedInt(one.get(0));
+      }
+
+      @Override
+      public int read(byte[] bytes, int from, int length) throws IOException {
+        return receive(ByteBuffer.wrap(bytes, from, length));
+      }
+    };
+  }
+
+  @Override
+  public OutputStream getOutputStream() {
+    return new OutputStream() {
+      @Override
+      public void write(int one) throws IOException {
+        write(new byte[] {(byte) one});
+      }
+
+      @Override
+      public void write(byte[] bytes, int from, int length) throws IOException {
+        for (ByteBuffer rest = ByteBuffer.wrap(bytes, from, length); rest.hasRemaining(); ) {
+          if (channel.write(rest) == 0) {
+            LockSupport.parkNanos(FULL_PAUSE_NANOS);
+          }
+        }
+      }
+    };
+  }
+
+  @Override
+  public void setSoTimeout(int millis) { timeoutMillis = millis; }
+
+  @Override
+  public int getSoTimeout() { return timeoutMillis; }
+
+  @Override
+  public boolean isConnected() { return channel.isConnected(); }
+
+  @Override
+  public boolean isClosed() { return !channel.isOpen(); }
+
+  @Override
+  public void setTcpNoDelay(boolean on) throws SocketException { channel.socket().setTcpNoDelay(on); }
+
+  @Override
+  public void setKeepAlive(boolean on) throws SocketException { channel.socket().setKeepAlive(on); }
+
+  @Override
+  public int getSendBufferSize() throws SocketException { return channel.socket().getSendBufferSize(); }
+
+  @Override
+  public int getSoLinger() throws SocketException { return channel.socket().getSoLinger(); }
+
+  @Override
+  public void shutdownInput() throws IOException { channel.shutdownInput(); }
+
+  @Override
+  public void shutdownOutput() throws IOException { channel.shutdownOutput(); }
+
+  @Override
+  public void close() throws IOException {
+    super.close();
+    channel.close();
+    LockSupport.unpark(reader);
+  }
+}
