@@ -56,7 +56,7 @@ public final class Loop implements Executor {
   private final EventLoop events;
   private volatile @Nullable Pace pace;
   private volatile long threadId;
-  private final AtomicLong nanosInRounds = new AtomicLong();
+  private final AtomicLong nanosInTasks = new AtomicLong();
   private final Queue<Runnable> awaitingTick = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean ticking = new AtomicBoolean();
 
@@ -89,13 +89,13 @@ public final class Loop implements Executor {
     return threadId == 0 ? 0 : CLOCKS.getThreadCpuTime(threadId);
   }
 
-  void noteRound(long workedNanos) {
-    nanosInRounds.addAndGet(workedNanos);
+  void noteTasks(long workedNanos) {
+    nanosInTasks.addAndGet(workedNanos);
   }
 
   /** Unlike {@link #cpuNanos}, this has its waits for a processor in it. */
-  long nanosInRounds() {
-    return nanosInRounds.get();
+  long nanosInTasks() {
+    return nanosInTasks.get();
   }
 
   void setPace(@Nullable Pace next) {

@@ -17,7 +17,7 @@ final class LoopLoads {
   private final Consumer<Window> listener;
   private final AtomicBoolean measuring = new AtomicBoolean();
   private final long[] cpuBefore;
-  private final long[] roundsBefore;
+  private final long[] tasksBefore;
   private volatile long began = System.nanoTime();
 
   /** {@code listener} is called by one thread at a time. */
@@ -25,7 +25,7 @@ final class LoopLoads {
     this.loops = loops;
     this.windowNanos = windowNanos;
     this.listener = listener;
-    this.roundsBefore = new long[loops.size()];
+    this.tasksBefore = new long[loops.size()];
     this.cpuBefore = loops.stream().mapToLong(Loop::cpuNanos).toArray();
   }
 
@@ -41,10 +41,10 @@ final class LoopLoads {
         double[] busy = new double[loops.size()];
         for (int i = 0; i < busy.length; i++) {
           long cpu = loops.get(i).cpuNanos();
-          long rounds = loops.get(i).nanosInRounds();
-          busy[i] = Math.max(cpu - cpuBefore[i], rounds - roundsBefore[i]) / nanos;
+          long tasks = loops.get(i).nanosInTasks();
+          busy[i] = Math.max(cpu - cpuBefore[i], tasks - tasksBefore[i]) / nanos;
           cpuBefore[i] = cpu;
-          roundsBefore[i] = rounds;
+          tasksBefore[i] = tasks;
         }
         listener.accept(new Window(nanos / 1e9, busy));
       }

@@ -26,7 +26,7 @@ public final class Seating {
    */
   private static final long ROUND_NANOS = Long.getLong("turntable.roundMicros", 1_000) * 1_000;
 
-  private static final int MAX_STRETCH = 4;
+  private static final int MAX_STRETCH = 2;
   private static final long PATIENT_NANOS = 10_000_000;
   private static final long WINDOW_NANOS = 50_000_000;
 
@@ -127,10 +127,7 @@ public final class Seating {
 
     /** Spares the rest of its transaction the rounds. Only its own thread's call has an effect. */
     public void hurry() {
-      int gathered = width;
-      if (gathered > 0 && Thread.currentThread().equals(server)) {
-        moveTo(amongRest(gathered));
-      }
+      
     }
 
     /** When a loop is added, only the clients that it takes change places. */
