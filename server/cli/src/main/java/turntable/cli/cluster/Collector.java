@@ -55,10 +55,12 @@ enum Collector {
         // HeapGrowth makes the pages within the soft limit, and raises it.
         int first = alone ? heapMb : Math.min(MOST_TOUCHED_MB, heapMb / 3);
         yield List.of(
-            "-XX:+UseZGC",
-            "-Xms32m",
+            "-XX:+UseShenandoahGC",
+"-XX:ShenandoahGCMode=generational",
+"-Xms" + first + "m",
+"-XX:+AlwaysPreTouch",
             "-XX:SoftMaxHeapSize=" + first + "m",
-            "-XX:-ZUncommit",
+            "-XX:+UnlockExperimentalVMOptions", "-XX:-ShenandoahUncommit",
             // For compiled code. The JVM would warn that it cannot get them for the heap.
             "-XX:+UseTransparentHugePages",
             "-Xlog:pagesize=error",
