@@ -23,7 +23,7 @@ public enum CodeCache {
   private static final int MOST_NARROW_MB = 32_000;
 
   static CodeCache of(Collector collector, int heapMb) {
-    return  heapMb > MOST_NARROW_MB ? WIDE : NARROW;
+    return collector == Collector.CONCURRENT || heapMb > MOST_NARROW_MB ? WIDE : NARROW;
   }
 
   public Optional<Path> file() {

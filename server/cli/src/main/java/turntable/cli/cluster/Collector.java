@@ -55,12 +55,10 @@ enum Collector {
         // HeapGrowth makes the pages within the soft limit, and raises it.
         int first = alone ? heapMb : Math.min(MOST_TOUCHED_MB, heapMb / 3);
         yield List.of(
-            "-XX:+UseShenandoahGC",
-"-XX:ShenandoahGCMode=generational",
-"-Xms" + first + "m",
-"-XX:+AlwaysPreTouch",
+            "-XX:+UseZGC",
+            "-Xms32m",
             "-XX:SoftMaxHeapSize=" + first + "m",
-            "-XX:+UnlockExperimentalVMOptions", "-XX:-ShenandoahUncommit",
+            "-XX:-ZUncommit",
             // For compiled code. The JVM would warn that it cannot get them for the heap.
             "-XX:+UseTransparentHugePages",
             "-Xlog:pagesize=error",
