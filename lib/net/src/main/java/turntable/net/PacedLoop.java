@@ -1,24 +1,24 @@
 package turntable.net;
-import java.util.concurrent.TimeUnit;
 
 import io.netty.channel.IoEventLoopGroup;
-import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * An event loop that can work in rounds. It then begins new work only once a round, so that all of
- * it shares warm caches and one packet to each peer. Work that is under way never waits for a round.
+ * it shares warm caches and one packet to each peer. Work that is under way never waits for a
+ * round.
  */
 final class PacedLoop extends SingleThreadIoEventLoop {
   private final Loop loop = new Loop(this);
   private final List<Thread> awaitingRound = new ArrayList<>();
   private long roundBegan = System.nanoTime();
-private long lookedAt;
+  private long lookedAt;
 
   PacedLoop(IoEventLoopGroup group, Executor threads, IoHandlerFactory io) {
     super(group, threads, io);
@@ -32,7 +32,7 @@ private long lookedAt;
   protected void run() {
     loop.runsOnThisThread();
     lookedAt = System.nanoTime();
-super.run();
+    super.run();
   }
 
   /** Only for this loop's thread. */
@@ -43,7 +43,8 @@ super.run();
       return;
     }
     if (awaitingRound.isEmpty()) {
-      var _ = schedule(this::beginRound, roundBegan + round - System.nanoTime(), TimeUnit.NANOSECONDS);
+      var _ =
+          schedule(this::beginRound, roundBegan + round - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
     awaitingRound.add(thread);
   }
@@ -54,11 +55,11 @@ super.run();
     awaitingRound.clear();
   }
 
-@Override
-protected int runIo() {
-  loop.noteTasks(System.nanoTime() - lookedAt);
-  int events = super.runIo();
-  lookedAt = System.nanoTime();
-  return events;
-}
+  @Override
+  protected int runIo() {
+    loop.noteTasks(System.nanoTime() - lookedAt);
+    int events = super.runIo();
+    lookedAt = System.nanoTime();
+    return events;
+  }
 }

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the loop of each client of a proxy. Wake-ups and small packets cost more than short
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only patient clients are gathered: those that rest between transactions for much longer than a
  * round lasts. A hurried one sends its next as soon as it has an answer, so any wait would lower
- * its rate. It gets one of the other loops, as does any client while it holds locks.
+ * its rate. It gets one of the other loops.
  */
 public final class Seating {
   /**
@@ -86,7 +85,6 @@ public final class Seating {
     private final int number;
     private long usualRestNanos;
     private volatile boolean resting;
-    private volatile @Nullable Thread server;
 
     private Seat(Channel client, int number) {
       this.client = client;
@@ -110,9 +108,7 @@ public final class Seating {
     /** Says that the client begins a transaction, so long after its last answer. */
     public void returnAfter(long restNanos) {
       resting = false;
-      if (server == null) {
-        server = Thread.currentThread();
-      }
+
       usualRestNanos += (Math.clamp(restNanos, 0, 8 * PATIENT_NANOS) - usualRestNanos) / 4;
       boolean patient = usualRestNanos >= PATIENT_NANOS;
       (patient ? patientArrivals : hurriedArrivals).increment();
@@ -123,11 +119,6 @@ public final class Seating {
       } else {
         moveTo(amongRest(gathered));
       }
-    }
-
-    /** Spares the rest of its transaction the rounds. Only its own thread's call has an effect. */
-    public void hurry() {
-      
     }
 
     /** When a loop is added, only the clients that it takes change places. */

@@ -22,8 +22,6 @@ class SeatingTest {
   private static final int LOOPS = 4;
   private static final long LONG_REST = 1_000_000_000;
 
-  private static final long HURRY = -1;
-
   private record Request(int number, long restNanos) {}
 
   @AutoClose
@@ -58,14 +56,11 @@ class SeatingTest {
               while (channel.isOpen()) {
                 Request next = requests.poll();
                 if (next == null) {
+                  seat.rest();
                   LockSupport.park();
                   continue;
                 }
-                if (next.restNanos() == HURRY) {
-                  seat.hurry();
-                } else {
-                  seat.returnAfter(next.restNanos());
-                }
+                seat.returnAfter(next.restNanos());
                 var _ =
                     channel.writeAndFlush(
                         Unpooled.copyInt(
@@ -82,7 +77,7 @@ class SeatingTest {
               @Override
               protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
                 requests.add(new Request(frame.readInt(), frame.readLong()));
-                LockSupport.unpark(session);
+                seat.wake(session);
               }
             });
     session.start();
@@ -142,17 +137,6 @@ class SeatingTest {
     width = 1;
     assertThat(loopsOfClients(LONG_REST)).containsOnly(0);
     assertThat(loopsOfClients(0)).containsOnly(1, 2, 3);
-  }
-
-  @Test
-  void aClientThatHurriesLeavesTheRoundsUntilItsNextTransaction() throws Exception {
-    width = 1;
-    Thread.sleep(2);
-    try (Client client = new Client()) {
-      assertThat(client.ask(2, LONG_REST)).isZero();
-      assertThat(client.ask(1, HURRY)).isPositive();
-      assertThat(client.ask(1, LONG_REST)).isZero();
-    }
   }
 
   @Test

@@ -1,6 +1,4 @@
 package turntable.bench;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,7 +8,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import turntable.bench.work.Operation;
 import turntable.bench.work.Workload;
@@ -33,7 +33,7 @@ final class Arrivals {
 
   private final Queue<Due> drawn = new ConcurrentLinkedQueue<>();
   private final Lock taking = new ReentrantLock();
-private final Thread drawing =
+  private final Thread drawing =
       Thread.ofPlatform().daemon().name("arrivals").unstarted(this::draw);
 
   Arrivals(Workload workload, long seed) {
@@ -79,21 +79,21 @@ private final Thread drawing =
     }
   }
 
-/** The next statement, if it has fallen due. */
-@Nullable Due dueBy(long nanoTime) {
-  // No statement may go early, so the look and the taking are one step.
-  if (!taking.tryLock()) {
-    return null;
+  /** The next statement, if it has fallen due. */
+  @Nullable Due dueBy(long nanoTime) {
+    // No statement may go early, so the look and the taking are one step.
+    if (!taking.tryLock()) {
+      return null;
+    }
+    try {
+      Due next = drawn.peek();
+      return next != null && next.nanoTime() - nanoTime <= 0 ? drawn.poll() : null;
+    } finally {
+      taking.unlock();
+    }
   }
-  try {
-    Due next = drawn.peek();
-    return next != null && next.nanoTime() - nanoTime <= 0 ? drawn.poll() : null;
-  } finally {
-    taking.unlock();
-  }
-}
 
-boolean haveEnded() {
-  return !drawing.isAlive() && drawn.isEmpty();
-}
+  boolean haveEnded() {
+    return !drawing.isAlive() && drawn.isEmpty();
+  }
 }

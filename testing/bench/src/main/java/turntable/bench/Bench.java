@@ -1,4 +1,5 @@
 package turntable.bench;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,11 +40,11 @@ import turntable.client.Progress;
 
 /** One run: load, connect, send traffic before, during and after a move, and audit. */
 public final class Bench {
-/** Up to this rate each statement has a thread of its own, which times it more exactly. */
-private static final double HIGH_RATE = 5_000;
+  /** Up to this rate each statement has a thread of its own, which times it more exactly. */
+  private static final double HIGH_RATE = 5_000;
 
-/** It keeps a lane about half busy. */
-private static final double RATE_PER_LANE = 8_500;
+  /** It keeps a lane about half busy. */
+  private static final double RATE_PER_LANE = 5_000;
 
   private static final long FLIP_WINDOW_MICROS = 1_000_000;
   private static final int SETTLE_SECONDS = 5;
@@ -104,9 +105,23 @@ private static final double RATE_PER_LANE = 8_500;
     }
     List<String> setUp =
         options.resultCache ? List.of() : List.of("SET turntable.result_cache = off");
-    List<Lane> lanes = Stream.generate(Lane::new).limit(options.rate <= HIGH_RATE ? 0 : (long) Math.ceil(options.rate * (options.overload > 0 ? 2 : 1) / RATE_PER_LANE)).toList();
-List<Client> clients = IntStream.range(0, options.connections)
-            .mapToObj(number -> new Client(endpoint, number, setUp, !options.unnamed, lanes.isEmpty() ? null : lanes.get(number / Client.KINDS % lanes.size())))
+    List<Lane> lanes =
+        Stream.generate(Lane::new)
+            .limit(
+                options.rate <= HIGH_RATE
+                    ? 0
+                    : (long)
+                        Math.ceil(options.rate * (options.overload > 0 ? 2 : 1) / RATE_PER_LANE))
+            .toList();
+    List<Client> clients =
+        IntStream.range(0, options.connections)
+            .mapToObj(number ->
+                new Client(
+                    endpoint,
+                    number,
+                    setUp,
+                    !options.unnamed,
+                    lanes.isEmpty() ? null : lanes.get(number / Client.KINDS % lanes.size())))
             .toList();
     Traffic traffic =
         new Traffic(
@@ -118,14 +133,15 @@ List<Client> clients = IntStream.range(0, options.connections)
         awaitStart();
         workload
             .jobs(options.jobSeconds)
-            .forEach(job -> traffic.repeat(job, new Client(endpoint, 0, setUp, !options.unnamed, null)));
+            .forEach(
+                job -> traffic.repeat(job, new Client(endpoint, 0, setUp, !options.unnamed, null)));
         traffic.setRate(Math.max(1, options.rate / 20.0));
         runPhases(traffic, afterMove);
       }
 
     } finally {
       clients.forEach(Client::close);
-lanes.forEach(Lane::close);
+      lanes.forEach(Lane::close);
     }
     endpoint.forEach(own, counting("Auditing tables", own.size()), this::audit);
     if (payments != null) {

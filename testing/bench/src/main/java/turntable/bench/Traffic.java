@@ -1,16 +1,13 @@
 package turntable.bench;
-import turntable.bench.client.Lane;
-import java.util.function.LongSupplier;
+
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,9 +19,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import turntable.bench.Arrivals.Due;
 import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
+import turntable.bench.client.Lane;
 import turntable.bench.work.Observer;
 import turntable.bench.work.Operation;
 import turntable.client.Endpoint;
@@ -37,7 +37,8 @@ import turntable.client.Endpoint;
  * little else: with thousands of them busy checking answers, one that held a row lock could wait
  * seconds for a processor.
  *
- * <p>At high rates that many sleeps and wake-ups would take processors from the server. The clients are then in {@link Lane}s, which send whatever is due at each tick.
+ * <p>At high rates that many sleeps and wake-ups would take processors from the server. The clients
+ * are then in {@link Lane}s, which send whatever is due at each tick.
  */
 final class Traffic implements AutoCloseable {
   private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -50,9 +51,9 @@ final class Traffic implements AutoCloseable {
   private static final double SECONDS_AHEAD = 0.002;
 
   /** After a stall, one lane must not take the whole backlog. */
-private static final int MOST_PER_TICK = 32;
+  private static final int MOST_PER_TICK = 32;
 
-/** About a gigabyte. Past it, the senders check for themselves. */
+  /** About a gigabyte. Past it, the senders check for themselves. */
   private static final int MOST_CHECKS_WAITING = 2_000_000;
 
   /** One keeps up with about 20,000 statements a second. */
@@ -82,17 +83,19 @@ private static final int MOST_PER_TICK = 32;
   private final LongAdder arrived = new LongAdder();
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
   private final IdleClients idle;
-private final boolean inLanes;
+  private final boolean inLanes;
   private final ExecutorService jobs = Executors.newCachedThreadPool();
   private volatile double rate;
 
   Traffic(Arrivals arrivals, List<Client> clients, Samples samples, Findings findings) {
     this.arrivals = arrivals;
     this.idle = new IdleClients(clients);
-this.inLanes = clients.getFirst().lane() != null;
-if (inLanes) {
-clients.stream().collect(Collectors.groupingBy(client -> requireNonNull(client.lane()))).forEach((lane, own) -> unstarted.add(new LaneSender(lane, own)));
-}
+    this.inLanes = clients.getFirst().lane() != null;
+    if (inLanes) {
+      clients.stream()
+          .collect(Collectors.groupingBy(client -> requireNonNull(client.lane())))
+          .forEach((lane, own) -> unstarted.add(new LaneSender(lane, own)));
+    }
     this.samples = samples;
     this.findings = findings;
   }
@@ -118,11 +121,13 @@ clients.stream().collect(Collectors.groupingBy(client -> requireNonNull(client.l
   void setRate(double perSecond) {
     rate = perSecond;
     arrivals.setRate(perSecond);
-for (LaneSender sender = unstarted.poll(); sender != null; sender = unstarted.poll()) {
-  running.register();
-  sender.lane.atEachTick(sender);
-}
-if (!inLanes) { addSleeperIfShort(); }
+    for (LaneSender sender = unstarted.poll(); sender != null; sender = unstarted.poll()) {
+      running.register();
+      sender.lane.atEachTick(sender);
+    }
+    if (!inLanes) {
+      addSleeperIfShort();
+    }
   }
 
   private long wallMicros(long nanoTime) {
@@ -130,7 +135,7 @@ if (!inLanes) { addSleeperIfShort(); }
   }
 
   private int wantedSleepers() {
-    return  Math.max(1, (int) (rate * SECONDS_AHEAD));
+    return Math.max(1, (int) (rate * SECONDS_AHEAD));
   }
 
   private void addSleeperIfShort() {
@@ -152,7 +157,7 @@ if (!inLanes) { addSleeperIfShort(); }
       sleepUntil(due.nanoTime());
       arrived.increment();
       Client client = idle.takeOrQueue(due);
-if (client != null) {
+      if (client != null) {
         sleepers.decrementAndGet();
         addSleeperIfShort();
         serveWhileAnyWait(due, client, idle);
@@ -194,13 +199,15 @@ if (client != null) {
       Client client = own.takeOrQueue(due);
       if (client != null) {
         underWay.incrementAndGet();
-        lane.threads().newThread(() -> {
-          try {
-            serveWhileAnyWait(due, client, own);
-          } finally {
-            underWay.decrementAndGet();
-          }
-        }).start();
+        lane.threads()
+            .newThread(() -> {
+              try {
+                serveWhileAnyWait(due, client, own);
+              } finally {
+                underWay.decrementAndGet();
+              }
+            })
+            .start();
       }
     }
   }
@@ -213,7 +220,9 @@ if (client != null) {
   }
 
   private static void sleepUntil(long nanoTime) {
-    for (long early = nanoTime - System.nanoTime(); early > 0; early = nanoTime - System.nanoTime()) {
+    for (long early = nanoTime - System.nanoTime();
+        early > 0;
+        early = nanoTime - System.nanoTime()) {
       if (early > OVERSLEEP_NANOS) {
         LockSupport.parkNanos(early - OVERSLEEP_NANOS);
       }
@@ -235,23 +244,23 @@ if (client != null) {
 
   private final class Timing implements Observer {
     private final Due due;
-private final LongSupplier delays;
-private final long delaysBefore;
+    private final LongSupplier delays;
+    private final long delaysBefore;
     private long waitMicros = Samples.NEVER_MICROS;
     private long lateNanos;
 
     Timing(Due due, LongSupplier delays, long sentLateNanos) {
-this.due = due;
-this.delays = delays;
-this.delaysBefore = delays.getAsLong();
-this.lateNanos = sentLateNanos;
-}
+      this.due = due;
+      this.delays = delays;
+      this.delaysBefore = delays.getAsLong();
+      this.lateNanos = sentLateNanos;
+    }
 
     @Override
     public void answered() {
       waitMicros = (System.nanoTime() - due.nanoTime()) / 1_000;
-lateNanos += delays.getAsLong() - delaysBefore;
-}
+      lateNanos += delays.getAsLong() - delaysBefore;
+    }
 
     @Override
     public void checkLater(Runnable check) {
@@ -273,7 +282,11 @@ lateNanos += delays.getAsLong() - delaysBefore;
 
   private boolean serve(Due due, Client client, long lateNanos) {
     Operation operation = due.operation();
-    Timing timing = new Timing(due, client.lane() != null || operation.isTransaction() ? client::delayNanos : () -> 0, lateNanos);
+    Timing timing =
+        new Timing(
+            due,
+            client.lane() != null || operation.isTransaction() ? client::delayNanos : () -> 0,
+            lateNanos);
     for (long backOff = TimeUnit.MILLISECONDS.toNanos(2);
         ;
         backOff = Math.min(backOff * 2, LONGEST_BACK_OFF_NANOS)) {
@@ -343,7 +356,7 @@ lateNanos += delays.getAsLong() - delaysBefore;
     jobs.close();
     arrivals.setRate(0);
     running.arriveAndAwaitAdvance();
-    
+
     senders.close();
     checkers.close();
   }

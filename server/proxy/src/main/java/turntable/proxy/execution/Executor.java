@@ -64,9 +64,7 @@ public final class Executor {
   }
 
   public Outcome run(Execution execution) {
-    if (transaction.mayHoldLocks()) {
-      session.client().hurry();
-    }
+
     if (execution.kind() instanceof Execution.Inner || session.nesting().isInside()) {
       transaction.showOwnWrites();
     }

@@ -39,11 +39,6 @@ record AwaitedClient(InetSocketAddress address, CompletableFuture<Connection> co
   }
 
   @Override
-  public void hurry() {
-    connection.resultNow().seat().hurry();
-  }
-
-  @Override
   public void whenIdle(Runnable delivery) {
     var _ = connection.thenAccept(arrived -> arrived.tellBetweenTransactions(delivery));
   }

@@ -25,11 +25,6 @@ record ConnectedClient(Connection connection) implements Client {
   }
 
   @Override
-  public void hurry() {
-    connection.seat().hurry();
-  }
-
-  @Override
   public void notice(String severity, SqlException notice) {
     connection.replies().notice(severity, notice);
   }

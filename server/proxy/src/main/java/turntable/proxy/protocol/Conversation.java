@@ -252,9 +252,7 @@ final class Conversation {
     }
     boolean inBlock = session.transaction().inBlock();
     boolean holdsLocks = session.transaction().mayHoldLocks();
-    if (holdsLocks) {
-      connection.seat().hurry();
-    } else if (idle && !inBlock) {
+    if (idle && !inBlock && !holdsLocks) {
       connection.seat().rest();
     }
     connection.setBetweenTransactions(idle && !inBlock);

@@ -19,8 +19,5 @@ public interface Client extends Mailbox.Reader {
   /** How many of those have been taken up, the present one included. */
   long taken();
 
-  /** Says that others may be waiting for its locks. */
-  void hurry();
-
   void notice(String severity, SqlException notice);
 }

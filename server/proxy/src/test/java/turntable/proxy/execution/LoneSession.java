@@ -195,9 +195,6 @@ final class LoneSession implements AutoCloseable {
     public void hear(int processId, List<Notification> notifications) {}
 
     @Override
-    public void hurry() {}
-
-    @Override
     public InetSocketAddress address() {
       return new InetSocketAddress(0);
     }

@@ -1,13 +1,11 @@
 package turntable.bench.check;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.function.LongFunction;
-import java.util.Arrays;
 
 import static java.util.Objects.requireNonNullElse;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.bench.data.LedgerTable;
@@ -30,7 +29,7 @@ public final class Books {
 
   private static final int IDS_PER_PAGE = 64;
 
-private final LedgerTable table;
+  private final LedgerTable table;
   private final NavigableMap<Long, Page> pages = new ConcurrentSkipListMap<>();
   private final NavigableSet<Long> openReads = new ConcurrentSkipListSet<>();
   private final Queue<Write> deletable = new ConcurrentLinkedQueue<>();
@@ -107,7 +106,12 @@ private final LedgerTable table;
     }
 
     public void refused() {
-      pages.computeIfPresent(id / IDS_PER_PAGE, (_, page) -> new Page(page.settled, page.recent.stream().filter(write -> !write.equals(this)).toList()));
+      pages.computeIfPresent(
+          id / IDS_PER_PAGE,
+          (_, page) ->
+              new Page(
+                  page.settled,
+                  page.recent.stream().filter(write -> !write.equals(this)).toList()));
     }
   }
 
@@ -123,21 +127,23 @@ private final LedgerTable table;
      * had a write.
      */
     public Map<Long, Expectation> expectations(long first, long last, LongUnaryOperator groupOf) {
-Long2ObjectMap<Expectation> groups = new Long2ObjectOpenHashMap<>(2);
-LongFunction<Expectation> of = id -> groups.computeIfAbsent(groupOf.applyAsLong(id), (long _) -> new Expectation());
-for (Page page : pages.subMap(first / IDS_PER_PAGE, true, last / IDS_PER_PAGE, true).values()) {
-  long[] sums = page.settled;
-  for (int at = 0; at < sums.length; at += Page.FIELDS) {
-    if (sums[at] >= first && sums[at] <= last) {
-      of.apply(sums[at]).add(new Effect(sums[at + 1], sums[at + 2], sums[at + 3]), true);
-    }
-  }
-  for (Write write : page.recent) {
-    if (write.id >= first && write.id <= last) {
-      of.apply(write.id).add(write.effect, write.acknowledgedAt < startedAt);
-    }
-  }
-}
+      Long2ObjectMap<Expectation> groups = new Long2ObjectOpenHashMap<>(2);
+      LongFunction<Expectation> of =
+          id -> groups.computeIfAbsent(groupOf.applyAsLong(id), (long _) -> new Expectation());
+      for (Page page :
+          pages.subMap(first / IDS_PER_PAGE, true, last / IDS_PER_PAGE, true).values()) {
+        long[] sums = page.settled;
+        for (int at = 0; at < sums.length; at += Page.FIELDS) {
+          if (sums[at] >= first && sums[at] <= last) {
+            of.apply(sums[at]).add(new Effect(sums[at + 1], sums[at + 2], sums[at + 3]), true);
+          }
+        }
+        for (Write write : page.recent) {
+          if (write.id >= first && write.id <= last) {
+            of.apply(write.id).add(write.effect, write.acknowledgedAt < startedAt);
+          }
+        }
+      }
       return groups;
     }
 
@@ -181,7 +187,9 @@ for (Page page : pages.subMap(first / IDS_PER_PAGE, true, last / IDS_PER_PAGE, t
     long now = clock.get() + 1;
     long oldestRead = Math.min(now, requireNonNullElse(openReads.ceiling(0L), now));
     Write write = new Write(id, effect);
-    pages.compute(id / IDS_PER_PAGE, (_, page) -> requireNonNullElse(page, Page.UNWRITTEN).with(write, oldestRead));
+    pages.compute(
+        id / IDS_PER_PAGE,
+        (_, page) -> requireNonNullElse(page, Page.UNWRITTEN).with(write, oldestRead));
     lastId.accumulateAndGet(id, Math::max);
     return write;
   }

@@ -1,14 +1,15 @@
 package turntable.bench.client;
+
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.Socket;
-import java.util.HashMap;
-
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -27,9 +28,9 @@ public final class Client implements AutoCloseable {
           .toList();
 
   /** So many numbers in a row have one client of each kind. */
-public static final int KINDS = 2 * ZONES.size();
+  public static final int KINDS = 2 * ZONES.size();
 
-/** Statements that belong together. */
+  /** Statements that belong together. */
   public interface Work<T> {
     T run() throws SQLException;
   }
@@ -39,12 +40,17 @@ public static final int KINDS = 2 * ZONES.size();
   private final List<String> setUp;
   private final boolean namesStatements;
   private final @Nullable Lane lane;
-private @Nullable Connection connection;
-private long unreadNanos;
+  private @Nullable Connection connection;
+  private long unreadNanos;
 
   /** Without a lane, it has an ordinary socket. */
-public Client(Endpoint endpoint, int number, List<String> setUp, boolean namesStatements, @Nullable Lane lane) {
-this.lane = lane;
+  public Client(
+      Endpoint endpoint,
+      int number,
+      List<String> setUp,
+      boolean namesStatements,
+      @Nullable Lane lane) {
+    this.lane = lane;
     this.namesStatements = namesStatements;
     this.endpoint = endpoint;
     this.number = number;
@@ -62,7 +68,7 @@ this.lane = lane;
   /** The connection, opened again if it was lost. */
   public Connection connection() throws SQLException {
     if (connection == null) {
-Connection opened = ScopedValue.where(LaneSockets.CONNECTING, this).call(this::connect);
+      Connection opened = ScopedValue.where(LaneSockets.CONNECTING, this).call(this::connect);
       try {
         Endpoint.executeRetrying(opened, "SET TIME ZONE '" + zone() + "'");
         for (String statement : setUp) {
@@ -78,11 +84,12 @@ Connection opened = ScopedValue.where(LaneSockets.CONNECTING, this).call(this::c
   }
 
   private Connection connect() throws SQLException {
-    Map<String, String> settings = new HashMap<>(
-              // The others prepare nothing on the server, so the driver need keep nothing for them.
-              prepares()
-                  ? Map.of("prepareThreshold", namesStatements ? "1" : "0")
-                  : Map.of("preferQueryMode", "simple", "preparedStatementCacheQueries", "0"));
+    Map<String, String> settings =
+        new HashMap<>(
+            // The others prepare nothing on the server, so the driver need keep nothing for them.
+            prepares()
+                ? Map.of("prepareThreshold", namesStatements ? "1" : "0")
+                : Map.of("preferQueryMode", "simple", "preparedStatementCacheQueries", "0"));
     if (lane != null) {
       settings.put("socketFactory", LaneSockets.class.getName());
     }

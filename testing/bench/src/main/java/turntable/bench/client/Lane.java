@@ -32,7 +32,8 @@ public final class Lane implements AutoCloseable {
       selector = Selector.open();
       // The JDK has no public way yet to choose a virtual thread's carrier.
       Constructor<?> builder =
-          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder").getDeclaredConstructor(Executor.class);
+          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
+              .getDeclaredConstructor(Executor.class);
       builder.setAccessible(true);
       threads = ((Thread.Builder) builder.newInstance((Executor) turns::add)).factory();
     } catch (IOException | ReflectiveOperationException e) {

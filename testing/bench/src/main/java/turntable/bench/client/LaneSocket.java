@@ -3,14 +3,10 @@ package turntable.bench.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;
-import java.net.SocketImpl;
 import java.net.SocketTimeoutException;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.TimeUnit;
@@ -115,34 +111,54 @@ final class LaneSocket extends Socket {
   }
 
   @Override
-  public void setSoTimeout(int millis) { timeoutMillis = millis; }
+  public void setSoTimeout(int millis) {
+    timeoutMillis = millis;
+  }
 
   @Override
-  public int getSoTimeout() { return timeoutMillis; }
+  public int getSoTimeout() {
+    return timeoutMillis;
+  }
 
   @Override
-  public boolean isConnected() { return channel.isConnected(); }
+  public boolean isConnected() {
+    return channel.isConnected();
+  }
 
   @Override
-  public boolean isClosed() { return !channel.isOpen(); }
+  public boolean isClosed() {
+    return !channel.isOpen();
+  }
 
   @Override
-  public void setTcpNoDelay(boolean on) throws SocketException { channel.socket().setTcpNoDelay(on); }
+  public void setTcpNoDelay(boolean on) throws SocketException {
+    channel.socket().setTcpNoDelay(on);
+  }
 
   @Override
-  public void setKeepAlive(boolean on) throws SocketException { channel.socket().setKeepAlive(on); }
+  public void setKeepAlive(boolean on) throws SocketException {
+    channel.socket().setKeepAlive(on);
+  }
 
   @Override
-  public int getSendBufferSize() throws SocketException { return channel.socket().getSendBufferSize(); }
+  public int getSendBufferSize() throws SocketException {
+    return channel.socket().getSendBufferSize();
+  }
 
   @Override
-  public int getSoLinger() throws SocketException { return channel.socket().getSoLinger(); }
+  public int getSoLinger() throws SocketException {
+    return channel.socket().getSoLinger();
+  }
 
   @Override
-  public void shutdownInput() throws IOException { channel.shutdownInput(); }
+  public void shutdownInput() throws IOException {
+    channel.shutdownInput();
+  }
 
   @Override
-  public void shutdownOutput() throws IOException { channel.shutdownOutput(); }
+  public void shutdownOutput() throws IOException {
+    channel.shutdownOutput();
+  }
 
   @Override
   public void close() throws IOException {

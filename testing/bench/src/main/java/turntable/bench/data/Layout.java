@@ -1,9 +1,9 @@
 package turntable.bench.data;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -45,11 +45,11 @@ public record Layout(int number, boolean indexed) {
 
   private static final Map<Layout, List<Field>> FIELDS = new ConcurrentHashMap<>();
 
-public List<Field> fields() {
-  return FIELDS.computeIfAbsent(this, Layout::listFields);
-}
+  public List<Field> fields() {
+    return FIELDS.computeIfAbsent(this, Layout::listFields);
+  }
 
-private List<Field> listFields() {
+  private List<Field> listFields() {
     List<Field> fields =
         new ArrayList<>(
             List.of(

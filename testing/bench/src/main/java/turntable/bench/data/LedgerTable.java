@@ -36,7 +36,8 @@ public record LedgerTable(
   /** Tables start shortly before a clock change in New York or London. */
   private static final long[] STARTS =
       Stream.of("2024-03-10", "2024-03-31", "2024-10-27", "2024-11-03")
-          .mapToLong(day -> Instant.parse(day + "T00:00:00Z").getEpochSecond() - DAY / 4).toArray();
+          .mapToLong(day -> Instant.parse(day + "T00:00:00Z").getEpochSecond() - DAY / 4)
+          .toArray();
 
   public Layout layout() {
     return new Layout(number % Layout.COUNT, indexed);
@@ -58,18 +59,28 @@ public record LedgerTable(
 
   /** The columns that follow from one number, which scatters the ids. */
   public record Row(int noise) {
-    public long cents() { return noise % 99_991 - 5_000; }
+    public long cents() {
+      return noise % 99_991 - 5_000;
+    }
 
     /** In ten-thousandths, or NULL. */
-    public long fee() { return noise % 7 == 0 ? NULL : noise % 49_999; }
+    public long fee() {
+      return noise % 7 == 0 ? NULL : noise % 49_999;
+    }
 
-    public long qty() { return noise % 11 == 0 ? NULL : noise % 29 - 8; }
+    public long qty() {
+      return noise % 11 == 0 ? NULL : noise % 29 - 8;
+    }
 
     /** An index into STATUSES, or NULL. */
-    public long status() { return noise % 13 == 0 ? NULL : noise % 5; }
+    public long status() {
+      return noise % 13 == 0 ? NULL : noise % 5;
+    }
 
     /** If it is one of the loaded rows. */
-    public long openingBalance() { return noise % 10_007; }
+    public long openingBalance() {
+      return noise % 10_007;
+    }
   }
 
   public long ref(Row row) {
@@ -84,11 +95,12 @@ public record LedgerTable(
     return id <= rows ? row(id).openingBalance() : 0;
   }
 
-  private long start() { return STARTS[(int) (salt % STARTS.length)];
+  private long start() {
+    return STARTS[(int) (salt % STARTS.length)];
   }
 
   public @Nullable Object value(Field field, long id) {
-Row row = row(id);
+    Row row = row(id);
     return switch (field) {
       case ID -> id;
       case REF -> ref(row);
@@ -118,7 +130,8 @@ Row row = row(id);
           IntStream.range(0, STATUSES.size())
               .mapToObj(i -> " WHEN n % 5 = " + i + " THEN '" + STATUSES.get(i) + "'")
               .collect(Collectors.joining("", "CASE WHEN n % 13 = 0 THEN NULL", " END"));
-      case BOOKED_AT -> "timestamptz '" + Instant.ofEpochSecond(start()) + "' + id * interval '1 minute'";
+      case BOOKED_AT ->
+          "timestamptz '" + Instant.ofEpochSecond(start()) + "' + id * interval '1 minute'";
       case MEMO -> "'order ' || n % 997";
       case RISK -> "(n % 1024)::float8 / 1024";
       case SETTLED -> "n % 3 = 0";

@@ -1,9 +1,9 @@
 package turntable.bench.work;
-import turntable.bench.data.LedgerTable.Row;
 
 import static turntable.bench.data.LedgerTable.NULL;
 
 import turntable.bench.data.LedgerTable;
+import turntable.bench.data.LedgerTable.Row;
 
 /** The rows of its range that a dashboard keeps. */
 enum Condition {

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +31,9 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
   private static final long LEFT_OUT = Long.MIN_VALUE;
 
   /** Checking fewer costs less than waking another thread. */
-private static final long QUICKLY_CHECKED_ROWS = 10_000;
+  private static final long QUICKLY_CHECKED_ROWS = 10_000;
 
-record Shape(Grouping grouping, Measure measure, Condition condition, boolean descending) {
+  record Shape(Grouping grouping, Measure measure, Condition condition, boolean descending) {
     static Shape random(RandomGenerator random, boolean joins) {
       List<Grouping> groupings =
           Arrays.stream(Grouping.values()).filter(grouping -> grouping.joins() == joins).toList();
@@ -93,33 +92,43 @@ record Shape(Grouping grouping, Measure measure, Condition condition, boolean de
       }
       Grouping.WallClock clock = shape.grouping().clock(zone);
       // Taken now, since every write that is sent meanwhile would widen what is allowed.
-      Map<Long, Expectation> written = read.expectations(first, last, id -> groupOf(id, table().row(id), clock));
-      Runnable check = () -> verify(
-              answer, clock, written,
-              () -> sql + " from " + first + " to " + last + " in " + zone);
-if (last - first < QUICKLY_CHECKED_ROWS) { check.run(); } else { observer.checkLater(check); }
+      Map<Long, Expectation> written =
+          read.expectations(first, last, id -> groupOf(id, table().row(id), clock));
+      Runnable check =
+          () ->
+              verify(
+                  answer,
+                  clock,
+                  written,
+                  () -> sql + " from " + first + " to " + last + " in " + zone);
+      if (last - first < QUICKLY_CHECKED_ROWS) {
+        check.run();
+      } else {
+        observer.checkLater(check);
+      }
     }
   }
 
   private long groupOf(long id, LedgerTable.Row row, Grouping.WallClock clock) {
-    return shape.condition().keeps(row) ? shape.grouping().of(id, row, table(), joined, clock) : LEFT_OUT;
+    return shape.condition().keeps(row)
+        ? shape.grouping().of(id, row, table(), joined, clock)
+        : LEFT_OUT;
   }
 
   private record Group(long key, @Nullable BigDecimal measure, Effect totals) {}
 
   private void verify(
       List<Group> answer,
-      Grouping.WallClock clock, Map<Long, Expectation> written,
+      Grouping.WallClock clock,
+      Map<Long, Expectation> written,
       Supplier<String> what) {
     LedgerTable table = table();
     Long2ObjectMap<Measure.Totals> groups = new Long2ObjectOpenHashMap<>();
     for (long id = first; id <= last; id++) {
       LedgerTable.Row row = table.row(id);
-long group = groupOf(id, row, clock);
+      long group = groupOf(id, row, clock);
       if (group != LEFT_OUT) {
-        shape
-            .measure()
-            .add(groups.computeIfAbsent(group, (long _) -> new Measure.Totals()), row);
+        shape.measure().add(groups.computeIfAbsent(group, (long _) -> new Measure.Totals()), row);
       }
     }
     Comparator<Long> order =

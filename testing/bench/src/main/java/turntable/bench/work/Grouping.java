@@ -1,5 +1,4 @@
 package turntable.bench.work;
-import turntable.bench.data.LedgerTable.Row;
 
 import static turntable.bench.data.LedgerTable.NULL;
 
@@ -12,9 +11,9 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
-import java.util.function.LongUnaryOperator;
 import turntable.bench.check.WrongAnswer;
 import turntable.bench.data.LedgerTable;
+import turntable.bench.data.LedgerTable.Row;
 
 /**
  * What a dashboard groups by. Each group is a long that sorts as the SQL value does, with NULL
@@ -45,21 +44,20 @@ enum Grouping {
   }
 
   WallClock clock(ZoneId sessionZone) {
-return new WallClock(this == NEW_YORK_DAY ? NEW_YORK : sessionZone);
-}
+    return new WallClock(this == NEW_YORK_DAY ? NEW_YORK : sessionZone);
+  }
 
-long of(long id, Row row, LedgerTable table, LedgerTable joined, WallClock clock) {
-return
-        switch (this) {
-          case STATUS -> row.status();
-          case QTY_BAND -> divide(row.qty(), 3);
-          case UNPRICED -> row.fee() == NULL ? 1 : 0;
-          case REF_DIGIT -> table.ref(row) % 10;
-          case NEW_YORK_DAY, LOCAL_DAY -> clock.at(table.bookedAt(id)) / DAY;
-          case LOCAL_HOUR -> clock.at(table.bookedAt(id)) % DAY / 3_600;
-          case JOINED_STATUS -> joined.row(table.ref(row)).status();
-          case JOINED_QTY_BAND -> divide(joined.row(table.ref(row)).qty(), 5);
-        };
+  long of(long id, Row row, LedgerTable table, LedgerTable joined, WallClock clock) {
+    return switch (this) {
+      case STATUS -> row.status();
+      case QTY_BAND -> divide(row.qty(), 3);
+      case UNPRICED -> row.fee() == NULL ? 1 : 0;
+      case REF_DIGIT -> table.ref(row) % 10;
+      case NEW_YORK_DAY, LOCAL_DAY -> clock.at(table.bookedAt(id)) / DAY;
+      case LOCAL_HOUR -> clock.at(table.bookedAt(id)) % DAY / 3_600;
+      case JOINED_STATUS -> joined.row(table.ref(row)).status();
+      case JOINED_QTY_BAND -> divide(joined.row(table.ref(row)).qty(), 5);
+    };
   }
 
   long read(ResultSet row, ZoneId sessionZone) throws SQLException {

@@ -1,12 +1,11 @@
 package turntable.bench.work;
-import turntable.bench.data.LedgerTable.Row;
 
 import static turntable.bench.data.LedgerTable.NULL;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
-import turntable.bench.data.LedgerTable;
+import turntable.bench.data.LedgerTable.Row;
 
 /** What a dashboard computes for each group. */
 enum Measure {

@@ -35,9 +35,8 @@ final class Payment implements Operation {
 
   @Override
   public void run(Client client, Observer observer) throws SQLException {
-    
+
     kind = payments.send(client, order) ? Kind.PAYMENT : Kind.UNPAID;
     observer.answered();
-    
   }
 }

@@ -112,7 +112,7 @@ record ShortWrite(List<Step> steps, boolean inOnePiece) implements Operation {
     List<Books.Write> writes =
         steps.stream().map(step -> step.books().write(step.id(), step.effect())).toList();
     int[] counts;
-    
+
     try {
       counts =
           inOnePiece
@@ -125,7 +125,7 @@ record ShortWrite(List<Step> steps, boolean inOnePiece) implements Operation {
       throw e;
     }
     observer.answered();
-    
+
     writes.forEach(Books.Write::acknowledged);
     for (int count : counts) {
       WrongAnswer.expect(
