@@ -158,7 +158,7 @@ public final class ColdReadBenchmark {
     double millis = (System.nanoTime() - start) / 1e6;
     assertThat(cents)
         .as(where)
-        .isEqualTo(LongStream.rangeClosed(first, last).map(table::cents).sum());
+        .isEqualTo(LongStream.rangeClosed(first, last).map(id -> table.row(id).cents()).sum());
     return millis;
   }
 
