@@ -1,4 +1,5 @@
 package turntable.net;
+import java.util.List;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -14,7 +15,10 @@ import java.util.stream.StreamSupport;
 public record LoopQueues(EventLoopGroup loops) {
   private static final Path SCHEDULING = Path.of("/proc/thread-self/schedstat");
 
-  /** Completes once each thread has got past what waits for it now. */
+  /** A concurrent collector also reports the time of its whole cycles. */
+private static final List<GarbageCollectorMXBean> PAUSING = ManagementFactory.getGarbageCollectorMXBeans().stream().filter(collector -> !collector.getName().endsWith("Cycles")).toList();
+
+/** Completes once each thread has got past what waits for it now. */
   public CompletableFuture<?> passed() {
     return CompletableFuture.allOf(
         StreamSupport.stream(loops.spliterator(), false)
@@ -26,9 +30,7 @@ public record LoopQueues(EventLoopGroup loops) {
   /** For how long the collector has stopped them since the process began. */
   public long pausedNanos() {
     return TimeUnit.MILLISECONDS.toNanos(
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            // A concurrent collector also reports the time of its whole cycles.
-            .filter(collector -> !collector.getName().endsWith("Cycles"))
+        PAUSING.stream()
             .mapToLong(GarbageCollectorMXBean::getCollectionTime)
             .sum());
   }

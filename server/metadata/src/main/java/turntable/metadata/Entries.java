@@ -60,6 +60,10 @@ public final class Entries {
   private final PMap<Long, PSet<Long>> dependents;
   private final PMap<Entry.Kind, PSet<Long>> byKind;
   private final Object stamp = new Object();
+
+/** The names that have been found. A search of the tree misses the caches at each level. */
+private Map<Entry.Name, Item> named = new ConcurrentHashMap<>(0);
+
   private final long madeAtNanos = System.nanoTime();
 
   /** Every read asks. Threads that race work out the same. */
@@ -124,7 +128,10 @@ public final class Entries {
   }
 
   public @Nullable Item byName(Entry.Name name) {
-    Item found = byName.get(name);
+    Item found = named.get(name);
+if (found == null && (found = byName.get(name)) != null) {
+  named.put(name, found);
+}
     if (premises != null) {
       premises.note(name, found);
     }
@@ -134,6 +141,7 @@ public final class Entries {
   Entries notingIn(Premises noted) {
     Entries copy = new Entries(definitionsAt, database, byId, byName, dependents, byKind);
     copy.premises = noted;
+copy.named = named;
     return copy;
   }
 

@@ -159,12 +159,26 @@ public final class Planned implements Prepared {
 
   /** Whether a literal that the plan reads, or a label, may come to have another value. */
   boolean mayReadLiteralsAgain() {
+    if (plan != null && isPlanOfOwnText(plan) && plan.hasFixedLiterals()) {
+      return false;
+    }
     return plan == null
         || (!literals.isEmpty()
             && boundParameters.stream().anyMatch(type -> type.kind() == TypeKind.ENUM))
         || !plan.steps().isEmpty()
         || plan.literals().hasLabels()
         || !plan.literals().readAtEachRun().isEmpty();
+  }
+
+  /** Says that a closer look found no literal that could change. */
+  void noteLiteralsFixedUnder(Entries entries) {
+if (plan != null && isPlanOfOwnText(plan) && plan.agreesWith(entries)) {
+      plan.noteFixedLiterals();
+    }
+  }
+
+  private boolean isPlanOfOwnText(CachedPlan candidate) {
+    return literals.isEmpty() && candidate.statement().text().equals(text);
   }
 
   Recipe recipeAsWritten() {
