@@ -144,6 +144,23 @@ public final class EagerThreads {
     }
   }
 
+  /**
+   * Ends with the future or after so long, by a timer of this thread's loop. Null if it has none.
+   * The JDK's timed waits cost two more wake-ups and a stack trace, which thousands of waiting
+   * statements would turn into an overload.
+   */
+  public static @Nullable CompletableFuture<?> orAfter(CompletableFuture<?> future, long nanos) {
+    Loop home = home();
+    CompletableFuture<?> timer = home == null ? null : home.timer(nanos);
+    if (timer == null) {
+      return null;
+    }
+    // Unlike a listener, this leaves nothing behind on a future that is awaited again and again.
+    CompletableFuture<?> first = CompletableFuture.anyOf(future, timer);
+    var _ = first.whenComplete((_, _) -> timer.complete(null));
+    return first;
+  }
+
   private static void endAfter(int ticks, Loop home, CompletableFuture<Boolean> wait) {
     if (ticks == 0) {
       wait.complete(false);

@@ -1,4 +1,6 @@
 package turntable.net;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -58,7 +60,8 @@ public final class Loop implements Executor {
   private volatile long threadId;
   private final AtomicLong nanosInTasks = new AtomicLong();
   private final Queue<Runnable> awaitingTick = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean ticking = new AtomicBoolean();
+  private final Set<CompletableFuture<Boolean>> timers = ConcurrentHashMap.newKeySet();
+private final AtomicBoolean ticking = new AtomicBoolean();
 
   // Only this thread, and the turns that it runs, use these.
   private final Queue<Turn> turns = new ArrayDeque<>();
@@ -67,6 +70,7 @@ public final class Loop implements Executor {
 
   Loop(EventLoop events) {
     this.events = events;
+events.terminationFuture().addListener(_ -> timers.forEach(timer -> timer.complete(false)));
   }
 
   void runsOnThisThread() {
@@ -109,12 +113,11 @@ public final class Loop implements Executor {
   }
 
   /**
-   * How many times the usual number of requests it has under way. In rounds each takes about twice
-   * as long, and it may have the clients of several loops.
+   * How many times the usual number of requests it has under way. It may have the clients of several loops.
    */
   public int crowding() {
     Pace present = pace;
-    return present == null ? 1 : 2 * present.crowding();
+    return present == null ? 1 : present.crowding();
   }
 
   /**
@@ -175,6 +178,22 @@ public final class Loop implements Executor {
     } catch (RejectedExecutionException _) {
       // The loop has stopped, and its calls have failed.
     }
+  }
+
+  /** Ends after so long, or when the loop stops. Null if it is stopping. */
+  @Nullable CompletableFuture<?> timer(long nanos) {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    try {
+      Future<?> timer = events.schedule(() -> ended.complete(true), nanos, TimeUnit.NANOSECONDS);
+      timers.add(ended);
+      var _ = ended.whenComplete((_, _) -> {
+        timers.remove(ended);
+        timer.cancel(false);
+      });
+    } catch (RejectedExecutionException _) {
+      return null;
+    }
+    return events.isShuttingDown() ? null : ended;
   }
 
   /** Only for this thread and its turns. False if the loop is stopping. */

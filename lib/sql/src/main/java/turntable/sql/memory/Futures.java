@@ -1,4 +1,5 @@
 package turntable.sql.memory;
+import turntable.net.EagerThreads;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +24,15 @@ public final class Futures {
     } catch (InterruptedException _) {
       throw interrupted();
     }
+  }
+
+  /** As {@link #awaitFor}, but far cheaper if it runs out. The caller must hold no lock. */
+  public static boolean awaitSlice(CompletableFuture<?> future, long nanos) {
+    if (future.isDone()) { return true; }
+    CompletableFuture<?> either = EagerThreads.orAfter(future, nanos);
+    if (either == null) { return awaitFor(future, nanos); }
+    either.handle((_, _) -> true).join();
+    return future.isDone();
   }
 
   /** Threads are interrupted only when their node stops. */

@@ -222,7 +222,7 @@ public final class Exchange {
   /** {@code eachSlice} runs on this thread whenever a slice has passed without a reply. */
   public Reply await(Cancellation cancellation, RetryBudget budget, Runnable eachSlice) {
     EagerThreads.awaitBriefly(reply);
-    for (int slices = 1; !Futures.awaitFor(reply, slices * SLICE_NANOS); ) {
+    for (int slices = 1; !Futures.awaitSlice(reply, slices * SLICE_NANOS); ) {
       eachSlice.run();
       cancellation.whenCancelled(this::cancel);
       tend(budget, slices);

@@ -138,7 +138,7 @@ public final class Reading {
             ? attempts.getFirst().exchange().reply()
             : CompletableFuture.anyOf(
                 attempts.get(0).exchange().reply(), attempts.get(1).exchange().reply());
-    if (!Futures.awaitFor(any, Exchange.SLICE_NANOS)) {
+    if (!Futures.awaitSlice(any, Exchange.SLICE_NANOS)) {
       attempts.forEach(attempt -> attempt.exchange().tend(budget));
       // With many nodes there is always another to ask, so only the deadline ends a run of silent
       // ones.
