@@ -18,7 +18,7 @@ final class Gathering implements Seating.Policy {
   /** Shares of a loop's time. It is given work up to the first, and keeps it up to the second. */
   private static final double ROOMY = 0.6;
 
-  private static final double FULL = 0.85;
+  static final double FULL = 0.85;
 
   /** The time over which rates and loads are averaged. */
   private static final double MEMORY_SECONDS = 1;

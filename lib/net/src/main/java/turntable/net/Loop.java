@@ -1,6 +1,4 @@
 package turntable.net;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -16,7 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -57,11 +57,12 @@ public final class Loop implements Executor {
 
   private final EventLoop events;
   private volatile @Nullable Pace pace;
+  private volatile boolean full;
   private volatile long threadId;
   private final AtomicLong nanosInTasks = new AtomicLong();
   private final Queue<Runnable> awaitingTick = new ConcurrentLinkedQueue<>();
   private final Set<CompletableFuture<Boolean>> timers = ConcurrentHashMap.newKeySet();
-private final AtomicBoolean ticking = new AtomicBoolean();
+  private final AtomicBoolean ticking = new AtomicBoolean();
 
   // Only this thread, and the turns that it runs, use these.
   private final Queue<Turn> turns = new ArrayDeque<>();
@@ -70,7 +71,7 @@ private final AtomicBoolean ticking = new AtomicBoolean();
 
   Loop(EventLoop events) {
     this.events = events;
-events.terminationFuture().addListener(_ -> timers.forEach(timer -> timer.complete(false)));
+    events.terminationFuture().addListener(_ -> timers.forEach(timer -> timer.complete(false)));
   }
 
   void runsOnThisThread() {
@@ -102,6 +103,15 @@ events.terminationFuture().addListener(_ -> timers.forEach(timer -> timer.comple
     return nanosInTasks.get();
   }
 
+  void setFull(boolean isFull) {
+    full = isFull;
+  }
+
+  /** Whether it has so much to do that saving work matters more than saving a round trip. */
+  public boolean isBusy() {
+    return full || roundNanos() > 0;
+  }
+
   void setPace(@Nullable Pace next) {
     pace = next;
   }
@@ -113,7 +123,8 @@ events.terminationFuture().addListener(_ -> timers.forEach(timer -> timer.comple
   }
 
   /**
-   * How many times the usual number of requests it has under way. It may have the clients of several loops.
+   * How many times the usual number of requests it has under way. It may have the clients of
+   * several loops.
    */
   public int crowding() {
     Pace present = pace;
@@ -186,10 +197,11 @@ events.terminationFuture().addListener(_ -> timers.forEach(timer -> timer.comple
     try {
       Future<?> timer = events.schedule(() -> ended.complete(true), nanos, TimeUnit.NANOSECONDS);
       timers.add(ended);
-      var _ = ended.whenComplete((_, _) -> {
-        timers.remove(ended);
-        timer.cancel(false);
-      });
+      var _ =
+          ended.whenComplete((_, _) -> {
+            timers.remove(ended);
+            timer.cancel(false);
+          });
     } catch (RejectedExecutionException _) {
       return null;
     }

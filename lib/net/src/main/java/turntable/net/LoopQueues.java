@@ -1,5 +1,4 @@
 package turntable.net;
-import java.util.List;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -7,6 +6,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.StreamSupport;
@@ -16,9 +16,12 @@ public record LoopQueues(EventLoopGroup loops) {
   private static final Path SCHEDULING = Path.of("/proc/thread-self/schedstat");
 
   /** A concurrent collector also reports the time of its whole cycles. */
-private static final List<GarbageCollectorMXBean> PAUSING = ManagementFactory.getGarbageCollectorMXBeans().stream().filter(collector -> !collector.getName().endsWith("Cycles")).toList();
+  private static final List<GarbageCollectorMXBean> PAUSING =
+      ManagementFactory.getGarbageCollectorMXBeans().stream()
+          .filter(collector -> !collector.getName().endsWith("Cycles"))
+          .toList();
 
-/** Completes once each thread has got past what waits for it now. */
+  /** Completes once each thread has got past what waits for it now. */
   public CompletableFuture<?> passed() {
     return CompletableFuture.allOf(
         StreamSupport.stream(loops.spliterator(), false)
@@ -30,9 +33,7 @@ private static final List<GarbageCollectorMXBean> PAUSING = ManagementFactory.ge
   /** For how long the collector has stopped them since the process began. */
   public long pausedNanos() {
     return TimeUnit.MILLISECONDS.toNanos(
-        PAUSING.stream()
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum());
+        PAUSING.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum());
   }
 
   /**

@@ -66,6 +66,7 @@ public final class Seating {
     int gathered =
         policy.after(window, patientArrivals.sumThenReset(), hurriedArrivals.sumThenReset());
     for (int i = 0; i < loops.size(); i++) {
+      loops.get(i).setFull(window.busy()[i] > Gathering.FULL);
       loops
           .get(i)
           .setPace(

@@ -61,8 +61,8 @@ public final class Entries {
   private final PMap<Entry.Kind, PSet<Long>> byKind;
   private final Object stamp = new Object();
 
-/** The names that have been found. A search of the tree misses the caches at each level. */
-private Map<Entry.Name, Item> named = new ConcurrentHashMap<>(0);
+  /** The names that have been found. A search of the tree misses the caches at each level. */
+  private Map<Entry.Name, Item> named = new ConcurrentHashMap<>(0);
 
   private final long madeAtNanos = System.nanoTime();
 
@@ -129,9 +129,9 @@ private Map<Entry.Name, Item> named = new ConcurrentHashMap<>(0);
 
   public @Nullable Item byName(Entry.Name name) {
     Item found = named.get(name);
-if (found == null && (found = byName.get(name)) != null) {
-  named.put(name, found);
-}
+    if (found == null && (found = byName.get(name)) != null) {
+      named.put(name, found);
+    }
     if (premises != null) {
       premises.note(name, found);
     }
@@ -141,7 +141,7 @@ if (found == null && (found = byName.get(name)) != null) {
   Entries notingIn(Premises noted) {
     Entries copy = new Entries(definitionsAt, database, byId, byName, dependents, byKind);
     copy.premises = noted;
-copy.named = named;
+    copy.named = named;
     return copy;
   }
 

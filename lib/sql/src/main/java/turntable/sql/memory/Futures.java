@@ -1,10 +1,10 @@
 package turntable.sql.memory;
-import turntable.net.EagerThreads;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import turntable.net.EagerThreads;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -28,9 +28,13 @@ public final class Futures {
 
   /** As {@link #awaitFor}, but far cheaper if it runs out. The caller must hold no lock. */
   public static boolean awaitSlice(CompletableFuture<?> future, long nanos) {
-    if (future.isDone()) { return true; }
+    if (future.isDone()) {
+      return true;
+    }
     CompletableFuture<?> either = EagerThreads.orAfter(future, nanos);
-    if (either == null) { return awaitFor(future, nanos); }
+    if (either == null) {
+      return awaitFor(future, nanos);
+    }
     either.handle((_, _) -> true).join();
     return future.isDone();
   }

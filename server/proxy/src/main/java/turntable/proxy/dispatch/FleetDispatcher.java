@@ -31,6 +31,7 @@ import turntable.metadata.Mirror;
 import turntable.metadata.Premises;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.Loop;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
@@ -118,6 +119,11 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public @Nullable EarlyRead startEarly(Statement statement, Invocation invocation) {
+    // The longer the queues, the more early reads are overtaken by writes and must run twice.
+    Loop loop = Loop.current();
+    if (loop != null && loop.isBusy()) {
+      return null;
+    }
     ReadPoint guess =
         statement.earlyOdds().worthTrying() ? known.guess(statement.tableIds()) : null;
     return guess == null

@@ -63,7 +63,7 @@ public final class CachedPlan {
   private volatile Object agreedWith;
 
   private volatile @Nullable Literals literals;
-private volatile boolean fixedLiterals;
+  private volatile boolean fixedLiterals;
   private volatile @Nullable PreparedQuery local;
   private volatile @Nullable SteppedPlan stepped;
   private volatile @Nullable PiecedPlan pieced;
@@ -269,9 +269,13 @@ private volatile boolean fixedLiterals;
   }
 
   /** Whether its text is known to have no time or label that a prepared statement must keep. */
-  public boolean hasFixedLiterals() { return fixedLiterals; }
+  public boolean hasFixedLiterals() {
+    return fixedLiterals;
+  }
 
-  public void noteFixedLiterals() { fixedLiterals = true; }
+  public void noteFixedLiterals() {
+    fixedLiterals = true;
+  }
 
   public Literals literals() {
     Literals found = literals;

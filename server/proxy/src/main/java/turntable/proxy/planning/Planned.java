@@ -172,7 +172,7 @@ public final class Planned implements Prepared {
 
   /** Says that a closer look found no literal that could change. */
   void noteLiteralsFixedUnder(Entries entries) {
-if (plan != null && isPlanOfOwnText(plan) && plan.agreesWith(entries)) {
+    if (plan != null && isPlanOfOwnText(plan) && plan.agreesWith(entries)) {
       plan.noteFixedLiterals();
     }
   }

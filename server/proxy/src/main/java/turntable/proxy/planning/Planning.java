@@ -199,9 +199,9 @@ public final class Planning {
         PreparedText.of(
             text, declared, session.names(entries, List.of()), new StatementContext(session));
     if (prepared == null) {
-statement.noteLiteralsFixedUnder(entries);
-return statement;
-}
+      statement.noteLiteralsFixedUnder(entries);
+      return statement;
+    }
     Recipe recipe = Recipe.of(prepared.text(entries::current), declared);
     Planned kept = new Planned(text, recipe, List.of(), bind(recipe, null));
     kept.keep(prepared);
