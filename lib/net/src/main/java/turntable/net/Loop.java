@@ -61,7 +61,7 @@ public final class Loop implements Executor {
   private volatile long threadId;
   private final AtomicLong nanosInTasks = new AtomicLong();
   private final Queue<Runnable> awaitingTick = new ConcurrentLinkedQueue<>();
-  private final Set<CompletableFuture<Boolean>> timers = ConcurrentHashMap.newKeySet();
+  private final Set<Runnable> timers = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean ticking = new AtomicBoolean();
 
   // Only this thread, and the turns that it runs, use these.
@@ -71,7 +71,7 @@ public final class Loop implements Executor {
 
   Loop(EventLoop events) {
     this.events = events;
-    events.terminationFuture().addListener(_ -> timers.forEach(timer -> timer.complete(false)));
+    events.terminationFuture().addListener(_ -> timers.forEach(Runnable::run));
   }
 
   void runsOnThisThread() {
@@ -194,12 +194,13 @@ public final class Loop implements Executor {
   /** Ends after so long, or when the loop stops. Null if it is stopping. */
   @Nullable CompletableFuture<?> timer(long nanos) {
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
-    try {
-      Future<?> timer = events.schedule(() -> ended.complete(true), nanos, TimeUnit.NANOSECONDS);
-      timers.add(ended);
+    Runnable end = () -> ended.complete(true);
+try {
+Future<?> timer = events.schedule(end, nanos, TimeUnit.NANOSECONDS);
+      timers.add(end);
       var _ =
           ended.whenComplete((_, _) -> {
-            timers.remove(ended);
+            timers.remove(end);
             timer.cancel(false);
           });
     } catch (RejectedExecutionException _) {
