@@ -195,8 +195,8 @@ public final class Loop implements Executor {
   @Nullable CompletableFuture<?> timer(long nanos) {
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
     Runnable end = () -> ended.complete(true);
-try {
-Future<?> timer = events.schedule(end, nanos, TimeUnit.NANOSECONDS);
+    try {
+      Future<?> timer = events.schedule(end, nanos, TimeUnit.NANOSECONDS);
       timers.add(end);
       var _ =
           ended.whenComplete((_, _) -> {

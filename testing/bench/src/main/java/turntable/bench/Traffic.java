@@ -8,6 +8,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -50,7 +51,7 @@ final class Traffic implements AutoCloseable {
   /** Enough threads sleep to cover this much of the traffic, which is time to start another. */
   private static final double SECONDS_AHEAD = 0.002;
 
-  /** After a stall, one lane must not take the whole backlog. */
+  /** It keeps a tick short in a backlog, so that a transaction soon gets its next turn. */
   private static final int MOST_PER_TICK = 32;
 
   /** About a gigabyte. Past it, the senders check for themselves. */
@@ -66,6 +67,7 @@ final class Traffic implements AutoCloseable {
   /** Platform threads, which the kernel wakes itself when an answer arrives. */
   private final ExecutorService senders = Executors.newCachedThreadPool();
 
+  private final Queue<Due> awaitingClient = new ConcurrentLinkedQueue<>();
   private final Queue<LaneSender> unstarted = new ArrayDeque<>();
   private final AtomicInteger sleepers = new AtomicInteger();
   private final Phaser running = new Phaser(1);
@@ -160,7 +162,7 @@ final class Traffic implements AutoCloseable {
       if (client != null) {
         sleepers.decrementAndGet();
         addSleeperIfShort();
-        serveWhileAnyWait(due, client, idle);
+        serveWhileAnyWait(due, client);
         sleepers.incrementAndGet();
       }
       int most = 4 * wantedSleepers();
@@ -171,50 +173,62 @@ final class Traffic implements AutoCloseable {
     }
   }
 
-  /** Sends a lane's share, which is whatever has fallen due when it looks. */
+  /**
+   * Sends a lane's share, which is whatever has fallen due when it looks. Only its lane runs it.
+   */
   private final class LaneSender implements Runnable {
     private final Lane lane;
-    private final IdleClients own;
-    private final AtomicInteger underWay = new AtomicInteger();
+    private final Queue<Client> free;
+    private final int clients;
 
-    LaneSender(Lane lane, List<Client> clients) {
+    LaneSender(Lane lane, List<Client> own) {
       this.lane = lane;
-      this.own = new IdleClients(clients);
+      this.free = new ArrayDeque<>(own);
+      this.clients = own.size();
     }
 
     @Override
     public void run() {
       long now = System.nanoTime();
-      for (int i = 0; i < MOST_PER_TICK && arrivals.dueBy(now) instanceof Due due; i++) {
-        send(due);
+      for (int sent = 0; sent < MOST_PER_TICK; sent++) {
+        Due queued = free.isEmpty() ? null : awaitingClient.poll();
+        Due due = queued != null ? null : arrivals.dueBy(now);
+        if (queued != null) {
+          send(queued, false);
+        } else if (due == null) {
+          break;
+        } else {
+          arrived.increment();
+          if (free.isEmpty()) {
+            awaitingClient.add(due);
+          } else {
+            send(due, true);
+          }
+        }
       }
-      if (underWay.get() == 0 && arrivals.haveEnded()) {
+      if (free.size() == clients && arrivals.haveEnded() && awaitingClient.isEmpty()) {
         lane.atEachTick(() -> {});
         running.arriveAndDeregister();
       }
     }
 
-    private void send(Due due) {
-      arrived.increment();
-      Client client = own.takeOrQueue(due);
-      if (client != null) {
-        underWay.incrementAndGet();
-        lane.threads()
-            .newThread(() -> {
-              try {
-                serveWhileAnyWait(due, client, own);
-              } finally {
-                underWay.decrementAndGet();
-              }
-            })
-            .start();
-      }
+    private void send(Due due, boolean clientWasFree) {
+      Client client = free.remove();
+      lane.threads()
+          .newThread(() -> {
+            try {
+              serve(due, client, clientWasFree ? System.nanoTime() - due.nanoTime() : 0);
+            } finally {
+              free.add(client);
+            }
+          })
+          .start();
     }
   }
 
-  private void serveWhileAnyWait(Due first, Client client, IdleClients among) {
+  private void serveWhileAnyWait(Due first, Client client) {
     serve(first, client, System.nanoTime() - first.nanoTime());
-    for (Due next = among.nextOrRest(client); next != null; next = among.nextOrRest(client)) {
+    for (Due next = idle.nextOrRest(client); next != null; next = idle.nextOrRest(client)) {
       serve(next, client, 0);
     }
   }

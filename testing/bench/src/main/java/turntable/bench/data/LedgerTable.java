@@ -60,7 +60,7 @@ public record LedgerTable(
   /** The columns that follow from one number, which scatters the ids. */
   public record Row(int noise) {
     public long cents() {
-      return noise % 99_991 - 5_000;
+      return noise % 99_991 - 5_000L;
     }
 
     /** In ten-thousandths, or NULL. */
@@ -84,7 +84,7 @@ public record LedgerTable(
   }
 
   public long ref(Row row) {
-    return row.noise % (int) refs + 1;
+    return row.noise % (int) refs + 1L;
   }
 
   public long bookedAt(long id) {
