@@ -68,6 +68,44 @@ class PieceLocksTest extends TappedCluster {
   }
 
   @Test
+  void longBatchesKeepOneOrderAndSkipNoValueThroughFlips() throws SQLException {
+    one.must("CREATE TABLE own (id serial PRIMARY KEY, v int)", "INSERT INTO own VALUES (0, 0)");
+    String pay =
+        "UPDATE own SET v = v + 1 WHERE id = 0 RETURNING v; SELECT 1 / (v + %d - v) FROM own WHERE id = 0;"
+            + " INSERT INTO own (v) SELECT v FROM own WHERE id = 0";
+    List<CompletableFuture<List<String>>> answers = new ArrayList<>();
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < 48; i++) {
+      crowd.add(new Client(cluster.connect("proxy-" + (1 + i % 2)), schema));
+    }
+    crowd.forEach(client ->
+        answers.add(
+            CompletableFuture.supplyAsync(
+                () ->
+                    IntStream.range(0, 50)
+                        .mapToObj(i -> client.run(pay.formatted(i % 10)))
+                        .toList(),
+                Thread::startVirtualThread)));
+    for (int flips = 0; !answers.stream().allMatch(CompletableFuture::isDone); flips++) {
+      one.must(
+          "SELECT pg_sleep(0.4)", "ALTER TABLE own SET ENGINE " + (flips % 2 == 0 ? "b" : "a"));
+    }
+
+    assertThat(
+            answers.stream()
+                .flatMap(each -> each.join().stream())
+                .filter(answer -> !answer.equals("error 22012"))
+                .map(Integer::valueOf)
+                .sorted())
+        .isEqualTo(IntStream.rangeClosed(1, 48 * 45).boxed().toList());
+    assertThat(one.must("SELECT count(*) FROM own WHERE id = v"))
+        .isEqualTo(String.valueOf(48 * 45));
+    for (Client client : crowd) {
+      client.close();
+    }
+  }
+
+  @Test
   void oneThatWaitsAloneHoldsItsEarlierLocks() {
     one.must("BEGIN", ADD);
     CompletableFuture<String> piece = two.start("UPDATE t SET v = 5 WHERE id = 2; " + ADD);

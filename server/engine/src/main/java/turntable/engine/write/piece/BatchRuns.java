@@ -58,6 +58,17 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
         .computing(() -> new PieceRun(services, piece, loan, serials, theirs));
   }
 
+  /** Best done while the batch waits for something else. */
+  static void encode(List<PieceRun> runs) {
+    for (PieceRun run : runs) {
+      for (PieceTable table : run.tables()) {
+        if (table.isWritten()) {
+          var _ = table.sealer();
+        }
+      }
+    }
+  }
+
   /** Call it before the commits of these runs are sent. */
   void prepareToCommit(List<PieceRun> runs) {
     runs.forEach(run -> run.tables().forEach(PieceTable::keepUnwrittenLocks));

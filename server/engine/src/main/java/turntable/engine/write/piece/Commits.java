@@ -38,9 +38,9 @@ final class Commits {
 
   /**
    * It never throws, as a piece whose commit is on its way must get no other reply than its
-   * outcome.
+   * outcome. False unless it has sent them all.
    */
-  void send(List<PieceRun> runs) {
+  boolean send(List<PieceRun> runs) {
     for (int i = 0; i < runs.size(); i++) {
       try {
         PieceRun run = runs.get(i);
@@ -54,9 +54,10 @@ final class Commits {
         // The later ones ran on this one's rows.
         runs.subList(i, runs.size())
             .forEach(run -> run.arrival().reply().completeExceptionally(failure));
-        return;
+        return false;
       }
     }
+    return true;
   }
 
   private CompletableFuture<Outcome> commit(PieceRun run) {

@@ -91,12 +91,10 @@ final class KnownSequences {
     standings.put(id, standing);
   }
 
-  /** False unless it still stands there. */
-  boolean advance(long id, Standing from, int count) {
-    return standings
-        .asMap()
-        .replace(
-            id, from, new Standing(from.state().after(count), from.alterations(), from.lead()));
+  /** Null unless it still stood there. */
+  @Nullable Standing advance(long id, Standing from, int count) {
+    Standing next = new Standing(from.state().after(count), from.alterations(), from.lead());
+    return standings.asMap().replace(id, from, next) ? next : null;
   }
 
   void forget(long id) {

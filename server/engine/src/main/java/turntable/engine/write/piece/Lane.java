@@ -97,6 +97,17 @@ final class Lane {
       try {
         // A batch has one owner, and would have to wait for the locks of any other.
         loans.stream().skip(1).forEach(Loan::end);
+        if (partner == null
+            && loans.isEmpty()
+            && !waitsForStorage
+            && batch.size() > Conveyor.SLICE) {
+          Conveyor conveyor = new Conveyor(shop);
+          conveyor.play(batch, this::setAside);
+          waitsForStorage = conveyor.waitedForStorage();
+          if (batch.isEmpty()) {
+            continue;
+          }
+        }
         Round round =
             new Round(shop, loans.isEmpty() ? new Loan(shop, partner) : loans.getFirst(), batch);
         round.play().forEach(this::setAside);

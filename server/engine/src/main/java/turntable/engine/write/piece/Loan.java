@@ -1,8 +1,8 @@
 package turntable.engine.write.piece;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Job;
 import turntable.engine.write.lock.Holder;
@@ -35,7 +35,7 @@ final class Loan {
   private final Workshop shop;
   private final OpenTransaction owner;
   private final Partner partner;
-  private final Map<TableWriter, BorrowedTable> tables = new HashMap<>(4);
+  private final Map<TableWriter, BorrowedTable> tables = new ConcurrentHashMap<>(4);
 
   private Reach reach = Reach.ALL;
 

@@ -1,23 +1,14 @@
 package turntable.engine.write.piece;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import turntable.engine.run.AgainException;
-import turntable.engine.run.Job;
 import turntable.engine.run.Services;
-import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
-import turntable.net.Address;
-import turntable.net.Deadline;
 import turntable.net.EagerThreads;
-import turntable.net.TimeLimits;
 
 /** Takes one batch of pieces from its first run until its commits are on their way. */
 final class Round {
@@ -31,7 +22,7 @@ final class Round {
   private static final int MAX_DRAWS = 8;
 
   /** Many times the work of a piece whose rows are in memory. */
-  private static final long STORAGE_NANOS = 1_000_000;
+  static final long STORAGE_NANOS = 1_000_000;
 
   private final Services services;
   private final BatchRuns batch;
@@ -144,9 +135,8 @@ final class Round {
       batch.loan().noteDraw();
     }
     BooleanSupplier guessedRight = batch.serials().drawGuessed(batch.premisesOfDraws(runs));
-    BooleanSupplier heard = foretell();
-    runs.forEach(
-        run -> run.tables().stream().filter(PieceTable::isWritten).forEach(PieceTable::sealer));
+    BooleanSupplier heard = Foretelling.start(services.transport(), runs);
+    BatchRuns.encode(runs);
     boolean partnerRight = !partnerDraws || !partner.takeTurn(runs, true, true);
     boolean ownRight = guessedRight.getAsBoolean();
     if (heard.getAsBoolean() && ownRight && partnerRight && batch.serials().reserve()) {
@@ -154,39 +144,5 @@ final class Round {
     }
     runAll();
     return false;
-  }
-
-  /**
-   * Starts to give the proxies their answers. The result waits, and tells if all took them. The
-   * pieces of any other drop out.
-   */
-  private BooleanSupplier foretell() {
-    Map<Address, Map<Long, Reply.Ran>> byProxy = new LinkedHashMap<>(0);
-    for (PieceRun run : runs) {
-      Reply.Ran answers = run.hasAnswers() && run.writes() ? run.answers() : null;
-      if (answers != null && run.arrival().mustForetell(answers)) {
-        Job job = run.arrival().job();
-        byProxy.computeIfAbsent(job.caller(), _ -> new HashMap<>()).put(job.id(), answers);
-      }
-    }
-    Map<Address, CompletableFuture<Boolean>> heard = new HashMap<>(0);
-    byProxy.forEach((proxy, answers) ->
-        heard.put(
-            proxy,
-            services
-                .transport()
-                .call(
-                    proxy,
-                    Piece.FORETELL,
-                    new Piece.Foretold(answers),
-                    Deadline.after(TimeLimits.SILENCE))
-                .handle((_, failure) -> failure == null)));
-    return () -> {
-      heard.values().removeIf(CompletableFuture::join);
-      pieces.stream()
-          .filter(piece -> heard.containsKey(piece.job().caller()))
-          .forEach(piece -> piece.sendBack(Reply.Why.WOULD_WAIT));
-      return heard.isEmpty();
-    };
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
@@ -39,6 +40,7 @@ final class Serials {
     int drawnCount;
     int used;
     int usedAtMark;
+    int reserved;
     long alterations;
 
     /** Where the guesses go on from. Null if another transaction has the sequence. */
@@ -54,12 +56,13 @@ final class Serials {
   }
 
   private final Workshop shop;
-  private final Map<Long, Supply> supplies = new HashMap<>(2);
+  private final Map<Long, Supply> supplies = new ConcurrentHashMap<>(2);
 
   private boolean guessesFar;
   private boolean knownWrong;
 
   private boolean mayLeaveToCommits;
+  private boolean drawsAhead;
 
   /** Commits draw only if one writer has all their tables. */
   Serials(Workshop shop, boolean oneWriter) {
@@ -190,18 +193,23 @@ final class Serials {
    */
   boolean reserve() {
     for (Supply supply : supplies.values()) {
-      mayLeaveToCommits =
-          mayLeaveToCommits
-              && (supply.used == 0
-                  || shop.sequences()
-                      .advance(supply.sequence.id(), requireNonNull(supply.known), supply.used));
+      if (mayLeaveToCommits && supply.used > supply.reserved) {
+        supply.known =
+            shop.sequences()
+                .advance(
+                    supply.sequence.id(),
+                    requireNonNull(supply.known),
+                    supply.used - supply.reserved);
+        supply.reserved = supply.used;
+        mayLeaveToCommits = supply.known != null;
+      }
     }
     return !hasGuessed();
   }
 
   /** What a run's commit must draw. */
   List<EntryChange.Draw> leftTo(PieceRun run) {
-    return mayLeaveToCommits ? run.guesses() : List.of();
+    return drawsAhead ? List.of() : run.guesses();
   }
 
   /** For a commit that has not applied, or may not have. Any thread may call it. */
@@ -238,6 +246,7 @@ final class Serials {
     if (mayLeaveToCommits) {
       return () -> true;
     }
+    drawsAhead = true;
     Map<Supply, CompletableFuture<SequenceReply>> asked = new HashMap<>(2);
     for (Supply supply : supplies.values()) {
       if (supply.used > supply.drawnCount && supply.state != null) {
@@ -270,7 +279,7 @@ final class Serials {
     }
     supply.state = null;
     if (reply instanceof SequenceReply.Done done) {
-      if (supply.drawnCount == 0) {
+      if (supply.drawnCount == 0 && supply.reserved == 0) {
         supply.alterations = done.alterations();
       }
       supply.state = done.state();

@@ -1,0 +1,102 @@
+package turntable.engine.write.piece;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Outcome;
+import turntable.engine.run.AgainException;
+import turntable.net.EagerThreads;
+
+/**
+ * Takes a long batch of one writer in slices. While the lane runs a slice, other threads give the
+ * proxies the answers of the earlier ones, and send their commits in order. It stops at whatever
+ * would need a second run, and leaves that to a {@link Round}.
+ */
+final class Conveyor {
+  /** Enough work to be worth a change of threads. */
+  static final int SLICE = 8;
+
+  private final BatchRuns batch;
+  private final Commits commits;
+
+  /** Whether all the slices so far have sent all their commits. */
+  private CompletableFuture<Boolean> sent = CompletableFuture.completedFuture(true);
+
+  private boolean waitedForStorage;
+
+  Conveyor(Workshop shop) {
+    this.batch = new BatchRuns(shop, new Loan(shop, null), true);
+    this.commits = new Commits(shop.services(), batch.loan(), batch.serials());
+  }
+
+  /** Removes the pieces that it has dealt with from the start of the list. */
+  void play(List<Arrival> pieces, Consumer<PieceRun> setAside) {
+    try {
+      while (!pieces.isEmpty() && sent.getNow(true)) {
+        List<Arrival> slice = pieces.subList(0, Math.min(SLICE, pieces.size()));
+        LongSupplier work = EagerThreads.workWatch();
+        long start = System.nanoTime() - work.getAsLong();
+        List<PieceRun> runs = run(slice);
+        waitedForStorage =
+            System.nanoTime() - work.getAsLong() - start > Round.STORAGE_NANOS * slice.size();
+        if (runs == null) {
+          return;
+        }
+        slice.clear();
+        List<PieceRun> answered = runs.stream().filter(PieceRun::hasAnswers).toList();
+        CompletableFuture<Boolean> earlier = sent;
+        sent =
+            CompletableFuture.supplyAsync(
+                () -> finish(answered, earlier), Thread::startVirtualThread);
+        for (PieceRun run : runs) {
+          if (run.refused() != null) {
+            run.arrival().reply().completeExceptionally(run.refused());
+          } else if (!run.hasAnswers()) {
+            setAside.accept(run);
+          }
+        }
+      }
+    } finally {
+      sent.join();
+      commits.giveBack();
+    }
+  }
+
+  boolean waitedForStorage() {
+    return waitedForStorage;
+  }
+
+  /** Null if the runs cannot be committed as they are. */
+  private @Nullable List<PieceRun> run(List<Arrival> slice) {
+    List<PieceRun> runs = new ArrayList<>(slice.size());
+    for (Arrival piece : slice) {
+      PieceRun run = batch.next(piece, Counterpart.UNHEARD);
+      if ((run.hasAnswers() && run.isInDoubt()) || batch.serials().hasGuessed()) {
+        return null;
+      }
+      runs.add(run);
+    }
+    return batch.serials().reserve() ? runs : null;
+  }
+
+  private boolean finish(List<PieceRun> runs, CompletableFuture<Boolean> earlier) {
+    try {
+      BooleanSupplier heard = Foretelling.start(batch.services().transport(), runs);
+      BatchRuns.encode(runs);
+      if (!earlier.join() || !heard.getAsBoolean()) {
+        throw AgainException.overtaken();
+      }
+      batch.prepareToCommit(runs);
+      return commits.send(runs);
+    } catch (RuntimeException | Error failure) {
+      earlier.join();
+      batch.serials().noteLost(new Outcome.Unknown());
+      runs.forEach(run -> run.arrival().reply().completeExceptionally(failure));
+      return false;
+    }
+  }
+}
