@@ -6,7 +6,7 @@ own, which was answered. So a commit often waited for two syncs in a row, and a 
 ## What changed
 
 - Appends go out without waiting for answers, and a thread of its own syncs whatever has gathered. Only an acknowledgement waits for it.
-- An append or an answer is handled on the network thread that read it, for up to a fifth of that thread's time. Beyond that the
+- An append or an answer is handled on the network thread that read it, for up to a fifth of that thread's time ([later half](one-busy-table.md)). Beyond that the
   member's thread takes over, since bursts then share a wake-up.
 - A commit is announced with the next append or heartbeat.
 - Small appends overwrite zeros that were written ahead. A sync of 300 bytes on ext4 then took 93 to 102 µs and 36 to 41 µs of CPU,

@@ -33,6 +33,31 @@ The rest can be spread over cores: about 70 µs in the proxy, 65 in the engine, 
 - We expected tails and flushes to matter over many tables. On Ledgerline with 2,000 tables and one node of engine A, fetching tails was 0.2% of the engine's time and flushing another 0.2%.
 - We blamed the disk for waits of 20 ms. Traces showed under 1 ms of syncs. Half was the queue for a place in a proxy that had only one loop, and the rest was waiting for a core.
 
+## A second attempt
+
+| Finding | Change | By itself |
+| --- | --- | --- |
+| The table's `Locks` monitor had 99% of the engine's waits, three quarters of them by requests that had just arrived. A virtual thread leaves that queue by two wake-ups. | It is a lock that spins first | Not timed alone |
+| A member's network threads handed Raft's steps to its own thread once those took a fifth of the time. That adds two wake-ups to each. | They do up to half | Not timed alone |
+| Each row's encoding looked its schema up by value, for about 1.5% of the engine's time | A writer keeps it | Not timed alone |
+
+The crowded machine could not tell any of these from noise. Together, on 32 quiet cores, in three alternating runs of `STEP_SECONDS=4 writes.sh`:
+
+| Inserts a second, and µs for each | 1579d11c | With them | PostgreSQL |
+| --- | --- | --- | --- |
+| 200 clients, from second 4 | 31,100, 29,500, 30,200; 325 | 34,200, 33,900, 36,000; 303 | 75,600, 70,500 |
+| From second 13 | 35,200, 31,200, 38,200; 274 | 35,300, 38,200, 44,400; 226 | |
+| 50 clients | 18,800, 17,700, 18,800; 431 | 17,700, 19,700, 22,900; 399 | |
+
+That is about an eighth, and the host was a little quieter in the later build's runs. **We had expected the monitor to be the limit, and it was not.** The target of PostgreSQL's rate is missed by half.
+
+With 50 clients an insert already takes 2.5 ms, and PostgreSQL's rate would need 2.7 ms with 200. So no one serial stage explains the gap. An insert crosses eight sockets and a sync, and by the code
+it changes threads up to ten more times inside the nodes. The catalog alone takes 1.4 ms of that at such rates.
+
 ## Left
 
-The table's `Locks` monitor is taken five times for each insert, and is now most of the waits. Looking the new key up in each run is a tenth of the engine's time; a filter for each file would spare most of that.
+None of these was tried:
+
+- A member could keep all of Raft's connections, and those of the writers, on one loop.
+- An engine's connection to the leader could have a loop of its own. Batches and outcomes now wait behind requests.
+- Looking the new key up in each run is a tenth of the engine's time. A filter for each file would spare most of that.
