@@ -25,6 +25,9 @@ public final class Joining {
   /** Even a cold node can run this many statements a second. */
   private static final int IDLE_RATE = 20;
 
+  /** So long it has no tables, and only repeats statements that the proxies send it to warm up. */
+  private static final Duration COACHED = Duration.ofSeconds(3);
+
   private static final int PEERS_ASKED = 3;
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
@@ -54,7 +57,7 @@ public final class Joining {
   public void begin(LoopQueues loops) {
     if (peersAreBusy()) {
       Waves waves = new Waves();
-      catalog.askForShare(waves.share());
+      catalog.askForShare(0);
       Thread.ofPlatform().name("joining").daemon().start(() -> follow(waves, loops));
     }
   }
@@ -85,6 +88,10 @@ public final class Joining {
   }
 
   private void follow(Waves waves, LoopQueues loops) {
+    for (Deadline end = Deadline.after(COACHED); !end.passed(); ) {
+      LockSupport.parkNanos(end.remainingNanos());
+    }
+    askFor(waves.share());
     Deadline alone = Deadline.after(PEER_AWAITED);
     while (!waves.areOver() && !alone.passed()) {
       long start = System.nanoTime();

@@ -43,10 +43,11 @@ class JoiningTest {
   }
 
   @Test
-  void aPeerThatDoesNotAnswerCountsAsBusy() {
+  void aPeerThatDoesNotAnswerCountsAsBusy() throws InterruptedException {
     joinBeside(CompletableFuture::new);
 
-    assertThat(shares.poll()).isEqualTo(1);
+    assertThat(shares.poll()).isZero();
+    assertThat(shares.poll(1, TimeUnit.MINUTES)).isEqualTo(1);
   }
 
   @Test

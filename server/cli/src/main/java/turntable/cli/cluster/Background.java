@@ -8,10 +8,11 @@ import java.util.concurrent.locks.LockSupport;
 import turntable.net.Deadline;
 
 /**
- * Gives this process a small share of busy processors for a while. Linux divides them between
- * sessions first, so a thread's own priority counts only against the other threads of its node.
+ * Gives this process a small share of busy processors until it is closed. Linux divides them
+ * between sessions first, so a thread's own priority counts only against the other threads of its
+ * node.
  */
-final class Background {
+final class Background implements AutoCloseable {
   private static final Path SESSION_NICENESS = Path.of("/proc/self/autogroup");
 
   /** About a sixth of another node's share. */
@@ -20,12 +21,13 @@ final class Background {
   /** The kernel takes ten changes a second from the whole machine. */
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
-  private Background() {}
+  private final boolean lowered =
+      LocalCluster.givesSessions()
+          && Files.exists(SESSION_NICENESS)
+          && set(NICENESS, Duration.ofSeconds(1));
 
-  /** Only for a process that has a session to itself. */
-  static void run(Runnable work) {
-    boolean lowered = Files.exists(SESSION_NICENESS) && set(NICENESS, Duration.ofSeconds(1));
-    work.run();
+  @Override
+  public void close() {
     if (lowered && !set(0, Duration.ofSeconds(30))) {
       throw new IllegalStateException("cannot write 0 to " + SESSION_NICENESS);
     }

@@ -78,14 +78,12 @@ public final class NodeProcess {
    * If they end first, so does this process.
    */
   public void replace(Runnable warmUp, InputStream orders) throws IOException {
-    if (LocalCluster.givesSessions()) {
-      Background.run(warmUp);
-    } else {
+    try (Background _ = new Background()) {
       warmUp.run();
-    }
-    note.say(Stage.STANDING_BY, "");
-    if (orders.read() < 0) {
-      return;
+      note.say(Stage.STANDING_BY, "");
+      if (orders.read() < 0) {
+        return;
+      }
     }
     Optional<ProcessNote.Run> serving =
         others().filter(run -> run.stage() == Stage.SERVING).findAny();

@@ -37,7 +37,7 @@ public final class Audience {
   /**
    * The JVM compiles nothing that has run under 200 times. A slow machine gets overtime for these.
    */
-  private static final int LEAST_SCENES = 1_500;
+  private static final int LEAST_SCENES_PER_SECOND = 400;
 
   private static final int SCENES_PER_LOGIN = 300;
 
@@ -76,10 +76,11 @@ public final class Audience {
     proxies.getFirst().forEach(IntStream.range(0, SCHEMAS).boxed().toList(), _ -> {}, this::setUp);
     Deadline end = Deadline.after(length);
     Deadline overtime = Deadline.after(longest(length));
+    long leastScenes = LEAST_SCENES_PER_SECOND * length.toSeconds();
     BooleanSupplier over =
         () ->
             !failures.isEmpty()
-                || (unplayed.isEmpty() && (played.sum() < LEAST_SCENES ? overtime : end).passed());
+                || (unplayed.isEmpty() && (played.sum() < leastScenes ? overtime : end).passed());
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       for (int i = 0; i < CLIENTS; i++) {
         int client = i;

@@ -42,7 +42,7 @@ public final class Rehearsal {
       Set.of(Role.CATALOG, Role.RELAY, Role.ENGINE_A, Role.ENGINE_B, Role.PROXY);
 
   /** While the cluster serves, no client waits for this node. */
-  private static final int SECONDS_BESIDE_PEERS = 8;
+  private static final int SECONDS_BESIDE_PEERS = 12;
 
   private static final int SECONDS_WHEN_ALL_ARE_COLD = 4;
 

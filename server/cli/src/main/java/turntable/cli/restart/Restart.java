@@ -40,7 +40,7 @@ public final class Restart {
    */
   public record Settings(int atOnce, Duration patience, boolean cut) {}
 
-  private static final Duration MAX_HAND_OVER = Duration.ofSeconds(30);
+  private static final Duration MAX_HAND_OVER = Duration.ofSeconds(45);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
   private final LocalCluster cluster;
@@ -50,10 +50,10 @@ public final class Restart {
 
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
-  /** Of the roles that keep data, or that cannot overlap, only one node is away at a time. */
-  private final Lock away = new ReentrantLock();
-
-  /** The others take their work over in turn, since each compiles much as that arrives. */
+  /**
+   * Nodes take over in turn. Only one that keeps data may be away, and any other compiles much as
+   * its work arrives.
+   */
   private final Lock switching = new ReentrantLock();
 
   public Restart(
@@ -118,14 +118,7 @@ public final class Restart {
   private void startSuccessor(NodeDescription node) throws IOException {
     boolean roomy = slack.hasMemoryToDouble(List.of(node));
     if (roomy && LocalCluster.canOverlap(node)) {
-      Process successor = cluster.standBy(node);
-      switching.lock();
-      try {
-        cluster.switchTo(successor, node);
-        awaitHandOver(node, Deadline.after(Duration.ZERO));
-      } finally {
-        switching.unlock();
-      }
+      switchInTurn(cluster.standBy(node), node);
     } else if (node.memberRole() == Member.Role.PROXY) {
       throw new IllegalStateException(
           node.name()
@@ -140,13 +133,23 @@ public final class Restart {
     report.accept(node.name() + " is replaced.");
   }
 
+  private void switchInTurn(Process successor, NodeDescription node) throws IOException {
+    switching.lock();
+    try {
+      cluster.switchTo(successor, node);
+      awaitHandOver(node, Deadline.after(Duration.ZERO));
+    } finally {
+      switching.unlock();
+    }
+  }
+
   private void stopAndStart(NodeDescription node, @Nullable Process standingBy) throws IOException {
-    away.lock();
+    switching.lock();
     try {
       throwFirstFailure();
       slack.awaitFor(node);
       if (standingBy != null) {
-        cluster.switchTo(standingBy, node);
+        switchInTurn(standingBy, node);
       } else {
         cluster.stop(
             List.of(node),
@@ -165,7 +168,7 @@ public final class Restart {
       failure.compareAndSet(null, e);
       throw e;
     } finally {
-      away.unlock();
+      switching.unlock();
     }
   }
 

@@ -73,6 +73,7 @@ public final class DriftGuard implements AutoCloseable {
   private final Shadow shadow;
   private final Sampler sampler;
   private final Rehearsal rehearsal;
+  private final Coaching coaching;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(4, Thread.ofPlatform().daemon().name("drift-", 1).factory());
 
@@ -100,6 +101,7 @@ public final class DriftGuard implements AutoCloseable {
     Slowdowns slowdowns = new Slowdowns();
     sampler = new Sampler(dispatcher, shadow, meter, slowdowns);
     rehearsal = new Rehearsal(dispatcher, meter);
+    coaching = new Coaching(catalog, dispatcher);
     counts = new RunCounts(quarantines::entries);
     needs = new NeedNotes(records, counts);
     ControllerLink link =
@@ -301,8 +303,11 @@ public final class DriftGuard implements AutoCloseable {
       if (committedSchema && bans.on(watch).isEmpty()) {
         sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
       }
-      if (committedSchema && result.engine() == Engine.A && !Shapes.isLong(statement)) {
-        rehearsal.offer(statement, invocation, point, (now - start) / 1_000);
+      if (committedSchema && !Shapes.isLong(statement)) {
+        coaching.offer(statement, invocation, point, result.engine(), (now - start) / 1_000);
+        if (result.engine() == Engine.A) {
+          rehearsal.offer(statement, invocation, point, (now - start) / 1_000);
+        }
       }
       return result;
     } catch (SqlException e) {

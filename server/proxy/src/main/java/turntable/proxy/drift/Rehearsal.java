@@ -54,22 +54,28 @@ final class Rehearsal {
   void offer(Statement statement, Invocation invocation, ReadPoint point, long micros) {
     Deadline until = askedUntil;
     if (until != null
-        && micros < MAX_MICROS
         && (statement.target() != null || offeredReads.getAndIncrement() % READS_PER_REPEAT == 0)
         && !until.passed()
-        && statement.bound().volatility() != ScalarFunction.Volatility.VOLATILE
-        && Shadow.repeatable(statement, invocation, point)
+        && suits(statement, invocation, point, micros)
         && places.tryAcquire()) {
-      Thread.startVirtualThread(() ->
-          repeat(
-              statement,
-              Shadow.on(
-                  Engine.B,
-                  invocation,
-                  statement.target() != null ? List.of() : invocation.binary(),
-                  new Cancellation()),
-              point));
+      Thread.startVirtualThread(
+          () -> repeat(statement, on(Engine.B, statement, invocation), point));
     }
+  }
+
+  /** Whether it is short, and can be repeated with no effect. */
+  static boolean suits(Statement statement, Invocation invocation, ReadPoint point, long micros) {
+    return micros < MAX_MICROS
+        && statement.bound().volatility() != ScalarFunction.Volatility.VOLATILE
+        && Shadow.repeatable(statement, invocation, point);
+  }
+
+  static Invocation on(Engine engine, Statement statement, Invocation invocation) {
+    return Shadow.on(
+        engine,
+        invocation,
+        statement.target() != null ? List.of() : invocation.binary(),
+        new Cancellation());
   }
 
   private void repeat(Statement statement, Invocation invocation, ReadPoint point) {

@@ -33,6 +33,9 @@ public final class Balance {
   /** The receiver must plan these sessions' statements, so it gets no more than this at a time. */
   private static final int MOST_AT_ONCE = 100;
 
+  private static final int FIRST_AT_ONCE = 4;
+  private static final int GROWTH_DIVISOR = 8;
+
   private final Services services;
   private final Departures departures;
 
@@ -79,7 +82,7 @@ public final class Balance {
     int surplus =
         fleet.limps(services.settings().self())
             ? Math.ceilDiv(own, Math.max(1, Neighbours.of(services).size()))
-            : surplus(own, other.sessions());
+            : Math.min(surplus(own, other.sessions()), roomAt(other));
     if (surplus > 0 && isAlone(fleet)) {
       List<Resident> free = new ArrayList<>(departures.residents());
       free.removeIf(resident -> !resident.suitsAnyProxy());
@@ -93,6 +96,12 @@ public final class Balance {
                   resident, () -> Optional.of(other.proxy()).filter(_ -> !stale.passed())));
     }
     return Method.NOTHING;
+  }
+
+  /** A proxy with few sessions may be new, and warms up as it grows. */
+  private int roomAt(Load other) {
+    return FIRST_AT_ONCE
+        + (departures.isReceiverBehind() ? 0 : Math.max(0, other.sessions()) / GROWTH_DIVISOR);
   }
 
   static int surplus(int own, int others) {

@@ -23,7 +23,12 @@ public record Evacuation(Services services, Listener listener, Departures depart
   private static final Duration SPREAD = Duration.ofSeconds(10);
 
   /** In all, they wait this long for a proxy that falls behind. The whole machine may be busy. */
-  private static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
+
+  /** The first sessions find no plan made, so they go slowest. This extra gap adds up to 4 s. */
+  private static final Duration FIRST_GAP = Duration.ofMillis(200);
+
+  private static final int GAP_SHRINKS_BY = 20;
 
   private static final Duration LEAST_GAP = Duration.ofMillis(2);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
@@ -67,14 +72,20 @@ public record Evacuation(Services services, Listener listener, Departures depart
 
   private void askInTurn(List<Resident> residents, Supplier<Optional<Member>> where) {
     long holds = LONGEST_HOLD.dividedBy(LOOK_EVERY);
+    long gap = Math.min(FIRST_GAP.toNanos(), LEAST_GAP.toNanos() * residents.size());
     for (Resident resident : residents) {
+      if (Neighbours.of(services).isEmpty()) {
+        return;
+      }
+      gap -= gap / GAP_SHRINKS_BY;
       while (departures.isReceiverBehind() && holds-- > 0) {
         LockSupport.parkNanos(LOOK_EVERY.toNanos());
       }
       departures.ask(resident, where);
       LockSupport.parkNanos(
-          Math.clamp(
-              SPREAD.toNanos() / residents.size(), LEAST_GAP.toNanos(), LOOK_EVERY.toNanos()));
+          gap
+              + Math.clamp(
+                  SPREAD.toNanos() / residents.size(), LEAST_GAP.toNanos(), LOOK_EVERY.toNanos()));
     }
   }
 

@@ -54,6 +54,8 @@ public final class Nodes {
   /** An outage that no statement has run into for this long may have ended unseen. */
   private static final Duration OUTAGE_GAP = Duration.ofSeconds(1);
 
+  private static final ScopedValue<Member> NEWCOMER = ScopedValue.newInstance();
+
   /** What this proxy knows of one node. */
   static final class Health {
     private final AtomicInteger inFlight = new AtomicInteger();
@@ -196,6 +198,13 @@ public final class Nodes {
     return chosen;
   }
 
+  /**
+   * Sends the work's reads to a node that is still taking its tables, for as long as it answers.
+   */
+  public static void readingOn(Member newcomer, Runnable work) {
+    ScopedValue.where(NEWCOMER, newcomer).run(work);
+  }
+
   private Census census() {
     Fleet fleet = catalog.fleet();
     Census known = census;
@@ -212,6 +221,12 @@ public final class Nodes {
    */
   public @Nullable Member reader(Engine engine, long tableId, List<Member> avoided) {
     Census counted = census();
+    if (!counted.fleet().shares().isEmpty() && NEWCOMER.isBound()) {
+      Member newcomer = NEWCOMER.get();
+      if (avoided.isEmpty() && isInFleet(newcomer) && !isSuspect(newcomer)) {
+        return newcomer;
+      }
+    }
     int nodes = engine == Engine.A ? counted.nodesOfA() : counted.nodesOfB();
     int readers = nodes < LEAST_NODES_TO_SPREAD ? 1 : hot.spreadOf(tableId, nodes);
     Predicate<Member> allowed = node -> !avoided.contains(node);
