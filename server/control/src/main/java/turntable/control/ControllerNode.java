@@ -25,6 +25,7 @@ import turntable.control.shapes.RollCall;
 import turntable.control.shapes.ShapeArchive;
 import turntable.control.shapes.ShapeBook;
 import turntable.control.shapes.ShapeChecks;
+import turntable.control.shapes.SlowShapes;
 import turntable.control.storage.IndexChore;
 import turntable.control.storage.StorageChores;
 import turntable.control.subscription.Subscriptions;
@@ -77,15 +78,18 @@ public final class ControllerNode implements AutoCloseable {
     RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));
     shapes = new ShapeBook(store, entries, checks, records);
     TrafficWindow traffic = new TrafficWindow();
+    SlowShapes slow = new SlowShapes(shapes, entries);
+    transport.serveBlocking(ControlProtocol.SLOWDOWNS, slow::matching);
     WarmUpPhase stage = new WarmUpPhase(traffic);
     transport.serveBlocking(
         ControlProtocol.OBSERVE,
         seen -> {
           traffic.add(seen.traffic());
+          slow.hear(seen.slow());
           return shapes.observe(seen, stage.report(seen.rehearsed()));
         });
     transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
-    Findings findings = new Findings(entries, shapes, rollCall);
+    Findings findings = new Findings(entries, shapes, rollCall, checks);
     recentNeeds = new Reused<>(findings::needs, System::nanoTime);
     Reused<Progress> recentProgress = new Reused<>(findings::progress, System::nanoTime);
     transport.serveBlocking(ControlProtocol.READINESS, findings::readiness);
@@ -107,6 +111,7 @@ public final class ControllerNode implements AutoCloseable {
             records,
             new Warmer(transport, catalog),
             traffic,
+            slow,
             stage,
             tables -> shapes.survey(tables, Duration.ZERO));
     UnnamedMoves unnamed = new UnnamedMoves(entries, records);

@@ -24,6 +24,7 @@ public enum SessionFunction {
   TRIGGER_DEPTH("pg_trigger_depth(): int4"),
   CANCEL_BACKEND("pg_cancel_backend(int4): bool"),
   TERMINATE_BACKEND("pg_terminate_backend(int4): bool"),
+  RESET_STATISTICS("pg_stat_statements_reset(): void"),
   START_TIME("pg_postmaster_start_time(): timestamptz"),
   TEMP_SCHEMA("pg_my_temp_schema(): oid"),
   IS_OTHER_TEMP_SCHEMA("pg_is_other_temp_schema(oid): bool"),
@@ -131,7 +132,14 @@ public enum SessionFunction {
 
   static boolean hasEffect(String name) {
     return AdvisoryFunctions.includes(name)
-        || isAnyOf(name, SET_CONFIG, SET_VALUE, NEXT_VALUE, CANCEL_BACKEND, TERMINATE_BACKEND);
+        || isAnyOf(
+            name,
+            SET_CONFIG,
+            SET_VALUE,
+            NEXT_VALUE,
+            CANCEL_BACKEND,
+            TERMINATE_BACKEND,
+            RESET_STATISTICS);
   }
 
   /** Reading a setting or a sequence must keep its place among the calls that change it. */

@@ -33,6 +33,7 @@ public final class DryRun {
     if (to == Engine.B) {
       checked &= new RoutineCheck(endpoint, logs.searchPath()).run(connection);
       printBlockers(connection, pattern);
+      printSlowdowns(connection, pattern);
     }
     return printTables(connection, to, pattern) && checked;
   }
@@ -49,6 +50,21 @@ public final class DryRun {
                 : "this read will stay on engine A",
             blockers.getString("reason"),
             blockers.getString("statement"));
+      }
+    }
+  }
+
+  private static void printSlowdowns(Connection connection, String pattern) throws SQLException {
+    try (PreparedStatement call = connection.prepareStatement("CALL turntable.slow_on_b(?)")) {
+      call.setString(1, pattern);
+      for (ResultSet slow = call.executeQuery(); slow.next(); ) {
+        System.out.printf(
+            Locale.ROOT,
+            "Slower on engine B: %.1f ms against %.1f ms on A%s%n    %s%n",
+            slow.getDouble("b_ms"),
+            slow.getDouble("a_ms"),
+            slow.getBoolean("pauses_migration") ? ", which would pause the migration" : "",
+            slow.getString("statement"));
       }
     }
   }

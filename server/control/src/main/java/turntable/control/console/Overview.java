@@ -20,6 +20,7 @@ record Overview(Views views, SignIns.SignIn user) {
             section("traffic", "Traffic, last 5 seconds", false, this::traffic),
             section("subscriptions", "Subscriptions", false, this::subscriptions),
             section("drift", "Drift", false, this::drift),
+            section("slow", "Slower on engine B", true, this::slow),
             section("needs", "Can engine A be turned off?", true, this::needs)));
   }
 
@@ -108,6 +109,13 @@ record Overview(Views views, SignIns.SignIn user) {
         "traffic",
         "",
         "SELECT upper(engine) AS engine, round(per_second) AS \"statements/s\", round(p50_ms::numeric, 1) AS \"p50 ms\", round(p99_ms::numeric, 1) AS \"p99 ms\", faults FROM turntable.traffic ORDER BY 1");
+  }
+
+  private Html slow() throws SQLException {
+    return views.table(
+        "slow",
+        "No sample has been much slower there.",
+        "SELECT statement, round(a_ms::numeric, 1) AS \"ms on A\", round(b_ms::numeric, 1) AS \"ms on B\", recent_runs AS \"recent runs\", CASE WHEN pauses_migration THEN 'yes' ELSE 'no' END AS \"pauses a migration\" FROM turntable.slow_on_b ORDER BY a_ms - b_ms");
   }
 
   private Html drift() throws SQLException {

@@ -77,6 +77,12 @@ public final class EntryCache {
     return new HashMap<>(objects);
   }
 
+  /** The value that ALTER SYSTEM has given it, as of now. */
+  public Optional<String> setting(String name) {
+    return Transport.await(catalog.entry(new Entry.Name(Entry.Space.SETTING, 0, name), deadline()))
+        .map(entry -> ((StoredObject.Setting) StoredObject.fromBytes(entry.definition())).value());
+  }
+
   public synchronized Stream<Entry> records() {
     return List.copyOf(records.values()).stream();
   }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +27,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.control.entries.EntryCache;
+import turntable.control.shapes.SlowShapes;
 import turntable.control.shapes.Survey;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
@@ -36,6 +38,7 @@ import turntable.controlapi.Migration.State;
 import turntable.controlapi.Pace;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
+import turntable.controlapi.Slowdown;
 import turntable.controlapi.TablePattern;
 import turntable.controlapi.TrafficWindow;
 import turntable.controlapi.Wave;
@@ -63,8 +66,14 @@ public final class Migrator {
   private final RecordWriter writer;
   private final Warmer warmer;
   private final TrafficWindow traffic;
+  private final SlowShapes slow;
   private final WarmUpPhase stage;
   private final Function<Set<Long>, Survey> surveyor;
+
+  /** The slow shapes for which that migration has paused. Resuming it accepts them. */
+  private final Set<Long> accepted = new HashSet<>();
+
+  private long acceptedIn;
 
   public Migrator(
       Catalog catalog,
@@ -72,6 +81,7 @@ public final class Migrator {
       RecordWriter writer,
       Warmer warmer,
       TrafficWindow traffic,
+      SlowShapes slow,
       WarmUpPhase stage,
       Function<Set<Long>, Survey> surveyor) {
     this.catalog = catalog;
@@ -79,6 +89,7 @@ public final class Migrator {
     this.writer = writer;
     this.warmer = warmer;
     this.traffic = traffic;
+    this.slow = slow;
     this.stage = stage;
     this.surveyor = surveyor;
   }
@@ -142,6 +153,10 @@ public final class Migrator {
             .flatMap(table -> Stream.of(table, fleet.homeOf(table)))
             .collect(Collectors.toSet());
     long moved = movedBefore;
+    Set<Long> moving =
+        to == Engine.B
+            ? waves.stream().flatMap(List::stream).collect(Collectors.toSet())
+            : Set.of();
     for (List<Long> wave : waves) {
       if (to == Engine.B) {
         pace.awaitCalm();
@@ -153,6 +168,7 @@ public final class Migrator {
               .toList(),
           to);
       if (haltedForHarm(migration, before, startedAt)
+          || pausedForSlowShape(migration, moving)
           || !flip(migration, wave, moved, chosen.size(), evidence, position)) {
         return;
       }
@@ -356,6 +372,31 @@ public final class Migrator {
                 record(migration, Engine.A, back, harm.get()));
           }
         });
+    return true;
+  }
+
+  private boolean pausedForSlowShape(Migration migration, Set<Long> tables) {
+    if (acceptedIn != migration.id()) {
+      accepted.clear();
+      acceptedIn = migration.id();
+    }
+    List<Slowdown> found =
+        slow.pastLimit(tables).stream().filter(each -> !accepted.contains(each.shape())).toList();
+    if (found.isEmpty()) {
+      return false;
+    }
+    Slowdown worst = found.getFirst();
+    String why =
+        String.format(
+            Locale.ROOT,
+            "Engine B is too slow for %s: see turntable.slow_on_b. It takes %.0f ms, against %.1f ms on A, for %s",
+            count(found.size(), "busy statement"),
+            worst.microsOnB() / 1e3,
+            worst.microsOnA() / 1e3,
+            worst.text());
+    if (update(migration, current -> current.in(State.PAUSED, System.currentTimeMillis(), why))) {
+      found.forEach(each -> accepted.add(each.shape()));
+    }
     return true;
   }
 

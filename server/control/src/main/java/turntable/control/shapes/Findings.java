@@ -14,7 +14,8 @@ import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.TablePattern;
 
 /** Answers questions about many tables here, where no client waits behind the work. */
-public record Findings(EntryCache entries, ShapeBook shapes, RollCall rollCall) {
+public record Findings(
+    EntryCache entries, ShapeBook shapes, RollCall rollCall, ShapeChecks checks) {
   private static final Duration DRY_RUN_FOR_SINGLES = Duration.ofSeconds(20);
 
   private List<Long> tables(String pattern) {
@@ -28,7 +29,9 @@ public record Findings(EntryCache entries, ShapeBook shapes, RollCall rollCall) 
 
   public Readiness dryRun(String pattern) {
     rollCall.hearProxies();
-    return readiness(tables(pattern), DRY_RUN_FOR_SINGLES);
+    Readiness readiness = readiness(tables(pattern), DRY_RUN_FOR_SINGLES);
+    checks.sampleEverywhere();
+    return readiness;
   }
 
   public Readiness readiness(long[] tables) {

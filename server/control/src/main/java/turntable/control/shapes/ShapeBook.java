@@ -64,6 +64,10 @@ public final class ShapeBook {
     note(List.of(new ControlProtocol.Use(shape.key(), tableIds)), runs);
   }
 
+  boolean isUsedOnAnyOf(long shape, Set<Long> tables) {
+    return registry.isUsedOnAnyOf(shape, tables);
+  }
+
   /** Takes in the notes that proxies have left in the catalog. */
   public synchronized void collectNotes() {
     entries.refresh();

@@ -1,6 +1,9 @@
 package turntable.control.shapes;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +19,8 @@ import turntable.sql.memory.Futures;
 /** Has proxies check shapes, and shows those who wait for a survey that it is getting on. */
 public final class ShapeChecks {
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final Duration FOR_SAMPLES = Duration.ofSeconds(10);
 
   private final Transport transport;
   private final Catalog catalog;
@@ -37,16 +42,39 @@ public final class ShapeChecks {
       throw new RpcException(RpcException.Reason.NOT_SENT, "no proxy is running");
     }
     Member proxy = proxies.get(Math.floorMod(shape.key(), proxies.size()));
-    CompletableFuture<KnownShape> verdict =
+    return await(
+        proxy,
         transport.call(
-            proxy.address(), ControlProtocol.CHECK, shape, Deadline.after(Survey.LONGEST_CHECK));
-    while (!Futures.awaitFor(verdict, SLICE_NANOS)) {
+            proxy.address(), ControlProtocol.CHECK, shape, Deadline.after(Survey.LONGEST_CHECK)));
+  }
+
+  /** Has every proxy sample the shapes that it has not timed yet, and report. */
+  void sampleEverywhere() {
+    Deadline deadline = Deadline.after(FOR_SAMPLES.multipliedBy(2));
+    Map<Member, CompletableFuture<?>> answers = new HashMap<>();
+    for (Member proxy : catalog.fleet().withRole(Member.Role.PROXY)) {
+      answers.put(
+          proxy,
+          transport.call(
+              proxy.address(), ControlProtocol.SAMPLE_NOW, FOR_SAMPLES.toSeconds(), deadline));
+    }
+    answers.forEach((proxy, answer) -> {
+      try {
+        await(proxy, answer);
+      } catch (RpcException _) {
+        // Its shapes stay untimed, as they may without a fault.
+      }
+    });
+  }
+
+  private <R> R await(Member proxy, CompletableFuture<R> answer) {
+    while (!Futures.awaitFor(answer, SLICE_NANOS)) {
       if (!catalog.fleet().members().contains(proxy)) {
         throw new RpcException(RpcException.Reason.TIMED_OUT, proxy.name() + " has left the fleet");
       }
       progress.incrementAndGet();
     }
     progress.incrementAndGet();
-    return Transport.await(verdict);
+    return Transport.await(answer);
   }
 }

@@ -187,6 +187,12 @@ final class ShapeRegistry {
     return shapes.containsKey(shape);
   }
 
+  synchronized boolean isUsedOnAnyOf(long shape, Set<Long> tables) {
+    return uses.getOrDefault(shape, Set.of()).stream()
+        .flatMap(List::stream)
+        .anyMatch(tables::contains);
+  }
+
   synchronized long changes() {
     return changes;
   }

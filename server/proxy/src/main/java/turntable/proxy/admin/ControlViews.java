@@ -125,6 +125,10 @@ public final class ControlViews {
                     (double) traffic.checkMicros() / Math.max(1, traffic.engineMicros()));
               });
         });
+    control.addForSession(
+        "slow_on_b",
+        "statement text, a_ms float8, b_ms float8, ratio float8, recent_runs int8, pauses_migration bool",
+        (session, _) -> evidence.slowdowns("*", session));
   }
 
   private void add(

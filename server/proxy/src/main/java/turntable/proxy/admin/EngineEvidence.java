@@ -14,8 +14,10 @@ import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.ControlProtocol.Evidence;
 import turntable.controlapi.ControlProtocol.Obstacle;
 import turntable.controlapi.ControlProtocol.Readiness;
+import turntable.controlapi.Slowdown;
 import turntable.controlapi.TableName;
 import turntable.metadata.Entries;
+import turntable.proxy.ddl.edit.ClusterSettings;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.drift.Naming;
 import turntable.proxy.spi.Procedure;
@@ -48,6 +50,18 @@ public final class EngineEvidence {
               MigrationProcedures.requireMatch(pattern, session);
               return rows(controller.ask(ControlProtocol.DRY_RUN, pattern), session).toList();
             }),
+        new Procedure(
+            "slow_on_b",
+            List.of(SqlType.TEXT),
+            List.of("statement", "a_ms", "b_ms", "ratio", "recent_runs", "pauses_migration"),
+            List.of(
+                SqlType.TEXT,
+                SqlType.FLOAT8,
+                SqlType.FLOAT8,
+                SqlType.FLOAT8,
+                SqlType.INT8,
+                SqlType.BOOL),
+            (arguments, session) -> slowdowns(Procedures.text(arguments, 0), session).toList()),
         Procedures.action(
             "dismiss",
             List.of(SqlType.INT8),
@@ -62,6 +76,19 @@ public final class EngineEvidence {
 
   Stream<@Nullable Object[]> blockers(SessionInfo session, Optional<long[]> named) {
     return rows(readiness(named), session);
+  }
+
+  Stream<@Nullable Object[]> slowdowns(String pattern, SessionInfo session) {
+    int limit = Integer.parseInt(ClusterSettings.valueOf(Slowdown.LIMIT, session.entries()));
+    return controller.ask(ControlProtocol.SLOWDOWNS, pattern).all().stream()
+        .map(slow ->
+            ControlViews.row(
+                slow.text(),
+                slow.microsOnA() / 1e3,
+                slow.microsOnB() / 1e3,
+                slow.ratio(),
+                slow.runs(),
+                slow.passes(limit)));
   }
 
   private Readiness readiness(Optional<long[]> named) {

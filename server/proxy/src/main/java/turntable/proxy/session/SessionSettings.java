@@ -1,8 +1,8 @@
 package turntable.proxy.session;
 
-import java.util.Locale;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Slowdown;
 import turntable.metadata.Entries;
 import turntable.proxy.ddl.edit.ClusterSettings;
 import turntable.proxy.settings.Settings;
@@ -30,8 +30,7 @@ public final class SessionSettings {
       case Settings.ISOLATION -> transaction.modes().isolation();
       case Settings.READ_ONLY -> transaction.modes().readOnly() ? "on" : "off";
       case Settings.DEFERRABLE -> transaction.modes().deferrable() ? "on" : "off";
-      case Settings.DEFAULT_ENGINE ->
-          ClusterSettings.defaultEngine(entries.get()).name().toLowerCase(Locale.ROOT);
+      case Settings.DEFAULT_ENGINE, Slowdown.LIMIT -> ClusterSettings.valueOf(key, entries.get());
       default -> settings.find(key);
     };
   }

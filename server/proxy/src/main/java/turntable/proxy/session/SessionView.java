@@ -13,6 +13,7 @@ import turntable.proxy.spi.Forecast;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
 import turntable.proxy.spi.SystemCatalog;
+import turntable.proxy.statistics.Statistics;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Sourced;
@@ -142,6 +143,11 @@ public final class SessionView implements SessionInfo {
   @Override
   public List<Setting> settings() {
     return session.settings().list(this::setting);
+  }
+
+  @Override
+  public Statistics statistics() {
+    return session.services().statistics();
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Slowdown;
 import turntable.proxy.settings.Parameter.Check;
 
 /** The supported settings. Their types, bounds and choices are in {@link Kind}. */
@@ -146,6 +147,10 @@ final class Parameters {
             "1000000000",
             "The scanned rows from which they do so by themselves."),
         plain(Settings.RESULT_CACHE, "on", "Whether a read may be answered from the result cache."),
+        plain(
+            Slowdown.LIMIT,
+            String.valueOf(Slowdown.DEFAULT_LIMIT),
+            "How many times slower on engine B a busy statement must be to pause a migration."),
         plain(Settings.DEFAULT_ENGINE, "a", "The engine on which new tables start."));
   }
 

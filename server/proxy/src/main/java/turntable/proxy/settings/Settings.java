@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Slowdown;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -38,6 +39,7 @@ public final class Settings {
   public static final String READ_ONLY = "transaction_read_only";
   public static final Set<String> TRANSACTION_MODES = Set.of(ISOLATION, READ_ONLY, DEFERRABLE);
   public static final String DEFAULT_ENGINE = "turntable.default_engine";
+  public static final List<String> OF_CLUSTER = List.of(DEFAULT_ENGINE, Slowdown.LIMIT);
   static final String STATEMENT_TIMEOUT = "statement_timeout";
   static final String LOCK_TIMEOUT = "lock_timeout";
   static final String IDLE_TIMEOUT = "idle_session_timeout";
@@ -108,6 +110,13 @@ public final class Settings {
         : parameter.check().apply(parameter.name(), Checks.byKind(Kind.of(name), value));
   }
 
+  /** The same for one {@link #OF_CLUSTER}. No values stand for its default. */
+  public static String checkForCluster(String key, List<String> values) {
+    return values.isEmpty()
+        ? requireNonNull(Parameters.find(key)).initial()
+        : Checks.byKind(Kind.of(key), join(key, values));
+  }
+
   /** What to tell the client if the value is too long to be kept whole. */
   public static Optional<SqlException> noticeOfCut(String key, String value) {
     String kept = Checks.cut(key, value);
@@ -131,7 +140,7 @@ public final class Settings {
       if (!administrator.getAsBoolean()) {
         throw denied(name);
       }
-    } else if (kind.name().equals(DEFAULT_ENGINE)) {
+    } else if (OF_CLUSTER.contains(kind.name())) {
       throw new SqlException(
               SqlState.CANT_CHANGE_RUNTIME_PARAM,
               "parameter \"" + name + "\" belongs to the whole cluster")

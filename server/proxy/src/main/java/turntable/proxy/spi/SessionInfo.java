@@ -6,6 +6,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
+import turntable.proxy.statistics.Statistics;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Sourced;
@@ -100,6 +101,8 @@ public interface SessionInfo {
 
   /** The sessions of every proxy that answers, with what this user may not see left out. */
   List<Activity> activity();
+
+  Statistics statistics();
 
   /** A drop that relies on the answer must also drop the records under the database's entry. */
   DatabaseUse useOf(long databaseId);

@@ -50,6 +50,11 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case BACKEND_PID -> Long.valueOf(session.processId());
       case CANCEL_BACKEND -> session.signal(a.int4(0), false);
       case TERMINATE_BACKEND -> session.signal(a.int4(0), true);
+      case RESET_STATISTICS -> {
+        session.rights().requireAdministrator("reset the statistics");
+        session.statistics().resetEverywhere();
+        yield "";
+      }
       case START_TIME -> startTime;
       case TEMP_SCHEMA -> directory.tempSchema() instanceof SchemaInfo schema ? schema.id() : 0L;
       case IS_OTHER_TEMP_SCHEMA ->

@@ -52,6 +52,8 @@ public final class SystemViews implements SystemCatalog {
     Routines.register(into("information_schema"));
     ClusterViews cluster = new ClusterViews(catalog, dispatcher);
     cluster.register(into("turntable"));
+    into("turntable").accept("statements", StatementViews.byEngine());
+    into("pg_catalog").accept("pg_stat_statements", StatementViews.asInPostgres());
     into("pg_catalog").accept("pg_stat_user_tables", cluster.tableStatistics());
   }
 

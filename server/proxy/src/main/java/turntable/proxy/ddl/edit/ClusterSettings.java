@@ -1,6 +1,6 @@
 package turntable.proxy.ddl.edit;
 
-import java.util.Locale;
+import java.util.List;
 import java.util.stream.Stream;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
@@ -17,30 +17,31 @@ public final class ClusterSettings {
   private ClusterSettings() {}
 
   public static Engine defaultEngine(Entries entries) {
-    Item stored = entries.setting(Settings.DEFAULT_ENGINE);
-    return stored == null ? Engine.A : engine(((StoredObject.Setting) stored.object()).value());
+    return engine(valueOf(Settings.DEFAULT_ENGINE, entries));
+  }
+
+  public static String valueOf(String key, Entries entries) {
+    Item stored = entries.setting(key);
+    return stored == null
+        ? Settings.checkForCluster(key, List.of())
+        : ((StoredObject.Setting) stored.object()).value();
   }
 
   /** Returns the command tag. */
   public static String alter(Statement.AlterSystem alter, Editor editor) {
     editor.rights().requireAdministrator("execute ALTER SYSTEM");
-    if (alter.name() != null && !alter.name().equals(Settings.DEFAULT_ENGINE)) {
+    if (alter.name() != null && !Settings.OF_CLUSTER.contains(alter.name())) {
       throw SqlException.unsupported("ALTER SYSTEM for " + alter.name())
           .with('H', "ALTER ROLE ... SET gives a role's sessions their own settings.");
     }
-    Engine engine =
-        alter.values().isEmpty()
-            ? Engine.A
-            : engine(Settings.join(Settings.DEFAULT_ENGINE, alter.values()));
-    StoredObject value = new StoredObject.Setting(engine.name().toLowerCase(Locale.ROOT));
-    Item stored = editor.entries().setting(Settings.DEFAULT_ENGINE);
-    if (stored == null) {
-      editor.create(
-          new Entry.Name(Entry.Space.SETTING, 0, Settings.DEFAULT_ENGINE),
-          Entry.Kind.SETTING,
-          value);
-    } else {
-      editor.replace(stored, value);
+    for (String key : alter.name() == null ? Settings.OF_CLUSTER : List.of(alter.name())) {
+      StoredObject value = new StoredObject.Setting(Settings.checkForCluster(key, alter.values()));
+      Item stored = editor.entries().setting(key);
+      if (stored == null) {
+        editor.create(new Entry.Name(Entry.Space.SETTING, 0, key), Entry.Kind.SETTING, value);
+      } else {
+        editor.replace(stored, value);
+      }
     }
     return "ALTER SYSTEM";
   }
