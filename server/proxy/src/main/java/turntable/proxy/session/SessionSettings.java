@@ -1,10 +1,12 @@
 package turntable.proxy.session;
 
+import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Slowdown;
 import turntable.metadata.Entries;
 import turntable.proxy.ddl.edit.ClusterSettings;
+import turntable.proxy.settings.PastTime;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
@@ -64,8 +66,17 @@ public final class SessionSettings {
           session.roles().setRole(value, local, transaction.view().confirmedEntries());
       case Settings.SESSION_AUTHORIZATION ->
           session.roles().setSessionUser(value, local, transaction.view().confirmedEntries());
+      case Settings.AS_OF -> settings.put(key, written == null ? null : readable(written), local);
       default -> settings.put(key, written == null ? null : value, local);
     }
     transaction.memory().chargeSettings();
+  }
+
+  private String readable(String time) {
+    String value = PastTime.canonical(time, settings.values().zone());
+    if (!value.isEmpty()) {
+      transaction.past().prepare(Instant.parse(value));
+    }
+    return value;
   }
 }

@@ -2,6 +2,7 @@ package turntable.proxy.settings;
 
 import static turntable.proxy.settings.Checks.*;
 
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +147,12 @@ final class Parameters {
             Settings.BATCH_ROWS,
             "1000000000",
             "The scanned rows from which they do so by themselves."),
+        new Parameter(
+            Settings.AS_OF,
+            "",
+            false,
+            (_, value) -> PastTime.canonical(value, ZoneOffset.UTC),
+            "The time as of which this session reads; empty for the present."),
         plain(Settings.RESULT_CACHE, "on", "Whether a read may be answered from the result cache."),
         plain(
             Slowdown.LIMIT,

@@ -58,8 +58,8 @@ public final class Values {
           default -> Long.parseLong(get(Settings.BATCH_ROWS));
         };
     resultCache = isOn(Settings.RESULT_CACHE) && batchRows != Terms.ALWAYS_BATCH;
-    String moment = find(Settings.AS_OF);
-    asOf = moment == null || moment.isEmpty() ? null : Instant.parse(moment);
+    String moment = get(Settings.AS_OF);
+    asOf = moment.isEmpty() ? null : Instant.parse(moment);
     timeLimitMillis = amount(Settings.TIME_LIMIT);
     statementMillis =
         LongStream.of(amount(Settings.STATEMENT_TIMEOUT), timeLimitMillis)
