@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
@@ -220,12 +221,21 @@ final class Explanation {
 
   private void measure(Planned statement, Call call) {
     long start = System.nanoTime();
-    try (Answer answer = executor.run(statement, call)) {
-      add("Result: " + answer.tag(answer.rows().count()));
-    }
-    add(
-        String.format(
-            Locale.ROOT, "Execution Time: %.3f ms", (double) (System.nanoTime() - start) / 1e6));
+    long profile = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    String tag =
+        session
+            .cancellation()
+            .profiledAs(
+                profile,
+                () -> {
+                  try (Answer answer = executor.run(statement, call)) {
+                    return answer.tag(answer.rows().count());
+                  }
+                });
+    double millis = (System.nanoTime() - start) / 1e6;
+    session.services().dispatcher().ranPlans(profile).forEach(this::add);
+    add("Result: " + tag);
+    add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
   }
 
   private static boolean analyze(List<Statement.Option> options) {

@@ -144,6 +144,7 @@ public final class EngineCalls {
         () -> RowSource.of(dispatch(confirmed, confirmed.plan().statement(), invocation));
     boolean cacheable =
         session.settings().values().resultCache()
+            && invocation.cancellation().terms().profile() == 0
             && !(confirmed.runner() instanceof Transaction
                 || confirmed.runner() instanceof QueryView)
             && ResultCache.suits(confirmed.plan());

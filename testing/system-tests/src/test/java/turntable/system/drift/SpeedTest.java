@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +127,37 @@ class SpeedTest {
     sql.run("ALTER SYSTEM SET turntable.max_slowdown = 0");
     assertThat(sql.run("SHOW turntable.max_slowdown")).isEqualTo("0");
     migrate("slow_2", "done");
+  }
+
+  @Test
+  void explainAnalyzeShowsTheRowsOfEachStep() throws SQLException {
+    sql.run("CREATE TABLE sales AS SELECT n, n % 4 AS shop FROM generate_series(1, 100) n");
+    sql.run("CREATE TABLE shops AS SELECT id FROM generate_series(0, 3) id");
+    for (String engine : List.of("a", "b")) {
+      sql.run("ALTER TABLE sales SET ENGINE " + engine);
+      assertThat(
+              steps(
+                  "SELECT id, count(*) FROM sales JOIN shops ON id = shop WHERE n % 2 = 0 GROUP BY 1"))
+          .isEqualTo(
+              """
+              -> Aggregate (rows=2 loops=1)
+                 -> Hash Join (rows=50 loops=1)
+                    -> Filter (rows=50 loops=1)
+                       -> Scan of t0 (rows=100 loops=1)
+                    -> Scan of t1 (rows=4 loops=1)\
+              """);
+      assertThat(steps("UPDATE sales SET n = n + 10 WHERE n % 10 = 0"))
+          .contains("Filter (rows=10 ");
+    }
+    assertThat(sql.run("SELECT sum(n) FROM sales")).as("each write ran once").isEqualTo("5250");
+  }
+
+  private static String steps(String statement) throws SQLException {
+    return sql.run("EXPLAIN ANALYZE " + statement)
+        .lines()
+        .filter(line -> line.strip().startsWith("->"))
+        .map(line -> line.replaceAll(" time=[0-9.]+ ms", ""))
+        .collect(Collectors.joining("\n"));
   }
 
   private static void migrate(String tables, String end) throws SQLException {
