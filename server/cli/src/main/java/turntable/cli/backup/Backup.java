@@ -5,6 +5,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.blob.Seeding;
 import turntable.catalog.CatalogImage;
@@ -31,6 +33,7 @@ public final class Backup {
   private final BackupFiles files;
   private final BackupInfo info;
   private final List<String> objects;
+  private final Map<String, String> checksums = new TreeMap<>();
 
   /** Reads the whole backup, and throws IllegalArgumentException to say what is wrong with it. */
   public Backup(Path root) throws IOException {
@@ -46,7 +49,6 @@ public final class Backup {
               + BackupFiles.SUMS
               + ", so it is an unfinished backup, or not a backup");
     }
-    Map<String, String> checksums = new TreeMap<>();
     for (String line :
         Files.readAllLines(root.resolve(BackupFiles.SUMS), StandardCharsets.ISO_8859_1)) {
       Matcher parts = LINE.matcher(line);
@@ -105,6 +107,24 @@ public final class Backup {
 
   public BackupInfo info() {
     return info;
+  }
+
+  /**
+   * Gives another backup a hard link to this file, and returns its checksum. Null if it has none.
+   */
+  @Nullable String share(String name, BackupFiles other) throws IOException {
+    String checksum = checksums.get(name);
+    if (checksum != null) {
+      Path link = other.root().resolve(name);
+      Files.createDirectories(link.getParent());
+      try {
+        Files.createLink(link, files.root().resolve(name));
+      } catch (FileSystemException e) {
+        throw new IllegalArgumentException(
+            "both backups must be on one file system, with hard links: " + e.getMessage(), e);
+      }
+    }
+    return checksum;
   }
 
   /**

@@ -14,6 +14,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.catalog.CatalogClient;
@@ -41,9 +43,14 @@ public final class BackupWriter {
   private final CatalogClient catalog;
   private final BlobStore store;
   private final BackupFiles files;
+  private final @Nullable Backup earlier;
+  private final AtomicInteger shared = new AtomicInteger();
   private final Map<String, String> copied = new ConcurrentHashMap<>();
 
-  public BackupWriter(CatalogClient catalog, BlobStore store, Path target) {
+  /** The tables' files that {@code earlier} has are shared with it, and not copied again. */
+  public BackupWriter(
+      CatalogClient catalog, BlobStore store, Path target, @Nullable Backup earlier) {
+    this.earlier = earlier;
     this.catalog = catalog;
     this.store = store;
     files = new BackupFiles(target);
@@ -92,6 +99,7 @@ public final class BackupWriter {
     TableFiles needed = new TableFiles(store);
     Queue<String> names = new ConcurrentLinkedQueue<>();
     BackupFiles.sideBySide(tables, table -> names.addAll(needed.of(table)));
+    BackupFiles.sideBySide(names, this::share);
     BackupFiles.sideBySide(names, copy);
 
     BackupInfo info =
@@ -113,6 +121,22 @@ public final class BackupWriter {
                     (ClusterDirectory.JSON.writeValueAsString(info) + "\n").getBytes(UTF_8))));
     files.finish(checksums);
     return info;
+  }
+
+  public int shared() {
+    return shared.get();
+  }
+
+  /** A table's file never changes, and its name has 64 random bits. */
+  private void share(String name) throws IOException {
+    String checksum =
+        earlier == null || copied.containsKey(name)
+            ? null
+            : earlier.share(BackupFiles.OBJECTS + name, files);
+    if (checksum != null) {
+      copied.put(name, checksum);
+      shared.incrementAndGet();
+    }
   }
 
   /** Objects never change, so an earlier attempt's copy will do. */

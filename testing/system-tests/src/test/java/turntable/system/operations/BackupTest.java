@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -265,6 +267,60 @@ class BackupTest {
           .hasMessageContaining(message);
     } finally {
       Files.write(file, sound);
+    }
+  }
+
+  @Test
+  void anIncrementalBackupSharesFilesAndOutlivesTheEarlierOne(@TempDir Path place)
+      throws Exception {
+    Path first = place.resolve("first");
+    Path second = place.resolve("second");
+    String source = place.resolve("source").toString();
+    String secret;
+    try (EmbeddedCluster cluster = new EmbeddedCluster(Path.of(source))) {
+      secret = cluster.directory().firstPassword();
+      cluster
+          .client(
+              "psql",
+              "-c",
+              "CREATE TABLE early AS SELECT g, md5(g::text) FROM generate_series(1, 50000) g")
+          .checked();
+      Shell.run(Map.of(), ProcessCluster.command("backup", first.toString(), "--dir", source))
+          .checked();
+      cluster
+          .client("psql", "-c", "CREATE TABLE late AS TABLE early; DELETE FROM early WHERE g = 1")
+          .checked();
+      Shell.run(
+              Map.of(),
+              ProcessCluster.command(
+                  "backup", second.toString(), "--since", first.toString(), "--dir", source))
+          .checked();
+    }
+    Set<Object> linkCounts = new HashSet<>();
+    try (Stream<Path> files = Files.walk(second.resolve("objects"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        linkCounts.add(Files.getAttribute(file, "unix:nlink"));
+      }
+    }
+    assertThat(linkCounts).containsExactlyInAnyOrder(1, 2);
+    Shell.run(Map.of(), List.of("rm", "-r", first.toString())).checked();
+    Path restored = place.resolve("restored");
+    Shell.run(
+            Map.of("PGPASSWORD", secret),
+            ProcessCluster.command(
+                "restore",
+                second.toString(),
+                "--dir",
+                restored.toString(),
+                "--port",
+                String.valueOf(FreePorts.block()),
+                "--memory",
+                "3000"))
+        .checked();
+    try (EmbeddedCluster cluster = new EmbeddedCluster(restored);
+        Connection connection = cluster.connect()) {
+      assertThat(TextRows.of(connection, "SELECT count(*), (SELECT count(*) FROM late) FROM early"))
+          .containsExactly(List.of("49999", "50000"));
     }
   }
 }
