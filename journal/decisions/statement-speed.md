@@ -27,3 +27,9 @@ So each shape keeps its first run.
 
 Running the statement again as a sample would have shown a write's second effect, not its first. Instead the real run gets a plan of its own, with meters.
 The engine keeps the figures until the proxy asks, since sending them on the way would hold up a table's writer.
+
+Its first version showed no steps on B, whose wrapper hid the kernel's planner. An early read also had to be ruled out, as it starts under the session's terms and not the statement's.
+
+## Cost
+
+With `pgbench -S -M prepared` at 1,570 statements/s on three busy cores, 21 of the proxies' 6,022 profiler samples were in the counting code: 0.35%. That is one run.
