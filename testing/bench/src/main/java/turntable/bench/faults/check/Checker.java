@@ -58,8 +58,9 @@ public final class Checker {
     trails.orderWrites(order);
     all(history, Read.class).stream()
         .filter(read -> read.call().outcome() == Call.Outcome.DONE)
-        .forEach(read -> trails.place(read, order));
+        .forEach(read -> trails.place(read, order, verdict));
     order.check(verdict);
+    Moments.check(all(history, Event.PastRead.class), trails, verdict);
     Effects.check(all(history, Event.Change.class), all(history, Event.Inventory.class), verdict);
     Serials.check(all(history, Serial.class), verdict);
     Epochs.check(all(history, Commit.class), all(history, Flip.class), verdict);

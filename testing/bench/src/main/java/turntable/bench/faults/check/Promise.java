@@ -8,6 +8,7 @@ public enum Promise {
   ATOMIC("a write is all or nothing"),
   ISOLATED("nothing comes between a write and the lock or repeatable read that it rests on"),
   SNAPSHOT("a read sees one committed snapshot"),
+  PAST("a read as of a time sees one committed snapshot from within a second of it"),
   SESSION("a session sees its own writes and never goes backward"),
   SEQUENCE("a sequence gives each value once, and the row keeps the value that its session saw"),
   REFERENCES("no row is without the parent that its foreign key names"),

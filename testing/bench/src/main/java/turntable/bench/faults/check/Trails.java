@@ -123,7 +123,7 @@ final class Trails {
   }
 
   /** A read comes after the last write that it saw under each key, and before the next. */
-  void place(Read read, Order order) {
+  void place(Read read, Order order, Verdict verdict) {
     for (Scan scan : read.scans()) {
       Map<Long, Seen> found = new HashMap<>();
       scan.found().forEach(seen -> found.put(seen.key(), seen));

@@ -10,6 +10,7 @@ import java.util.Map;
 @JsonSubTypes({
   @JsonSubTypes.Type(Event.Write.class),
   @JsonSubTypes.Type(Event.Read.class),
+  @JsonSubTypes.Type(Event.PastRead.class),
   @JsonSubTypes.Type(Event.Flip.class),
   @JsonSubTypes.Type(Event.Change.class),
   @JsonSubTypes.Type(Event.Inventory.class),
@@ -44,6 +45,9 @@ public sealed interface Event {
    * transaction is recorded with that transaction's own changes taken off.
    */
   record Read(Call call, List<Scan> scans) implements Operation {}
+
+  /** A read as of a time, which on the recorder's clock is between these two. */
+  record PastRead(Call call, long earliest, long latest, List<Scan> scans) implements Operation {}
 
   /** All that was found from one key to another, both included. */
   record Scan(Ledger ledger, long from, long to, List<Seen> found) {}

@@ -52,7 +52,7 @@ final class Reads {
           case READ_KEY ->
               () -> readKey(ledger, keys.windowStart(ledger) + random.nextInt(Keys.WINDOW));
           case READ_RANGE -> () -> scan(List.of(window(ledger)));
-          case READ_TABLES -> () -> scan(SMALL.stream().map(this::window).toList());
+          case READ_TABLES -> () -> scan(windows());
           case REPEATABLE_READ -> this::readRepeatably;
           case READ_BATCHES -> () -> scan(List.of(window(Ledger.BATCHES), window(Ledger.ENTRIES)));
         });
@@ -72,6 +72,24 @@ final class Reads {
                       ledger.prefilled()
                           ? Ledger.PREFILLED_KEYS - 1
                           : keys.lastId() + Ledger.PREFILLED_KEYS)));
+        });
+  }
+
+  List<Scan> windows() {
+    return SMALL.stream().map(this::window).toList();
+  }
+
+  /** One statement for each window, so that only the time holds them together. */
+  Read asOf(String time, List<Scan> windows) {
+    return read(
+        "read the past",
+        () -> {
+          session.begin("READ COMMITTED");
+          session.execute("SET LOCAL turntable.as_of = '" + time + "'");
+          for (Scan window : windows) {
+            scan(List.of(emptyScan(window.ledger(), window.from(), window.to())));
+          }
+          session.commit();
         });
   }
 

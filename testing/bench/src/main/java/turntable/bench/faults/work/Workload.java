@@ -31,6 +31,7 @@ public final class Workload implements AutoCloseable {
   private static final Duration ALTER_PAUSE = Duration.ofMillis(500);
   private static final Duration REDEFINE_PAUSE = Duration.ofMillis(300);
   private static final Duration PARCEL_PAUSE = Duration.ofMillis(40);
+  private static final Duration PAST_PAUSE = Duration.ofMillis(50);
   private static final Duration LOGIN_PAUSE = Duration.ofMillis(250);
   private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final String NOT_LISTENING = "08001";
@@ -141,6 +142,8 @@ public final class Workload implements AutoCloseable {
     }
     launch(MIGRATE_PAUSE, random -> session -> List.of(Flips.migrate(session, schema, random)));
     launchParcels();
+    PastReads past = new PastReads(keys);
+    launch(PAST_PAUSE, random -> session -> List.of(past.run(session, random)));
     settings.proxies().forEach(proxy -> clients.execute(() -> timeLogins(proxy)));
   }
 

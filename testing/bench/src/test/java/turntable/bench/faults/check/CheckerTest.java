@@ -119,6 +119,28 @@ class CheckerTest {
         .containsExactly(Promise.SNAPSHOT);
   }
 
+  /** Writes 1 and 2 change both keys, in seconds 10 and 20. */
+  private static Set<Promise> brokenAsOf(long micros, Seen... found) {
+    Read later = read(9, 60 * SECOND, 61 * SECOND, found);
+    return broken(
+        write(1, 10 * SECOND, 10 * SECOND, Outcome.DONE, 1, 2),
+        write(2, 20 * SECOND, 20 * SECOND, Outcome.DONE, 1, 2),
+        new Event.PastRead(later.call(), micros, micros, later.scans()),
+        trail(1, 1, 2),
+        trail(2, 1, 2));
+  }
+
+  @Test
+  void catchesAPastThatIsMixedOrOverASecondOff() {
+    assertThat(brokenAsOf(9 * SECOND, seen(1, 1), seen(2, 1))).isEmpty();
+    assertThat(brokenAsOf(21 * SECOND, seen(1, 1), seen(2, 1))).isEmpty();
+    assertThat(brokenAsOf(9 * SECOND - 1, seen(1, 1), seen(2, 1))).containsExactly(Promise.PAST);
+    assertThat(brokenAsOf(21 * SECOND + 1, seen(1, 1), seen(2, 1))).containsExactly(Promise.PAST);
+    assertThat(brokenAsOf(20 * SECOND, seen(1, 1), seen(2, 1, 2))).containsExactly(Promise.PAST);
+    assertThat(brokenAsOf(15 * SECOND, seen(1, 2), seen(2, 2))).containsExactly(Promise.PAST);
+    assertThat(brokenAsOf(15 * SECOND)).containsExactly(Promise.PAST);
+  }
+
   @Test
   void catchesALostWrite() {
     assertThat(broken(write(1, 0, 1, Outcome.DONE, 1))).containsExactly(Promise.DURABLE);
