@@ -23,6 +23,12 @@ So a slow sample is repeated at once, up to three times, and the best counts. Co
 I expected the dry run to find a recent run on offer for each shape. It often does not: runs are offered only once the shape has passed, and the result cache answers repeats.
 So each shape keeps its first run.
 
+## The pause is off until a ratio is set
+
+The ratio was ten by default at first. But real Spark's samples are charged their elapsed time, so its short statements can be expected to pass every limit.
+One sample with unusual values also stands for its whole shape. Either would have stopped a script that runs `migrate` and expects the tables moved.
+Exempting Spark alone would have left the second. This was reasoned, not measured. The lists of slow statements are always on.
+
 ## EXPLAIN ANALYZE
 
 Running the statement again as a sample would have shown a write's second effect, not its first. Instead the real run gets a plan of its own, with meters.

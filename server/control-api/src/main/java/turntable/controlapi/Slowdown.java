@@ -12,7 +12,11 @@ public record Slowdown(
   /** The setting above which a busy shape's ratio pauses a migration. Zero turns that off. */
   public static final String LIMIT = "turntable.max_slowdown";
 
-  public static final int DEFAULT_LIMIT = 10;
+  /**
+   * Off, since one sample's values can pass a ratio, and an unattended move must finish. Set one to
+   * spare clients a slow statement when somebody watches. See journal/decisions/statement-speed.md.
+   */
+  public static final int DEFAULT_LIMIT = 0;
 
   private static final int LEAST_RATIO = 2;
 

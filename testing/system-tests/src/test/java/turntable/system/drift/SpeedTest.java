@@ -113,6 +113,10 @@ class SpeedTest {
       sql.run("SELECT min(n) FROM slow_2 WHERE n <> 77");
     }
     assertThat(sql.run("CALL turntable.readiness('slow_*')")).isEmpty();
+    assertThat(sql.run("SELECT bool_or(pauses_migration) FROM turntable.slow_on_b"))
+        .as("listed, but no ratio is set")
+        .isEqualTo("f");
+    sql.run("ALTER SYSTEM SET turntable.max_slowdown = 10");
     assertThat(sql.run("SELECT statement FROM turntable.slow_on_b WHERE pauses_migration"))
         .matches("SELECT min\\(n\\) FROM slow_. WHERE n <> \\$1");
 
