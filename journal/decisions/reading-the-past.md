@@ -18,3 +18,11 @@ keeps a table's checkpoint and tail from just before each redefinition, reads of
 
 **One moment for each transaction.** Letting the setting change between statements would have allowed an undo in one transaction. But `set_config` or a function's
 `SET` clause could then switch in the middle of a write, and have its foreign keys checked against the past.
+
+**Bugs before release.** `LOCK TABLE` is not a query, so the moment could still be chosen after it, and a table that the transaction had to itself
+was read at its newest version. And the history was read from snapshots but never written to them, which a test with a restart did not notice.
+It showed when a restored cluster refused a time that, by the code, it should have answered wrongly: the backup's last tick would stand for all the time until
+the restore. So a restore now drops the ticks.
+
+**Cost.** Timed alone on the thread's processor clock, over an hour's ticks in four rounds, keeping times takes 31 to 83 ns and 111 bytes of allocation for a commit
+that has its millisecond to itself. At 25 commits a millisecond it takes 3 to 4 ns each. Finding a time's position takes 0.6 to 3.5 ms, outside the state's lock.

@@ -51,6 +51,6 @@ public record MaskedText(String text, String withoutTables) {
   }
 
   private static boolean isLiteral(Token token) {
-    return token.kind() == Kind.STRING || token.kind() == Kind.NUMBER;
+    return token.kind() == Kind.STRING || token.kind() == Kind.BITS || token.kind() == Kind.NUMBER;
   }
 }

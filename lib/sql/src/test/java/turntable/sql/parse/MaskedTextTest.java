@@ -30,6 +30,7 @@ class MaskedTextTest {
             "N'secret'",
             "'a'\n'secret'",
             "/* secret */ x",
+            "x'98765'",
             "98765",
             "9.98765e3",
             "$1",

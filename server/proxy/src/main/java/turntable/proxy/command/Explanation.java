@@ -145,8 +145,9 @@ final class Explanation {
                         + lower(head.route().engine())
                         + ", epoch "
                         + head.route().epoch()
-                        + ", version "
-                        + head.version()));
+                        + (session.transaction().past().isEntered()
+                            ? ", as it was at the read point"
+                            : ", version " + head.version())));
       }
     }
   }

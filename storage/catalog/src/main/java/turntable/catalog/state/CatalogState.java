@@ -579,6 +579,7 @@ public final class CatalogState {
     copy.add(sequences.origins(), StateChunk.OriginRun::new);
     copy.add(sequences.all(), StateChunk.SequenceRun::new);
     copy.add(tables.all(), StateChunk.TableRun::new);
+    past.addTo(copy);
     return copy;
   }
 }

@@ -61,7 +61,10 @@ public final class Past {
     if (knownFrom == 0) {
       knownFrom = position;
     }
-    if (millis != newestMillis && newestMillis != 0) {
+    if (millis == 0) {
+      // Only a restore has no time. The backup's last tick must not stand for what came after it.
+      timeline.forgetBefore(position);
+    } else if (millis != newestMillis && newestMillis != 0) {
       timeline.add(new Tick(newestMillis, position - 1));
     }
     newestMillis = millis;

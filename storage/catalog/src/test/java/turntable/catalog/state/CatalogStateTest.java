@@ -113,6 +113,30 @@ class CatalogStateTest {
   }
 
   @Test
+  void aSnapshotKeepsThePastAndARestoreGivesItUp() {
+    state.apply(new Command.RaiseVersion(Past.SINCE_VERSION), 100);
+    state.apply(new Command.Write(write(id(), part(head(1), 5))), 200);
+    long then = state.position();
+    EntryChange drop = new EntryChange.Drop(1, head(1).definedAt());
+    state.apply(new Command.Write(new Commit(id(), List.of(), List.of(drop))), 300);
+    Codec<StateChunk> codec = Codec.of(StateChunk.class);
+    state =
+        new CatalogState(
+            LIMITS, state.snapshot().stream().map(codec::toBytes).map(codec::fromBytes).toList());
+
+    assertThat(state.positionBefore(250)).isEqualTo(then);
+    assertThat(state.positionBefore(350)).isEqualTo(then + 1);
+    assertThat(state.formerEntries(then).orElseThrow()).hasSize(1);
+    assertThat(state.formerLog(1, then).orElseThrow().head().version()).isEqualTo(1);
+
+    state.apply(new Command.AdvanceHorizon(state.position()), 0);
+    state.apply(new Command.Reserve(1, 1), 900);
+    assertThat(state.positionBefore(350)).as("between the backup and its restore").isZero();
+    assertThat(state.positionBefore(950)).isEqualTo(state.position());
+    assertThat(state.formerLog(1, then)).isEmpty();
+  }
+
+  @Test
   void theFenceHoldsAfterFlippingBack() {
     Part stale = part(head(1), 5);
     flip(B, false);

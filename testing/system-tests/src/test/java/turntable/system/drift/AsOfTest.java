@@ -194,6 +194,29 @@ class AsOfTest {
   }
 
   @Test
+  void anEarlierLockDoesNotShowThePresent() throws SQLException {
+    now.run("CREATE TABLE held AS SELECT 'old' AS state");
+    String back = mark().replace("SET", "SET LOCAL");
+    now.run("UPDATE held SET state = 'new'");
+    for (String isolation : List.of("READ COMMITTED", "REPEATABLE READ")) {
+      for (String mode : List.of("ROW EXCLUSIVE", "SHARE", "EXCLUSIVE", "ACCESS EXCLUSIVE")) {
+        then.run("BEGIN ISOLATION LEVEL " + isolation + "; LOCK held IN " + mode + " MODE");
+        then.run(back);
+        assertThat(then.run("TABLE held")).as(isolation + ", " + mode).isEqualTo("old");
+        then.run("COMMIT");
+      }
+    }
+  }
+
+  @Test
+  void explainNamesNoVersion() throws SQLException {
+    now.run("CREATE TABLE explained (id int)");
+    then.run(mark());
+    assertThat(then.run("EXPLAIN TABLE explained"))
+        .contains("epoch 1, as it was at the read point");
+  }
+
+  @Test
   void refusesTimesThatItCannotShow() throws SQLException {
     Map.of(
             "2001-01-01",

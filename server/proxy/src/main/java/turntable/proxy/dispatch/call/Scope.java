@@ -132,7 +132,9 @@ public record Scope(
       }
       TableHead head = head(id);
       Call.Table table = committed(head);
-      StagedTable staged = work == null ? null : work.table(id);
+      // A lock that was taken before the moment was chosen would show the newest rows.
+      StagedTable staged =
+          work == null || head.version() == Call.Table.AS_IT_WAS ? null : work.table(id);
       if (staged != null) {
         staged.update(head, point.position());
       }

@@ -31,7 +31,17 @@ final class Moments {
     long start = read.earliest() - LEEWAY_MICROS;
     long end = read.latest() + LEEWAY_MICROS;
     return new Read(
-        new Call(call.kind(), call.session(), call.proxy(), start, start, end, 0, call.outcome(), "", ""),
+        new Call(
+            call.kind(),
+            call.session(),
+            call.proxy(),
+            start,
+            start,
+            end,
+            0,
+            call.outcome(),
+            "",
+            ""),
         read.scans());
   }
 }

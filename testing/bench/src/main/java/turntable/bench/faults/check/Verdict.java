@@ -20,7 +20,10 @@ public final class Verdict {
     this(new EnumMap<>(Promise.class), new EnumMap<>(Promise.class), UnaryOperator.identity());
   }
 
-  private Verdict(Map<Promise, List<String>> examples, Map<Promise, Integer> counts, UnaryOperator<Promise> blamed) {
+  private Verdict(
+      Map<Promise, List<String>> examples,
+      Map<Promise, Integer> counts,
+      UnaryOperator<Promise> blamed) {
     this.examples = examples;
     this.counts = counts;
     this.blamed = blamed;
