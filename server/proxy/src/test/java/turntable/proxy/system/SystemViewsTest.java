@@ -25,8 +25,10 @@ import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.metadata.Entries;
 import turntable.metadata.Rights;
+import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.statistics.Statistics;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
@@ -69,6 +71,10 @@ class SystemViewsTest {
       stub(
           SessionInfo.class,
           Map.of(
+              "statistics",
+              new Statistics(
+                  stub(Transport.class, Map.of()),
+                  stub(Statistics.Peers.class, Map.of("ask", List.of()))),
               "cursors",
               List.of(),
               "preparedStatements",
