@@ -214,15 +214,13 @@ final class Traffic implements AutoCloseable {
 
     private void send(Due due, boolean clientWasFree) {
       Client client = free.remove();
-      lane.threads()
-          .newThread(() -> {
+      lane.start(() -> {
             try {
               serve(due, client, clientWasFree ? System.nanoTime() - due.nanoTime() : 0);
             } finally {
               free.add(client);
             }
-          })
-          .start();
+          }, due.operation().isTransaction());
     }
   }
 

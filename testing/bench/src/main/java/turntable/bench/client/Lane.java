@@ -1,4 +1,5 @@
 package turntable.bench.client;
+import org.jspecify.annotations.Nullable;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,9 +22,14 @@ public final class Lane implements AutoCloseable {
   /** A statement may be sent this late, and its answer seen this late. Both count in its wait. */
   private static final long TICK_NANOS = 250_000;
 
-  private final Selector selector;
+  private static final long LONGEST_BLIND_NANOS = 1_000_000;
+
+private final Selector selector;
   private final Queue<Runnable> turns = new ConcurrentLinkedQueue<>();
-  private final ThreadFactory threads;
+  private final Queue<Runnable> pressing = new ConcurrentLinkedQueue<>();
+private final ThreadFactory threads;
+private final ThreadFactory pressingThreads;
+private long looked = System.nanoTime();
   private volatile Runnable eachTick = () -> {};
   private volatile boolean closed;
 
@@ -36,15 +42,17 @@ public final class Lane implements AutoCloseable {
               .getDeclaredConstructor(Executor.class);
       builder.setAccessible(true);
       threads = ((Thread.Builder) builder.newInstance((Executor) turns::add)).factory();
+pressingThreads = ((Thread.Builder) builder.newInstance((Executor) pressing::add)).factory();
     } catch (IOException | ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
     Thread.ofPlatform().daemon().name("lane").start(this::run);
   }
 
-  public ThreadFactory threads() {
-    return threads;
-  }
+  /** Work that holds locks between its statements goes first. */
+public void start(Runnable work, boolean holdsLocks) {
+(holdsLocks ? pressingThreads : threads).newThread(work).start();
+}
 
   /** The task must not block. */
   public void atEachTick(Runnable task) {
@@ -57,16 +65,17 @@ public final class Lane implements AutoCloseable {
 
   private void run() {
     try (selector) {
-      for (long looked = System.nanoTime(); !closed; ) {
-        LockSupport.parkNanos(looked + TICK_NANOS - System.nanoTime());
-        long before = looked;
-        looked = System.nanoTime();
-        selector.selectNow(key -> ((LaneSocket) key.attachment()).readableSince(before));
-        eachTick.run();
-        for (Runnable turn = turns.poll(); turn != null; turn = turns.poll()) {
-          turn.run();
-        }
-      }
+while (!closed) {
+  LockSupport.parkNanos(looked + TICK_NANOS - System.nanoTime());
+  look();
+  eachTick.run();
+  for (Runnable turn = nextTurn(); turn != null; turn = nextTurn()) {
+    turn.run();
+    if (System.nanoTime() - looked > LONGEST_BLIND_NANOS) {
+      look();
+    }
+  }
+}
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -76,4 +85,14 @@ public final class Lane implements AutoCloseable {
   public void close() {
     closed = true;
   }
+
+private void look() throws IOException {
+  long before = looked;
+  looked = System.nanoTime();
+  selector.selectNow(key -> ((LaneSocket) key.attachment()).readableSince(before));
+}
+
+private @Nullable Runnable nextTurn() {
+  return pressing.isEmpty() ? turns.poll() : pressing.poll();
+}
 }
