@@ -74,15 +74,16 @@ public final class EagerThreads {
   }
 
   public static Thread unstarted(String name, Runnable work) {
-    return unstarted(name, work, null);
+    return unstarted(name, work, null, false);
   }
 
   /**
    * The calling loop becomes the thread's home. {@code cpuNanos} is told the processor time of each
-   * of its turns; on the JDK's scheduler, the time from its start to its end.
+   * of its turns; on the JDK's scheduler, the time from its start to its end. See also {@link #setCanWait}.
    */
-  public static Thread unstarted(String name, Runnable work, @Nullable LongConsumer cpuNanos) {
-    Scheduler scheduler = new Scheduler(Loop.current(), cpuNanos);
+  public static Thread unstarted(String name, Runnable work, @Nullable LongConsumer cpuNanos, boolean canWait) {
+Scheduler scheduler = new Scheduler(Loop.current(), cpuNanos);
+scheduler.canWait = canWait;
     Runnable own = BUILDER == null && cpuNanos != null ? timed(work, cpuNanos) : work;
     Thread thread =
         builderOn(scheduler).name(name).unstarted(() -> ScopedValue.where(OWN, scheduler).run(own));
@@ -113,6 +114,13 @@ public final class EagerThreads {
 
   static void setHome(Loop loop) {
     OWN.get().home = loop;
+  }
+
+  /** A thread that holds nobody up can let the others on its loop go first. */
+  public static void setCanWait(boolean canWait) {
+    if (OWN.isBound()) {
+      OWN.get().canWait = canWait;
+    }
   }
 
   static @Nullable Trace trace() {
@@ -246,6 +254,7 @@ public final class EagerThreads {
     private @Nullable Workers hostPool;
     private volatile long turnStart;
     private boolean urgent;
+private boolean canWait;
 
     private volatile @Nullable Thread thread;
     private volatile @Nullable Trace trace;
@@ -320,7 +329,12 @@ public final class EagerThreads {
     }
 
     @Override
-    public void runOn(Loop loop) {
+    public boolean canWait() {
+return canWait;
+}
+
+@Override
+public void runOn(Loop loop) {
       run(loop, null);
     }
 

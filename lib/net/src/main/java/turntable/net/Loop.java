@@ -29,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One network thread's sockets and work. Between two looks at its sockets it runs the turns of the
- * {@link EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares
- * packets.
+ * {@link EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares packets. Turns that may hold locks go first, or a backlog would also become a queue on each busy row.
  */
 public final class Loop implements Executor {
-  /** Turns that have not begun after this long go to the pool, so that the sockets are served. */
-  private static final Duration LENT = Duration.ofMillis(20);
+  /** After this long it sends what was written and looks at its sockets, though turns are left. */
+  private static final long BURST_NANOS = 1_000_000;
+
+  /** A turn that has waited so long goes to the pool, where other processors can help. */
+  private static final long LONGEST_WAIT_NANOS = 20_000_000;
 
   private static final long TICK_MILLIS = 10;
 
@@ -46,7 +48,12 @@ public final class Loop implements Executor {
     void runOn(Loop host);
 
     void runInPool();
-  }
+
+/** Whether nobody but its own client waits for it. */
+boolean canWait();
+}
+
+private record Queued(Turn turn, long since) {}
 
   /**
    * Work in rounds of {@code roundNanos}, until a time.
@@ -65,7 +72,8 @@ public final class Loop implements Executor {
   private final AtomicBoolean ticking = new AtomicBoolean();
 
   // Only this thread, and the turns that it runs, use these.
-  private final Queue<Turn> turns = new ArrayDeque<>();
+  private final Queue<Queued> pressing = new ArrayDeque<>();
+private final Queue<Queued> turns = new ArrayDeque<>();
   private final List<Runnable> dueAtTick = new ArrayList<>();
   private boolean turnsPosted;
 
@@ -214,25 +222,44 @@ public final class Loop implements Executor {
     if (events.isShuttingDown()) {
       return false;
     }
-    turns.add(turn);
-    if (!turnsPosted) {
+(turn.canWait() ? turns : pressing).add(new Queued(turn, System.nanoTime()));
+    postTurns();
+    return true;
+  }
+
+  /** Only for this thread and its turns. */
+  void postTurns() {
+    if (!turnsPosted && !(turns.isEmpty() && pressing.isEmpty())) {
       turnsPosted = true;
       // As a task of its own, because a carrier must hold no monitor and the caller may.
       events.execute(this::runTurns);
     }
-    return true;
   }
 
   private void runTurns() {
-    Deadline lent = Deadline.after(LENT);
-    for (Turn turn = turns.poll(); turn != null; turn = turns.poll()) {
-      if (lent.passed()) {
-        turn.runInPool();
+    long began = System.nanoTime();
+    while (!turns.isEmpty() && began - turns.element().since() > LONGEST_WAIT_NANOS) {
+      turns.remove().turn().runInPool();
+    }
+    for (long now = began; now - began < BURST_NANOS; now = System.nanoTime()) {
+      Queued next = pressing.isEmpty() ? turns.poll() : pressing.poll();
+      if (next == null) {
+        break;
+      } else if (now - next.since() > LONGEST_WAIT_NANOS) {
+        next.turn().runInPool();
       } else {
-        turn.runOn(this);
+        next.turn().runOn(this);
       }
     }
     turnsPosted = false;
+  }
+
+  /** For its own thread, which will look at its sockets no more. */
+  void stopped() {
+    pressing.forEach(left -> left.turn().runInPool());
+    turns.forEach(left -> left.turn().runInPool());
+    pressing.clear();
+    turns.clear();
   }
 
   /**

@@ -33,6 +33,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
     loop.runsOnThisThread();
     lookedAt = System.nanoTime();
     super.run();
+loop.stopped();
   }
 
   /** Only for this loop's thread. */
@@ -58,7 +59,9 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   @Override
   protected int runIo() {
     loop.noteTasks(System.nanoTime() - lookedAt);
-    int events = super.runIo();
+    // With a task waiting, the look does not block.
+loop.postTurns();
+int events = super.runIo();
     lookedAt = System.nanoTime();
     return events;
   }

@@ -16,8 +16,7 @@ class LongWorkTest {
               EagerThreads.leaveForLongWork();
               EagerThreads.giveWay();
               work.run();
-            },
-            null);
+            });
     thread.start();
     return thread;
   }

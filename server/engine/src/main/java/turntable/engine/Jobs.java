@@ -85,7 +85,7 @@ final class Jobs {
                         answered.complete(job.withTimes(job.withDraws(reply)));
                       });
             },
-            timer)
+timer, job.onlyReads())
         .start();
     return answered;
   }

@@ -120,7 +120,11 @@ public final class Job {
     return id;
   }
 
-  public long owner() {
+  public boolean onlyReads() {
+return reads;
+}
+
+public long owner() {
     return owner;
   }
 
