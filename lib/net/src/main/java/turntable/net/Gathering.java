@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 final class Gathering implements Seating.Policy {
   /** With fewer requests a second, a round would seldom hold two. */
-  private static final double LEAST_RATE = 2_000;
+  static final double LEAST_RATE = 2_000;
 
   /** What has begun goes on down to this rate. */
   private static final double LEAST_RATE_TO_STAY = 1_500;

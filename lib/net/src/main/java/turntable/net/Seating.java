@@ -63,10 +63,13 @@ public final class Seating {
   }
 
   private void adjust(LoopLoads.Window window) {
-    int gathered =
-        policy.after(window, patientArrivals.sumThenReset(), hurriedArrivals.sumThenReset());
-    for (int i = 0; i < loops.size(); i++) {
-      loops.get(i).setFull(window.busy()[i] > Gathering.FULL);
+    long patient = patientArrivals.sumThenReset();
+long hurried = hurriedArrivals.sumThenReset();
+int gathered = policy.after(window, patient, hurried);
+    // One slow statement can fill a window too.
+boolean many = patient + hurried > Gathering.LEAST_RATE * window.seconds();
+for (int i = 0; i < loops.size(); i++) {
+loops.get(i).setFull(many && window.busy()[i] > Gathering.FULL);
       loops
           .get(i)
           .setPace(
