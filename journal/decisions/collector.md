@@ -57,3 +57,14 @@ rests half of the time, and waves come a second apart. One demo each, on 32 core
 
 Both miss the ratio of 1.5. The p99 of each second is highest while B loads and compiles, and stays near 5 ms through the waves.
 It was not profiled further.
+
+## Shenandoah again, at 25,000 statements/s
+
+It has references of 32 bits, so we expected fewer cache misses than with ZGC. b8484c42 has it. Three runs each, in turn, on 32 cores after a minute of warm-up:
+
+| | Nodes' cores | Of those, compilers | Short p99, ms | Served of 50,000/s |
+| --- | --- | --- | --- | --- |
+| ZGC | 12.8, 11.3, 10.1 | 0.1 to 0.3 | 40, 11, 9.5 | 43,108, 43,462, 51,392 |
+| Generational Shenandoah | 16.0, 16.0, 14.2 | 1.9 to 2.6 | 26, 28, 12 | 32,544, 40,027, 42,748 |
+
+Its compilers were still at work, and its loops took a tenth to a fifth more time. ZGC stays. The host withheld much time in ZGC's first run.

@@ -36,3 +36,19 @@ A thread that sleeps until its statement is due costs a timer, and two or three 
 thousands of threads at once, and stood still while their stacks were first touched. Above 5,000/s one thread now starts a virtual one
 for each statement. Transactions still run on platform threads, so they wait for no carrier, and Linux can say how long they waited.
 On 8 full cores the generator went from about 230 µs a statement to 160. A fifth of that is recomputing dashboards.
+
+## Lanes
+
+That still came to about 180 µs on 32 cores. The JDK arms a socket anew for each read, and then wakes a poller and a carrier. Above 5,000/s the clients are now
+dealt to *lanes*. Each is one thread that looks at its sockets every 250 µs and carries their virtual threads itself. The driver is unchanged, and gets its sockets from a factory.
+The time for which an answer may have lain unread counts as lateness, for every statement.
+
+The books now keep settled writes in one array for each 64 rows, and a dashboard's check computes a row's noise once. Together these gave about 105 µs on 32 cores; they were not timed apart.
+What remains is the driver and its two system calls (about 40%), and the checks (about 40%). Sums for blocks of rows would not help much: most dashboards cover a
+few thousand rows, and a table has about a hundred combinations of shape and zone.
+
+| Mistake | What it did |
+| --- | --- |
+| A lane for each 8,500/s | Lanes were 90% busy, and 3.5 ms late at the p99. There is now one for each 5,000/s. |
+| A queue of statements in each lane | A lane whose clients were all waiting had the most time to take more. The queue is now shared. |
+| Turns strictly in order | In a backlog a transfer held its row while other answers were checked. Transactions now go first. |

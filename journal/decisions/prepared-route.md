@@ -50,3 +50,30 @@ The third at first did nothing. It looked for `LIKE`, and pgJDBC now writes `OPE
 
 `PackedPage.numbers` makes 36% of an engine's garbage, but takes 1.5% of its time. Reusing its arrays needs a rule for who owns a vector, which the kernel lacks.
 Dashboards are a quarter to a third of an engine's time, in a profile whose largest method has 1.5%.
+
+## A second look, and the roofline
+
+At 50,000/s on 32 quiet cores a statement took 174 µs in the proxies, 134 in the engines, 56 in the catalog, 18 in other nodes and 128 in the generator.
+A rate of 75,000/s leaves 427 for all of them, on a machine with no slack. A C program that only passes batched messages takes 14.
+
+| A proxy's samples | Share | What a route without a thread would leave, estimated |
+| --- | --- | --- |
+| Sockets, wake-ups and decoding replies | 36% | 36% |
+| Finding the plan: lifting literals 3.3, cutting out names 2.3, making the plan | 12% | 4% |
+| The protocol and the executor, for reads | About 24% | 8% |
+| The same for writes | About 8% | 8% |
+| Catalog queries | 9% | 9% |
+| The collector and other threads | 11% | 9% |
+
+That is again a quarter of a proxy, and a tenth of all nodes. It would not reach half of the former cost, so it is still not built. In an engine, dashboards take 30%, sockets and
+wake-ups 20%, writes 12% and other reads 9%, and no method has over 2.2%.
+
+| Tried | Result |
+| --- | --- |
+| Less inlining, so that the code fits the caches (`-XX:InlineSmallCode=600 -XX:FreqInlineSize=100`), on one of two proxies side by side | Its compiler was done minutes sooner. Once warm, a statement took 8 to 17% longer. Dropped. |
+| [Shenandoah](collector.md) | A quarter to two fifths more time. Dropped. |
+| `Entries` remembers the names that it has found | Kept. Searching its tree had been about 1% of a proxy. |
+| A plan remembers that none of its literals can change | Kept. Binding a driver's catalog query again at each Parse had been 0.7%. |
+
+On five crowded cores, one run each, Turntable and PostgreSQL 15 served: 32,664 and 26,226 prepared key reads a second from 128 clients; 252 and 190 new connections;
+452 and 433 results of 10,000 rows; and 11,044 and 1,800 questions about a table's columns. So no interface there stood out as slow.

@@ -56,6 +56,32 @@ The numbers of nodes and loops that `up` starts were left as they were. An unuse
   and it was in rounds for about half of a run. A change now needs 120 ms, or 3 s to narrow, and moves only the sockets that the new loop takes.
 - **We expected large batches to halve the cost.** They remove most packets between nodes, but a statement's own work stays about as dear. See [the prepared route](prepared-route.md).
 
+## A loop that sleeps is deaf
+
+The design above took the nodes from 16.4 cores to 12.7 at 25,000/s, and the short p99 from 8 ms to 21. We suspected full loops that queue behind planning. The code gave a simpler reason.
+Transfers are 3.6% of the short statements, so that p99 is about a transfer's usual wait. A transfer waited for a round of 4 ms, and then up to 2 ms more for each reply, and for each move of its socket to a sleeping loop.
+
+A loop now waits on its sockets as any other does, and a timer starts the new transactions, at most 2 ms apart. So a lock's holder need not move either.
+On 32 cores, with nothing moving and the holder's moves turned off, three runs gave:
+
+| Seconds that the host withheld, over all cores | 2 | 54 | 145 |
+| --- | --- | --- | --- |
+| 25,000/s: short p99 in ms, and the generator's lateness | 9.5, 3.5 | 11.4, 4.4 | 40, 19 |
+| Cores of the proxies, engine A and the catalog | 4.2, 3.6, 1.9 | 5.1, 3.8, 1.9 | 5.2, 5.0, 2.0 |
+| Served of 50,000/s | 51,392 | 43,462 | 43,108 |
+
+At 50,000/s the generator's six threads were full, and the waits were its own.
+
+## Near saturation
+
+These were found on five cores of a crowded machine, with more offered than it could serve. Each is one profile or run.
+
+| What a backlog made worse | How we knew | Change |
+| --- | --- | --- |
+| A waiting statement woke every 50 ms, by the JDK's timer, with a `TimeoutException` | 82% of a proxy's hand-offs to its pool; 5% of the pool's time in stack traces | The loop's own timer, with no exception. The wake-ups remain, at about 3%. |
+| An early read that stands in a queue is overtaken by writes, and runs twice | Reads at the read point took 7% of an engine's read time while it kept up, and 38 to 57% in a backlog | A busy loop starts none early. Its own gain was not measured. |
+| Each step of a transfer waited behind all the reads on its loop, in the proxy, the engine and the generator | The busiest row's queue outlasted the overload, and writes went unserved while reads took 9 s | Bursts of 1 ms, in which writes and open transactions go first. Refusals in an overload fell from 5,326 to 208, with the generator changed too. |
+
 ## Polling is gone
 
 It halved the median wait at light load, for about ten cores, and only a cluster on one machine had it. It was removed and not made a switch, because a loop that polls looks full to the
