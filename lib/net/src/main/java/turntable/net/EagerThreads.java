@@ -79,11 +79,13 @@ public final class EagerThreads {
 
   /**
    * The calling loop becomes the thread's home. {@code cpuNanos} is told the processor time of each
-   * of its turns; on the JDK's scheduler, the time from its start to its end. See also {@link #setCanWait}.
+   * of its turns; on the JDK's scheduler, the time from its start to its end. See also {@link
+   * #setCanWait}.
    */
-  public static Thread unstarted(String name, Runnable work, @Nullable LongConsumer cpuNanos, boolean canWait) {
-Scheduler scheduler = new Scheduler(Loop.current(), cpuNanos);
-scheduler.canWait = canWait;
+  public static Thread unstarted(
+      String name, Runnable work, @Nullable LongConsumer cpuNanos, boolean canWait) {
+    Scheduler scheduler = new Scheduler(Loop.current(), cpuNanos);
+    scheduler.canWait = canWait;
     Runnable own = BUILDER == null && cpuNanos != null ? timed(work, cpuNanos) : work;
     Thread thread =
         builderOn(scheduler).name(name).unstarted(() -> ScopedValue.where(OWN, scheduler).run(own));
@@ -254,7 +256,7 @@ scheduler.canWait = canWait;
     private @Nullable Workers hostPool;
     private volatile long turnStart;
     private boolean urgent;
-private boolean canWait;
+    private boolean canWait;
 
     private volatile @Nullable Thread thread;
     private volatile @Nullable Trace trace;
@@ -330,11 +332,11 @@ private boolean canWait;
 
     @Override
     public boolean canWait() {
-return canWait;
-}
+      return canWait;
+    }
 
-@Override
-public void runOn(Loop loop) {
+    @Override
+    public void runOn(Loop loop) {
       run(loop, null);
     }
 

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One network thread's sockets and work. Between two looks at its sockets it runs the turns of the
- * {@link EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares packets. Turns that may hold locks go first, or a backlog would also become a queue on each busy row.
+ * {@link EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares
+ * packets. Turns that may hold locks go first, or a backlog would also become a queue on each busy
+ * row.
  */
 public final class Loop implements Executor {
   /** After this long it sends what was written and looks at its sockets, though turns are left. */
@@ -49,11 +51,11 @@ public final class Loop implements Executor {
 
     void runInPool();
 
-/** Whether nobody but its own client waits for it. */
-boolean canWait();
-}
+    /** Whether nobody but its own client waits for it. */
+    boolean canWait();
+  }
 
-private record Queued(Turn turn, long since) {}
+  private record Queued(Turn turn, long since) {}
 
   /**
    * Work in rounds of {@code roundNanos}, until a time.
@@ -73,7 +75,7 @@ private record Queued(Turn turn, long since) {}
 
   // Only this thread, and the turns that it runs, use these.
   private final Queue<Queued> pressing = new ArrayDeque<>();
-private final Queue<Queued> turns = new ArrayDeque<>();
+  private final Queue<Queued> turns = new ArrayDeque<>();
   private final List<Runnable> dueAtTick = new ArrayList<>();
   private boolean turnsPosted;
 
@@ -222,7 +224,7 @@ private final Queue<Queued> turns = new ArrayDeque<>();
     if (events.isShuttingDown()) {
       return false;
     }
-(turn.canWait() ? turns : pressing).add(new Queued(turn, System.nanoTime()));
+    (turn.canWait() ? turns : pressing).add(new Queued(turn, System.nanoTime()));
     postTurns();
     return true;
   }

@@ -33,7 +33,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
     loop.runsOnThisThread();
     lookedAt = System.nanoTime();
     super.run();
-loop.stopped();
+    loop.stopped();
   }
 
   /** Only for this loop's thread. */
@@ -60,8 +60,8 @@ loop.stopped();
   protected int runIo() {
     loop.noteTasks(System.nanoTime() - lookedAt);
     // With a task waiting, the look does not block.
-loop.postTurns();
-int events = super.runIo();
+    loop.postTurns();
+    int events = super.runIo();
     lookedAt = System.nanoTime();
     return events;
   }

@@ -64,12 +64,12 @@ public final class Seating {
 
   private void adjust(LoopLoads.Window window) {
     long patient = patientArrivals.sumThenReset();
-long hurried = hurriedArrivals.sumThenReset();
-int gathered = policy.after(window, patient, hurried);
+    long hurried = hurriedArrivals.sumThenReset();
+    int gathered = policy.after(window, patient, hurried);
     // One slow statement can fill a window too.
-boolean many = patient + hurried > Gathering.LEAST_RATE * window.seconds();
-for (int i = 0; i < loops.size(); i++) {
-loops.get(i).setFull(many && window.busy()[i] > Gathering.FULL);
+    boolean many = patient + hurried > Gathering.LEAST_RATE * window.seconds();
+    for (int i = 0; i < loops.size(); i++) {
+      loops.get(i).setFull(many && window.busy()[i] > Gathering.FULL);
       loops
           .get(i)
           .setPace(

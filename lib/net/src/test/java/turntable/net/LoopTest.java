@@ -39,7 +39,8 @@ class LoopTest {
 
   @Test
   void turnsThatCannotWaitGoFirstAndNoneIsLeftBehindABurst() throws InterruptedException {
-    loop.execute(() -> List.of(3, 1, 4, 2, 5).forEach(number -> loop.take(new Slow(number, number > 2, ran))));
+    loop.execute(() ->
+        List.of(3, 1, 4, 2, 5).forEach(number -> loop.take(new Slow(number, number > 2, ran))));
     List<Noted> all = new ArrayList<>();
     while (all.size() < 5) {
       all.add(ran.take());

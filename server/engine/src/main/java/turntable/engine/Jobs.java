@@ -85,7 +85,8 @@ final class Jobs {
                         answered.complete(job.withTimes(job.withDraws(reply)));
                       });
             },
-timer, job.onlyReads())
+            timer,
+            job.onlyReads())
         .start();
     return answered;
   }

@@ -214,13 +214,15 @@ final class Traffic implements AutoCloseable {
 
     private void send(Due due, boolean clientWasFree) {
       Client client = free.remove();
-      lane.start(() -> {
+      lane.start(
+          () -> {
             try {
               serve(due, client, clientWasFree ? System.nanoTime() - due.nanoTime() : 0);
             } finally {
               free.add(client);
             }
-          }, due.operation().isTransaction());
+          },
+          due.operation().isTransaction());
     }
   }
 

@@ -121,10 +121,10 @@ public final class Job {
   }
 
   public boolean onlyReads() {
-return reads;
-}
+    return reads;
+  }
 
-public long owner() {
+  public long owner() {
     return owner;
   }
 

@@ -252,7 +252,7 @@ final class Conversation {
     }
     boolean inBlock = session.transaction().inBlock();
     boolean holdsLocks = session.transaction().mayHoldLocks();
-EagerThreads.setCanWait(!inBlock && !holdsLocks);
+    EagerThreads.setCanWait(!inBlock && !holdsLocks);
     if (idle && !inBlock && !holdsLocks) {
       connection.seat().rest();
     }

@@ -1,5 +1,4 @@
 package turntable.bench.client;
-import org.jspecify.annotations.Nullable;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that serves many clients at high rates. It looks at all their sockets a few thousand
@@ -24,12 +24,12 @@ public final class Lane implements AutoCloseable {
 
   private static final long LONGEST_BLIND_NANOS = 1_000_000;
 
-private final Selector selector;
+  private final Selector selector;
   private final Queue<Runnable> turns = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> pressing = new ConcurrentLinkedQueue<>();
-private final ThreadFactory threads;
-private final ThreadFactory pressingThreads;
-private long looked = System.nanoTime();
+  private final ThreadFactory threads;
+  private final ThreadFactory pressingThreads;
+  private long looked = System.nanoTime();
   private volatile Runnable eachTick = () -> {};
   private volatile boolean closed;
 
@@ -42,7 +42,7 @@ private long looked = System.nanoTime();
               .getDeclaredConstructor(Executor.class);
       builder.setAccessible(true);
       threads = ((Thread.Builder) builder.newInstance((Executor) turns::add)).factory();
-pressingThreads = ((Thread.Builder) builder.newInstance((Executor) pressing::add)).factory();
+      pressingThreads = ((Thread.Builder) builder.newInstance((Executor) pressing::add)).factory();
     } catch (IOException | ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
@@ -50,9 +50,9 @@ pressingThreads = ((Thread.Builder) builder.newInstance((Executor) pressing::add
   }
 
   /** Work that holds locks between its statements goes first. */
-public void start(Runnable work, boolean holdsLocks) {
-(holdsLocks ? pressingThreads : threads).newThread(work).start();
-}
+  public void start(Runnable work, boolean holdsLocks) {
+    (holdsLocks ? pressingThreads : threads).newThread(work).start();
+  }
 
   /** The task must not block. */
   public void atEachTick(Runnable task) {
@@ -65,17 +65,17 @@ public void start(Runnable work, boolean holdsLocks) {
 
   private void run() {
     try (selector) {
-while (!closed) {
-  LockSupport.parkNanos(looked + TICK_NANOS - System.nanoTime());
-  look();
-  eachTick.run();
-  for (Runnable turn = nextTurn(); turn != null; turn = nextTurn()) {
-    turn.run();
-    if (System.nanoTime() - looked > LONGEST_BLIND_NANOS) {
-      look();
-    }
-  }
-}
+      while (!closed) {
+        LockSupport.parkNanos(looked + TICK_NANOS - System.nanoTime());
+        look();
+        eachTick.run();
+        for (Runnable turn = nextTurn(); turn != null; turn = nextTurn()) {
+          turn.run();
+          if (System.nanoTime() - looked > LONGEST_BLIND_NANOS) {
+            look();
+          }
+        }
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -86,13 +86,13 @@ while (!closed) {
     closed = true;
   }
 
-private void look() throws IOException {
-  long before = looked;
-  looked = System.nanoTime();
-  selector.selectNow(key -> ((LaneSocket) key.attachment()).readableSince(before));
-}
+  private void look() throws IOException {
+    long before = looked;
+    looked = System.nanoTime();
+    selector.selectNow(key -> ((LaneSocket) key.attachment()).readableSince(before));
+  }
 
-private @Nullable Runnable nextTurn() {
-  return pressing.isEmpty() ? turns.poll() : pressing.poll();
-}
+  private @Nullable Runnable nextTurn() {
+    return pressing.isEmpty() ? turns.poll() : pressing.poll();
+  }
 }

@@ -40,7 +40,9 @@ final class LaneSocket extends Socket {
   }
 
   void readableSince(long nanoTime) {
-    if (!readable) { readableSince = nanoTime; }
+    if (!readable) {
+      readableSince = nanoTime;
+    }
     readable = true;
     LockSupport.unpark(reader);
   }
@@ -54,7 +56,7 @@ final class LaneSocket extends Socket {
       count = channel.read(into);
     }
     if (!into.hasRemaining()) {
-readable = true;
+      readable = true;
     }
     delays.accept(System.nanoTime() - Math.max(began, readableSince));
     return count;
