@@ -153,6 +153,7 @@ public enum SessionFunction {
 
   static void register(Registry r) {
     AdvisoryFunctions.register(r);
+    NotifyFunctions.register(r);
     for (SessionFunction function : values()) {
       function
           .signatures

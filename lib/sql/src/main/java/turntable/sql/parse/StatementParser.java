@@ -24,7 +24,7 @@ final class StatementParser {
   private static final Set<String> PLANNABLE =
       Keywords.words("select with values table ( insert update delete merge");
   private static final Set<String> UNSUPPORTED =
-      Keywords.words("checkpoint cluster import listen load notify reassign security");
+      Keywords.words("checkpoint cluster import load reassign security");
   private static final Set<String> DEFINING = Keywords.words("create alter drop");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
@@ -55,6 +55,8 @@ final class StatementParser {
       case "reset" -> new Reset(SessionParser.settingOrAll(in));
       case "show" -> new Show(SessionParser.settingOrAll(in));
       case "discard" -> SessionParser.discard(in);
+      case "listen" -> new Statement.Listen(in.name());
+      case "notify" -> SessionParser.notification(in);
       case "unlisten" -> SessionParser.unlisten(in);
       case "prepare" -> SessionParser.prepare(in);
       case "execute" -> new Execute(in.name(), in.at("(") ? arguments(in) : List.of());

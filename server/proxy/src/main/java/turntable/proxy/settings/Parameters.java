@@ -14,8 +14,6 @@ import turntable.proxy.settings.Parameter.Check;
 
 /** The supported settings. Their types, bounds and choices are in {@link Kind}. */
 final class Parameters {
-  private static final Check ISOLATION =
-      only("repeatable read", "read committed", "read uncommitted");
   private static final String NO_EFFECT =
       "Accepted for PostgreSQL's clients; it changes no answer here.";
   private static final String ONE_VALUE = "Only this value is supported.";
@@ -105,12 +103,10 @@ final class Parameters {
         plain(
             Settings.DEFAULT_ISOLATION,
             "read committed",
-            ISOLATION,
             "The isolation level of new transactions."),
         plain(
             Settings.ISOLATION,
             "read committed",
-            ISOLATION,
             "The isolation level of this transaction."),
         plain(Settings.READ_ONLY, "off", "Whether this transaction is read-only."),
         plain(

@@ -1,5 +1,8 @@
 package turntable.system.protocol;
 
+import turntable.net.Versions;
+import java.util.stream.Stream;
+import turntable.system.transactions.Client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -46,8 +49,14 @@ final class LoginTest {
 
   private volatile Supplier<CompletableFuture<Void>> beforeCommit =
       () -> CompletableFuture.completedFuture(null);
+  private volatile int version = Versions.THIS_BUILD.newest();
   private final LocalCatalog catalog =
       new LocalCatalog() {
+        @Override
+        public int version() {
+          return version;
+        }
+
         @Override
         public CompletableFuture<Outcome> commit(
             Commit commit, List<LockTrace> locks, Deadline deadline) {
@@ -85,6 +94,23 @@ final class LoginTest {
     run(ann, "ALTER ROLE ann PASSWORD 'changed'");
     assertThat(refusal(() -> connect(port, "ann", "pässword"))).isEqualTo("28P01");
     assertThat(run(connect(port, "ann", "changed"), "SHOW is_superuser")).isEqualTo("off");
+  }
+
+  @Test
+  void whatFollowsARefusedBeginDoesNotCommitByItself() throws SQLException {
+    version = 4;
+    Client payer = new Client(connect(start(null).sqlPort(), "admin", "secret"));
+    assertThat(payer.run("BEGIN ISOLATION LEVEL SERIALIZABLE")).isEqualTo("error 0A000");
+    assertThat(payer.run("CREATE ROLE paid")).isEqualTo("error 25P02");
+    assertThat(payer.must("ROLLBACK", "SELECT count(*) FROM pg_roles WHERE rolname = 'paid'")).isEqualTo("0");
+  }
+
+  @Test
+  void notificationsWaitForTheUpgradeToBeFinalized() throws SQLException {
+    version = 4;
+    Client client = new Client(connect(start(null).sqlPort(), "admin", "secret"));
+    assertThat(Stream.of("LISTEN a", "NOTIFY a", "UNLISTEN *").map(client::run))
+        .containsExactly("error 0A000", "error 0A000", "0 rows");
   }
 
   @Test

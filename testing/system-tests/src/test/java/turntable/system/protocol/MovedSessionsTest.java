@@ -1,5 +1,8 @@
 package turntable.system.protocol;
 
+import org.postgresql.PGConnection;
+import java.util.ArrayList;
+import org.postgresql.PGNotification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -102,6 +105,28 @@ class MovedSessionsTest {
       }
       client.send(RawClient.message('X'));
       assertThat(client.repliesUntil(RawClient.CLOSED)).containsExactly(RawClient.CLOSED);
+    }
+  }
+
+  @Test
+  void aListenerHearsEachNotificationOnce() throws Exception {
+    List<Proxy> proxies = List.of(start("one", null, null), start("two", null, null));
+    try (Connection listener = endpoint.connect();
+        Connection sender = endpoint.connect()) {
+      listener.createStatement().execute("LISTEN n");
+      List<String> sent = new ArrayList<>();
+      while (offers.get() < 2 * MOVES) {
+        sent.add(String.valueOf(sent.size()));
+        TextRows.of(sender, "SELECT pg_notify('n', '" + sent.getLast() + "')");
+        swap(proxies);
+      }
+      List<String> heard = new ArrayList<>();
+      while (heard.size() < sent.size()) {
+        PGNotification[] more = listener.unwrap(PGConnection.class).getNotifications(30_000);
+        assertThat(more).isNotEmpty();
+        Arrays.stream(more).forEach(each -> heard.add(each.getParameter()));
+      }
+      assertThat(heard).isEqualTo(sent);
     }
   }
 

@@ -1,5 +1,7 @@
 package turntable.system.simulation;
 
+import java.util.stream.Stream;
+import org.postgresql.PGNotification;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -96,6 +98,17 @@ final class Client {
       return failed;
     } catch (SQLException | IOException e) {
       throw new IllegalStateException(e);
+    }
+  }
+
+  /** The payloads that have come with its answers since the last call. */
+  List<String> heard() {
+    try {
+      return Stream.of(connection.unwrap(BaseConnection.class).getQueryExecutor().getNotifications())
+          .map(PGNotification::getParameter)
+          .toList();
+    } catch (SQLException e) {
+      throw new Failure(e);
     }
   }
 

@@ -110,6 +110,31 @@ class ClusterSimulationTest {
     }
   }
 
+  @Test
+  void serializableTransactionsHaveASerialOrderThroughFlipsAndFaults() throws Exception {
+    long count = Long.getLong("simulation.count", 12);
+    List<String> report = simulate(SerialSeeds.class, Long.getLong("simulation.first", 0), count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
+    if (count >= 12) {
+      assertThat(report.getFirst()).contains("committed=", "stale reads=", "flips=", "KILL=");
+    }
+  }
+
+  @Test
+  void thatCheckFindsWriteSkewUnderRepeatableRead() throws Exception {
+    assertThat(simulate(SerialSeeds.class, 0, 1, "REPEATABLE READ").getFirst())
+        .contains("no serial order");
+  }
+
+  @Test
+  void listenersHearEachCommitOnceAndInOrder() throws Exception {
+    long count = Long.getLong("simulation.count", 6);
+    List<String> report = simulate(NotifySeeds.class, Long.getLong("simulation.first", 0), count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed").contains("heard=");
+  }
+
   /** In three parts, which run side by side. */
   @ParameterizedTest
   @ValueSource(strings = {"(?=.*LINKS)", "(?=.*STUTTER)", "(?!.*(LINKS|STUTTER))"})

@@ -77,16 +77,6 @@ class SessionEndsTest {
   }
 
   @Test
-  void whatFollowsARefusedBeginDoesNotCommitByItself() throws SQLException {
-    try (Client payer = new Client(cluster.connect("proxy-1"), "refused")) {
-      payer.must("CREATE TABLE paid (n int)");
-      assertThat(payer.run("BEGIN ISOLATION LEVEL SERIALIZABLE")).isEqualTo("error 0A000");
-      assertThat(payer.run("INSERT INTO paid VALUES (1)")).isEqualTo("error 25P02");
-      assertThat(payer.must("ROLLBACK", "SELECT count(*) FROM paid")).isEqualTo("0");
-    }
-  }
-
-  @Test
   void aLoginDuringTheDropKeepsTheDatabase() throws SQLException {
     try (Client admin = new Client(cluster.connect("proxy-1"))) {
       admin.must("CREATE DATABASE ledger");

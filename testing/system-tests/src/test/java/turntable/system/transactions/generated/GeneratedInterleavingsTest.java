@@ -41,6 +41,11 @@ class GeneratedInterleavingsTest {
     play(root, Integer.getInteger("interleavings.count", 96), scripts(Generator::withPieces));
   }
 
+  @Test
+  void aSerializableOneCommitsOnlyWhileItsReadsHold(@TempDir Path root) throws IOException {
+    play(root, Integer.getInteger("interleavings.count", 96), scripts(Generator::serializable));
+  }
+
   private interface Source {
     Script of(long seed, List<String> themes, List<Generator.Upset> upsets);
   }
@@ -83,7 +88,7 @@ class GeneratedInterleavingsTest {
     }
     List<String> themes =
         new ArrayList<>(list("themes", String.join(",", Generator.THEMES.keySet())));
-    themes.removeAll(List.of(Generator.COMPUTING, Generator.PIECES));
+    themes.removeAll(List.of(Generator.COMPUTING, Generator.PIECES, Generator.SKEW));
     List<Generator.Upset> upsets =
         list("upsets", "none,flip,flip,flip,flip,force,force,crash").stream()
             .map(name -> Generator.Upset.valueOf(name.toUpperCase(Locale.ROOT)))

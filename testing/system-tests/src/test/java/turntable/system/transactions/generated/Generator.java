@@ -25,6 +25,9 @@ final class Generator {
   /** The theme whose lines are whole transactions, each sent in one piece. */
   static final String PIECES = "pieces";
 
+  /** The theme whose lines read one table and write the other. It joins the others on request. */
+  static final String SKEW = "skew";
+
   /** What comes between the steps of a script. */
   enum Upset {
     NONE,
@@ -55,6 +58,7 @@ final class Generator {
 
   private int lastNumber = 100;
   private List<String> pieces = List.of();
+  private boolean serializable;
 
   private Generator(long seed, List<String> themes) {
     random = new SplittableRandom(seed);
@@ -83,6 +87,14 @@ final class Generator {
   static Script withPieces(long seed, List<String> themes, List<Upset> upsets) {
     Generator generator = new Generator(seed, themes);
     generator.pieces = requireNonNull(THEMES.get(PIECES));
+    return generator.upset(generator.interleaved(), generator.any(upsets));
+  }
+
+  /** Two in three of the transaction blocks are SERIALIZABLE. */
+  static Script serializable(long seed, List<String> themes, List<Upset> upsets) {
+    Generator generator = new Generator(seed, themes);
+    generator.serializable = true;
+    generator.lines.addAll(requireNonNull(THEMES.get(SKEW)));
     return generator.upset(generator.interleaved(), generator.any(upsets));
   }
 
@@ -127,7 +139,9 @@ final class Generator {
     for (int i = random.nextInt(3); i > 0; i--) {
       body.addAll(expand(any(lines)));
     }
-    body.addFirst(random.nextInt(3) == 0 ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN");
+    boolean rarer = random.nextInt(3) == 0;
+    String level = serializable ? "SERIALIZABLE" : "REPEATABLE READ";
+    body.addFirst(rarer == serializable ? "BEGIN" : "BEGIN ISOLATION LEVEL " + level);
     body.add(random.nextInt(5) == 0 ? "ROLLBACK" : "COMMIT");
     return body;
   }

@@ -74,7 +74,7 @@ final class Play {
     this.listedWaiters = listedWaiters;
     this.crashes = crashes;
     this.tally = tally;
-    referee = new Referee(sessions, tally);
+    referee = new Referee(sessions, watcher, tally);
     remaining = new ArrayList<>(script.steps());
     for (int number = 1; number <= sessions.size(); number++) {
       remaining.add(new Statement(number, "COMMIT -- at the end"));

@@ -31,13 +31,15 @@ final class Referee {
   private static final String LOST_PLACE = "a wait lost its place in the queue at a crash or FORCE";
 
   private final List<Session> sessions;
+  private final Session watcher;
   private final Tally tally;
   private final List<String> transcript = new ArrayList<>();
 
   /** Whether a statement may have read other values than PostgreSQL's, and stored them unseen. */
   private boolean rowsMayDiffer;
 
-  Referee(List<Session> sessions, Tally tally) {
+  Referee(List<Session> sessions, Session watcher, Tally tally) {
+    this.watcher = watcher;
     this.sessions = sessions;
     this.tally = tally;
   }
@@ -56,8 +58,28 @@ final class Referee {
       accept(session);
 
     } else {
+      if (session.statement().startsWith("COMMIT") && !actual.isError()) {
+        requireReadsStillHold(session);
+      }
       session.askOracle();
     }
+  }
+
+  /** A SERIALIZABLE writer must have read what there is to read just before its commit. */
+  private void requireReadsStillHold(Session session) {
+    Transaction transaction = session.transaction;
+    if (!transaction.isSerializable() || !transaction.surelyWrites()) {
+      return;
+    }
+    transaction.reads.forEach((read, earlier) -> {
+      if (read.tables().stream().noneMatch(transaction::locks)) {
+        Answer now = watcher.readOnOracle(read.sent());
+        if (!now.isError() && !now.text().equals(earlier.text())) {
+          throw wrong(session, "40001, as " + read.sql() + " now gives " + now);
+        }
+        tally.add("reads that held at a serializable commit");
+      }
+    });
   }
 
   void bothAnswered(Session session) {
@@ -240,7 +262,14 @@ final class Referee {
     }
     note("#   " + statement.session() + " gets " + actual);
     tally.add(actual.isError() ? "answers: " + actual.text() : "answers: no error");
-    transaction.wrote |= statement.changesRows() && !actual.isError() && actual.hasRows();
+    boolean wrote = statement.changesRows() && !actual.isError() && actual.hasRows();
+    transaction.wrote |= wrote;
+    // A query over WITH has rows even if its write has none.
+    transaction.wroteSinceRollback |= wrote && !statement.startsWith("WITH");
+    transaction.wroteSinceRollback &= !statement.undoes();
+    if (statement.isPlainRead() && !actual.isError()) {
+      transaction.reads.put(statement, actual);
+    }
     boolean undone = actual.isError() || statement.undoes() || transaction.failed;
     transaction.failed = actual.state() == TransactionState.FAILED;
     if (undone) {

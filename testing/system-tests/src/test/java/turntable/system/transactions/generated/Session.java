@@ -35,7 +35,8 @@ final class Session {
   }
 
   void askOracle() {
-    expected = oracle.start(statement().sent());
+    // It would refuse other transactions than Turntable does. The referee checks the difference.
+    expected = oracle.start(statement().sent().replace("SERIALIZABLE", "REPEATABLE READ"));
   }
 
   void answered() {

@@ -1,5 +1,7 @@
 package turntable.system.transactions.generated;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,6 +28,9 @@ final class Transaction {
   /** PostgreSQL's answers at the snapshot to the reads that may follow, by their text. */
   final Map<String, Answer> atSnapshot = new HashMap<>();
 
+  /** The plain reads that it has been answered. */
+  final Map<Statement, Answer> reads = new LinkedHashMap<>();
+
   Overtaken overtaken = Overtaken.NO;
 
   /** Whether the lock that was taken from it was only a reader's. */
@@ -45,9 +50,24 @@ final class Transaction {
   /** Whether a write of it has returned rows, so that its commit surely changes some. */
   boolean wrote;
 
+  boolean wroteSinceRollback;
+
   boolean keepsSnapshot() {
-    return statements.stream().anyMatch(statement -> statement.contains("REPEATABLE READ"))
+    return statements.stream().anyMatch(statement -> statement.contains("REPEATABLE READ", "SERIALIZABLE"))
         && statements.stream().anyMatch(Statement::takesSnapshot);
+  }
+
+  boolean isSerializable() {
+    return statements.stream().anyMatch(statement -> statement.contains("SERIALIZABLE"));
+  }
+
+  /** At its commit, or in place of a duplicate key, after another has changed a table of its own. */
+  private boolean mayHaveStaleReads(Statement statement) {
+    return isSerializable()
+        && (statement.startsWith("COMMIT") || statement.mayAddKey())
+        && statements.stream()
+            .flatMap(each -> Stream.concat(each.tables().stream(), each.targets().stream()))
+            .anyMatch(changedSinceSnapshot::contains);
   }
 
   boolean mayHaveLostLocks() {
@@ -70,6 +90,10 @@ final class Transaction {
 
   boolean mustNotCommit() {
     return readBeforeForce && wrote && !failed && lastStarting("ROLLBACK TO") < 0;
+  }
+
+  boolean surelyWrites() {
+    return wroteSinceRollback && !failed;
   }
 
   boolean locks(String table) {
@@ -171,6 +195,7 @@ final class Transaction {
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
         || (mayHaveLostRead && commitsChanges(statement))
+        || mayHaveStaleReads(statement)
         || meetsNewDefinition(statement)
         || (statement.mayAddKey()
             && !Collections.disjoint(lostKeysSinceSnapshot, statement.targets()))
