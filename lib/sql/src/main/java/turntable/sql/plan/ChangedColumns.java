@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.function.IntPredicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,14 +40,20 @@ public final class ChangedColumns {
 
   private static boolean keeps(
       Program.Write<Plan> write, Definition.Table table, List<Integer> columns) {
-    if (!(write.changes() instanceof Plan.Project project)) {
+    return keeps(write.changes(), slot -> slot == write.target(), table, columns);
+  }
+
+  /** Whether the changes pass these columns on as they are in the scan of the old rows. */
+  public static boolean keeps(
+      Plan changes, IntPredicate isOldRows, Definition.Table table, List<Integer> columns) {
+    if (!(changes instanceof Plan.Project project)) {
       return false;
     }
     Map<Integer, Expr> old = new HashMap<>();
     Plans.forEach(
         project,
         node -> {
-          if (node instanceof Plan.Scan scan && scan.slot() == write.target()) {
+          if (node instanceof Plan.Scan scan && isOldRows.test(scan.slot())) {
             for (int i = 0; i < scan.fields().size(); i++) {
               old.put(scan.fields().get(i), new Expr.Reference(scan.output().get(i)));
             }

@@ -33,6 +33,12 @@ public final class ReadValidation {
   /** A region with more keys is tested against every changed row. */
   private static final int MOST_KEYS = 1_000;
 
+  /** To test each changed row against so many regions costs about as much as to read it. */
+  private static final int FEW_REGIONS = 16;
+
+  /** Past so many further tests, a retry is cheaper than the answer, for which other commits wait. */
+  private static final long MOST_TESTS = 5_000_000;
+
   private record Term(int place, TypeCodec codec, Expr.Comparison comparison, List<Object> sorted) {
     boolean isMetBy(Row row) {
       Object value = row.values()[place];
@@ -73,6 +79,7 @@ public final class ReadValidation {
   private final Map<Long, List<Region>> byKey = new HashMap<>();
   private final List<Region> wider = new ArrayList<>();
   private @Nullable Snapshot old;
+  private long tests;
 
   private ReadValidation(Tables tables, Request.CheckReads request, Version from) {
     Definition.Table table = request.definition();
@@ -130,7 +137,8 @@ public final class ReadValidation {
     return new Region(
         onKey,
         others,
-        read.columnIds().contains(RowRegion.STAMP),
+        // Like the stamp, a column that has been dropped since cannot be compared.
+        !columnIds.containsAll(read.columnIds()),
         read.columnIds().stream()
             .mapToInt(columnIds::indexOf)
             .filter(place -> place >= 0)
@@ -138,6 +146,10 @@ public final class ReadValidation {
   }
 
   private boolean conflictsWith(Row written) {
+    tests += Math.max(0, wider.size() - FEW_REGIONS);
+    if (tests > MOST_TESTS) {
+      return true;
+    }
     RowKey key = layout.primaryKey(written);
     List<Region> near =
         Stream.concat(byKey.getOrDefault(key.hash(), List.of()).stream(), wider.stream())

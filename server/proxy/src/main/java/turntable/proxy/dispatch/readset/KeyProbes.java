@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch.readset;
 
+import turntable.sql.plan.Source;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,17 +23,31 @@ import turntable.sql.type.TypeKind;
 /** The look-ups that a writer makes by itself, to see whether a new row's keys are taken. */
 final class KeyProbes {
   private final Program.Write<Plan> write;
+  private final List<Source> sources;
   private final Definition.Table table;
   private final Conditions none;
 
-  KeyProbes(Program.Write<Plan> write, Definition.Table table, Conditions none) {
+  KeyProbes(Program.Write<Plan> write, List<Source> sources, Definition.Table table, Conditions none) {
+    this.sources = sources;
     this.write = write;
     this.table = table;
     this.none = none;
   }
 
   Stream<RowRegion> ofAllKeys() {
-    return keys().filter(this::mayGain).flatMap(this::regionsOf);
+    return Stream.concat(
+        keys().filter(this::mayGain).flatMap(this::regionsOf),
+        keys()
+            .filter(this::isSetOnConflict)
+            .map(key -> new RowRegion(List.of(), Set.copyOf(key.columnIds()))));
+  }
+
+  /** DO UPDATE can give a row a key that is in none of the proposed rows. */
+  private boolean isSetOnConflict(Definition.Key key) {
+    Plan update = write.onConflict() == null ? null : write.onConflict().update();
+    return update != null
+        && !ChangedColumns.keeps(
+            update, slot -> sources.get(slot).role() == Source.Role.CONFLICTS, table, placesOf(key));
   }
 
   /** Those that may have made DO NOTHING pass over a row, if the write changed so many. */
@@ -59,8 +74,11 @@ final class KeyProbes {
   }
 
   private boolean mayGain(Definition.Key key) {
-    return ChangedColumns.mayGain(
-        write, table, key.columnIds().stream().map(this::placeOf).toList());
+    return ChangedColumns.mayGain(write, table, placesOf(key));
+  }
+
+  private List<Integer> placesOf(Definition.Key key) {
+    return key.columnIds().stream().map(this::placeOf).toList();
   }
 
   private int placeOf(int columnId) {
