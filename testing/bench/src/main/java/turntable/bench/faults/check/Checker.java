@@ -3,6 +3,7 @@ package turntable.bench.faults.check;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import turntable.bench.faults.history.Call;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.Event.Commit;
@@ -33,7 +34,7 @@ public final class Checker {
    */
   private static final Pattern AMONG_CLIENTS =
       Pattern.compile(
-          "(?s)(concurrent update|concurrent schema change|another engine by force)(?!.*After a failure)");
+          "(?s)(concurrent update|read/write dependencies|concurrent schema change|another engine by force)(?!.*After a failure)");
 
   private Checker() {}
 
@@ -64,7 +65,18 @@ public final class Checker {
     Effects.check(all(history, Event.Change.class), all(history, Event.Inventory.class), verdict);
     Serials.check(all(history, Serial.class), verdict);
     Epochs.check(all(history, Commit.class), all(history, Flip.class), verdict);
+    checkTurns(history, verdict);
     return verdict;
+  }
+
+  private static void checkTurns(List<Event> history, Verdict verdict) {
+    List<Event.Turn> turns = all(history, Event.Turn.class);
+    Set<Long> taken =
+        all(history, Event.TurnsTaken.class).stream()
+            .flatMap(stored -> stored.ids().stream())
+            .collect(Collectors.toSet());
+    Dependencies.check(turns, taken, verdict);
+    all(history, Event.Heard.class).forEach(new Deliveries(turns, taken, verdict)::check);
   }
 
   static <T extends Event> List<T> all(List<Event> history, Class<T> type) {

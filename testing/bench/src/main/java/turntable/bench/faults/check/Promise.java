@@ -12,6 +12,8 @@ public enum Promise {
   SESSION("a session sees its own writes and never goes backward"),
   SEQUENCE("a sequence gives each value once, and the row keeps the value that its session saw"),
   REFERENCES("no row is without the parent that its foreign key names"),
+  SERIAL("committed serializable transactions have a serial order"),
+  NOTIFIED("a listener hears each committed notification once, in order, and no other"),
   FENCED("nothing commits through a stale engine or epoch"),
   PROMPT("no statement waits over 10 seconds"),
   SQLSTATE("a fault shows only as 40001, 08007 or a lost connection"),

@@ -19,6 +19,9 @@ import java.util.Map;
   @JsonSubTypes.Type(Event.Trail.class),
   @JsonSubTypes.Type(Event.Serial.class),
   @JsonSubTypes.Type(Event.Orphan.class),
+  @JsonSubTypes.Type(Event.Turn.class),
+  @JsonSubTypes.Type(Event.TurnsTaken.class),
+  @JsonSubTypes.Type(Event.Heard.class),
   @JsonSubTypes.Type(Event.Commit.class),
   @JsonSubTypes.Type(Event.Trouble.class),
   @JsonSubTypes.Type(Event.End.class)
@@ -101,6 +104,26 @@ public sealed interface Event {
 
   /** A row that a query found without the parent that its foreign key names. */
   record Orphan(long write, long parent) implements Event {}
+
+  /**
+   * A transaction that saw these values of counters, and raised one of them by 1. If it raised one
+   * or {@code notifies} of its id, it also stored that id.
+   */
+  record Turn(Call call, long id, Map<Integer, Long> seen, int raised, boolean notifies)
+      implements Operation {
+    public static final int NONE = -1;
+  }
+
+  /** The ids of the turns that are stored after the run. */
+  record TurnsTaken(List<Long> ids) implements Event {}
+
+  /**
+   * The ids that one listener heard, in that order.
+   *
+   * @param gaveUp when it stopped waiting for one of its own, though it was still connected; or 0
+   * @param unseen those whose rows it then did not find
+   */
+  record Heard(Call listen, long gaveUp, List<Long> ids, List<Long> unseen) implements Event {}
 
   /** A row of turntable.commits after the run. */
   record Commit(String operation, Route route) implements Event {}

@@ -1,5 +1,7 @@
 package turntable.bench.faults.work;
 
+import org.postgresql.PGNotification;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -216,6 +218,19 @@ final class Session implements AutoCloseable {
             throw new UncheckedIOException(e);
           }
         });
+  }
+
+  /** The payloads that have come, after a wait of up to this long for the first. */
+  List<String> notifications(int millis) throws SQLException {
+    try {
+      return Stream.of(connection.unwrap(PGConnection.class).getNotifications(millis))
+          .map(PGNotification::getParameter)
+          .toList();
+    } catch (SQLException e) {
+      // Here the driver does not close a connection that it has lost.
+      close();
+      throw e;
+    }
   }
 
   private static void bind(PreparedStatement statement, long[] parameters) throws SQLException {

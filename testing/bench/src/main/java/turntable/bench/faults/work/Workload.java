@@ -32,6 +32,7 @@ public final class Workload implements AutoCloseable {
   private static final Duration REDEFINE_PAUSE = Duration.ofMillis(300);
   private static final Duration PARCEL_PAUSE = Duration.ofMillis(40);
   private static final Duration PAST_PAUSE = Duration.ofMillis(50);
+  private static final Duration TURN_PAUSE = Duration.ofMillis(20);
   private static final Duration LOGIN_PAUSE = Duration.ofMillis(250);
   private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final String NOT_LISTENING = "08001";
@@ -144,6 +145,7 @@ public final class Workload implements AutoCloseable {
     launchParcels();
     PastReads past = new PastReads(keys);
     launch(PAST_PAUSE, random -> session -> List.of(past.run(session, random)));
+    launchTurns();
     settings.proxies().forEach(proxy -> clients.execute(() -> timeLogins(proxy)));
   }
 
@@ -160,6 +162,20 @@ public final class Workload implements AutoCloseable {
         settings.flipPause(),
         random ->
             session -> List.of(Flips.flip(session, schema, any(Parcels.TABLES, random), random)));
+  }
+
+  private void launchTurns() {
+    for (int i = 0; i < Math.max(3, settings.clients() / 4); i++) {
+      launch(TURN_PAUSE, random -> session -> List.of(new Turns(session, keys, random).run()));
+    }
+    for (int i = 0; i < 2; i++) {
+      launch(
+          TURN_PAUSE,
+          random -> session -> new Listening(new Turns(session, keys, random), history).run(schema));
+    }
+    launch(
+        settings.flipPause(),
+        random -> session -> List.of(Flips.flip(session, schema, any(Turns.TABLES, random), random)));
   }
 
   /** The other clients soon give up on a login, and try another proxy. */
@@ -218,7 +234,7 @@ public final class Workload implements AutoCloseable {
     try (Session session = connect(settings.proxies().getFirst())) {
       session.execute("CREATE SCHEMA " + schema);
       for (String statement :
-          Stream.of(Mutex.SET_UP, Families.SET_UP, parcels.setUp())
+          Stream.of(Mutex.SET_UP, Families.SET_UP, Turns.SET_UP, parcels.setUp())
               .flatMap(List::stream)
               .toList()) {
         session.execute(statement);
@@ -383,6 +399,7 @@ public final class Workload implements AutoCloseable {
         session.query(
             "SELECT k, orders.number, lines.number FROM orders JOIN lines USING (k)",
             row -> new Event.Serial(row.getLong(1), row.getLong(2), row.getLong(3))));
+    state.add(Turns.taken(session));
     session.commit();
     state.addAll(
         session.query(
