@@ -29,6 +29,8 @@ Its rejection is never final: the engine looks again. So flips, forgotten keys a
 - Those look-ups see the newest rows. A transaction that caught a duplicate key has seen two states, and is checked even if it commits no change.
 - A locking read carries whole rows, so at first a foreign key's check conflicted with any update of its parent. Now a column that is only passed on counts only if something uses it.
 - A cursor's lock step has a plan that scans its whole table, though it is given its rows.
+- `ON CONFLICT DO UPDATE` can set a key that none of the proposed rows has. That look-up was not counted, so a caught duplicate key let write skew commit. It was one of two gaps among 117 written cases; the other was a column that was dropped and added again. 3,952 random queries, 189 with changed answers, showed none.
+- Ranges are tested one by one against each changed row. With 4,000 ranges and 35,000 rows, a commit had not ended after 90 s on three crowded cores. The check now gives up with `40001` after 5 million tests. An index of the ranges would let such a transaction commit, and was not built.
 
 ## Measurements
 

@@ -1,9 +1,9 @@
 package turntable.sql.plan;
 
-import java.util.function.IntPredicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import turntable.sql.schema.Definition;
 
 /** Tells from a write's plan what it cannot do to its table. */

@@ -104,10 +104,7 @@ final class Parameters {
             Settings.DEFAULT_ISOLATION,
             "read committed",
             "The isolation level of new transactions."),
-        plain(
-            Settings.ISOLATION,
-            "read committed",
-            "The isolation level of this transaction."),
+        plain(Settings.ISOLATION, "read committed", "The isolation level of this transaction."),
         plain(Settings.READ_ONLY, "off", "Whether this transaction is read-only."),
         plain(
             Settings.REPLICATION_ROLE,

@@ -1,8 +1,5 @@
 package turntable.system.protocol;
 
-import turntable.net.Versions;
-import java.util.stream.Stream;
-import turntable.system.transactions.Client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -25,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,9 +36,11 @@ import turntable.metadata.Verifier;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Network;
+import turntable.net.Versions;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.settings.ProxySettings;
 import turntable.system.Shell;
+import turntable.system.transactions.Client;
 
 /** Who gets in, and how sessions end. A proxy needs no engine for any of it. */
 final class LoginTest {
@@ -102,7 +102,8 @@ final class LoginTest {
     Client payer = new Client(connect(start(null).sqlPort(), "admin", "secret"));
     assertThat(payer.run("BEGIN ISOLATION LEVEL SERIALIZABLE")).isEqualTo("error 0A000");
     assertThat(payer.run("CREATE ROLE paid")).isEqualTo("error 25P02");
-    assertThat(payer.must("ROLLBACK", "SELECT count(*) FROM pg_roles WHERE rolname = 'paid'")).isEqualTo("0");
+    assertThat(payer.must("ROLLBACK", "SELECT count(*) FROM pg_roles WHERE rolname = 'paid'"))
+        .isEqualTo("0");
   }
 
   @Test

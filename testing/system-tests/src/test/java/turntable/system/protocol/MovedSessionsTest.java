@@ -1,8 +1,5 @@
 package turntable.system.protocol;
 
-import org.postgresql.PGConnection;
-import java.util.ArrayList;
-import org.postgresql.PGNotification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
@@ -27,6 +25,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
 import turntable.catalog.LocalCatalog;
 import turntable.catalog.api.Member;
 import turntable.cli.cluster.FreePorts;

@@ -1,7 +1,5 @@
 package turntable.system.simulation;
 
-import java.util.stream.Stream;
-import org.postgresql.PGNotification;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -11,6 +9,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.postgresql.PGNotification;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
@@ -104,7 +104,8 @@ final class Client {
   /** The payloads that have come with its answers since the last call. */
   List<String> heard() {
     try {
-      return Stream.of(connection.unwrap(BaseConnection.class).getQueryExecutor().getNotifications())
+      return Stream.of(
+              connection.unwrap(BaseConnection.class).getQueryExecutor().getNotifications())
           .map(PGNotification::getParameter)
           .toList();
     } catch (SQLException e) {

@@ -1,16 +1,18 @@
 package turntable.system.simulation;
 
-import java.util.function.Consumer;
 import java.time.Duration;
-import java.util.Map;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /**
  * Senders raise a counter and announce its value. A listener must hear every value from its LISTEN
  * on, once and in order, for as long as it is connected.
  */
 public final class NotifySeeds {
-  private static final String RAISE = "UPDATE counter SET n = n + 1 RETURNING pg_notify('raised', n::text)";
+  private static final String RAISE =
+      "UPDATE counter SET n = n + 1 RETURNING pg_notify('raised', n::text)";
 
   private final Storm storm;
 
@@ -56,7 +58,8 @@ public final class NotifySeeds {
     switch (storm.world.random.nextInt(3)) {
       case 0 -> client.run(RAISE);
       case 1 -> client.run("BEGIN; " + RAISE + "; ROLLBACK");
-      default -> client.run("BEGIN; %1$s; SAVEPOINT s; %1$s; ROLLBACK TO s; COMMIT".formatted(RAISE));
+      default ->
+          client.run("BEGIN; %1$s; SAVEPOINT s; %1$s; ROLLBACK TO s; COMMIT".formatted(RAISE));
     }
   }
 

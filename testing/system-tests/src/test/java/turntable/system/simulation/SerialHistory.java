@@ -1,12 +1,13 @@
 package turntable.system.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.Set;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayList;
+
 /**
  * What transactions read from lists that only grow, and what they added. It looks for a cycle among
  * the committed ones, and knows nothing of how the cluster orders them.
@@ -56,7 +57,8 @@ final class SerialHistory {
       }
     }
     for (Attempt attempt : attempts) {
-      long found = lists.values().stream().flatMap(List::stream).filter(id -> id == attempt.id).count();
+      long found =
+          lists.values().stream().flatMap(List::stream).filter(id -> id == attempt.id).count();
       boolean committed = attempt.end == End.COMMITTED || (attempt.end == End.UNKNOWN && found > 0);
       if (found != (committed ? attempt.added.size() : 0)) {
         wrong.add(attempt.id + " is " + attempt.end + " and has " + found + " of its writes");

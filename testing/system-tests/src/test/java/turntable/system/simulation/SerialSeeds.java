@@ -1,15 +1,17 @@
 package turntable.system.simulation;
 
 import java.time.Duration;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import java.util.List;
-import java.util.TreeMap;
-import turntable.catalog.simulation.World;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import turntable.catalog.simulation.World;
+
 /**
  * SERIALIZABLE transactions read lists in two tables, by key, by range and by another column, and
- * add to others. The history must have a serial order. The property simulation.only may name a weaker level.
+ * add to others. The history must have a serial order. The property simulation.only may name a
+ * weaker level.
  */
 public final class SerialSeeds {
   private static final List<String> TABLES = List.of("lists0", "lists1");
@@ -35,7 +37,8 @@ public final class SerialSeeds {
   private Run.Report run() {
     storm.add(3, 40, this::transact);
     storm.addFlips(TABLES);
-    Cluster.Shape shape = new Cluster.Shape(false, world.oneIn(4), world.oneIn(2), Duration.ofMinutes(1));
+    Cluster.Shape shape =
+        new Cluster.Shape(false, world.oneIn(4), world.oneIn(2), Duration.ofMinutes(1));
     return storm.run(storm.cluster(shape), SerialSeeds::create, this::audit);
   }
 
@@ -57,7 +60,8 @@ public final class SerialSeeds {
         } else {
           boolean undone = world.oneIn(6);
           client.run(undone ? "SAVEPOINT s" : "");
-          read(client, list).forEach((id, items) -> attempt.reads.add(new SerialHistory.Read(id, items)));
+          read(client, list)
+              .forEach((id, items) -> attempt.reads.add(new SerialHistory.Read(id, items)));
           client.run(undone ? "ROLLBACK TO s" : "");
         }
       }
@@ -68,7 +72,8 @@ public final class SerialSeeds {
       boolean refused = failure.state.matches("40001|40P01");
       boolean conflict = failure.getMessage().matches("(?s).*(dependencies|concurrent|deadlock).*");
       attempt.end = refused ? SerialHistory.End.REFUSED : SerialHistory.End.UNKNOWN;
-      storm.journal.count(failure.getMessage().contains("dependencies") ? "stale reads" : failure.state);
+      storm.journal.count(
+          failure.getMessage().contains("dependencies") ? "stale reads" : failure.state);
       if (storm.calm ? !conflict : !refused && !failure.state.matches("08...|57P03")) {
         storm.complain(failure.state + " " + failure.getMessage());
       }
@@ -94,12 +99,14 @@ public final class SerialSeeds {
   }
 
   /** The condition picks so many lists. It may name the first and the last. */
-  private static Map<Integer, List<Integer>> read(Client client, int first, int count, String condition) {
+  private static Map<Integer, List<Integer>> read(
+      Client client, int first, int count, String condition) {
     Map<Integer, List<Integer>> lists = new TreeMap<>();
     IntStream.range(first, first + count).forEach(id -> lists.put(id, List.of()));
     String query = "SELECT id, items FROM " + tableOf(first) + " WHERE " + condition;
     for (String[] row : client.run(query, first, first + count - 1).rows()) {
-      lists.put(Integer.valueOf(row[0]), Stream.of(row[1].split(" ")).map(Integer::valueOf).toList());
+      lists.put(
+          Integer.valueOf(row[0]), Stream.of(row[1].split(" ")).map(Integer::valueOf).toList());
     }
     return lists;
   }

@@ -1,29 +1,27 @@
 package turntable.system.transactions;
 
-import turntable.net.Address;
-import turntable.catalog.CatalogClient;
-import turntable.net.TimeLimits;
-import turntable.client.Endpoint;
-import turntable.net.Network;
-import turntable.net.Deadline;
-import turntable.system.Postgres;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import java.util.List;
-import turntable.system.RestlessSessions;
-import turntable.system.EmbeddedCluster;
-import org.postgresql.PGConnection;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.ArrayList;
-import org.assertj.core.api.SoftAssertions;
-import java.sql.Connection;
-import org.postgresql.PGNotification;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
+import turntable.catalog.CatalogClient;
+import turntable.client.Endpoint;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Network;
+import turntable.net.TimeLimits;
+import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
 
 /** LISTEN and NOTIFY, between sessions of different proxies. */
 class NotificationsTest {
@@ -120,13 +118,17 @@ class NotificationsTest {
       busy.run("BEGIN");
       sender.must("CREATE DATABASE elsewhere");
       Endpoint here = EmbeddedCluster.shared().endpoint();
-      Endpoint there = new Endpoint(here.hosts(), here.port(), "elsewhere", here.user(), here.password(), here.tls());
+      Endpoint there =
+          new Endpoint(
+              here.hosts(), here.port(), "elsewhere", here.user(), here.password(), here.tls());
       try (Client stranger = new Client(there.connect())) {
         stranger.must("NOTIFY news, 'foreign'");
       }
       sender.must("DROP DATABASE elsewhere WITH (FORCE)", "NOTIFY news, 'own'");
-      PGNotification first = listener.connection().unwrap(PGConnection.class).getNotifications(30_000)[0];
-      assertThat(first.getParameter() + "|" + first.getPID()).isEqualTo(sender.must("SELECT 'own', pg_backend_pid()"));
+      PGNotification first =
+          listener.connection().unwrap(PGConnection.class).getNotifications(30_000)[0];
+      assertThat(first.getParameter() + "|" + first.getPID())
+          .isEqualTo(sender.must("SELECT 'own', pg_backend_pid()"));
       assertThat(busy.run("SELECT 1")).isEqualTo("1 []");
       assertThat(busy.run("ROLLBACK")).isEqualTo("0 rows [news:own]");
     }
@@ -140,7 +142,8 @@ class NotificationsTest {
       stuck.run("LISTEN flood");
       stuck.run("BEGIN");
       keen.run("LISTEN flood");
-      String flood = "SELECT count(pg_notify('flood', lpad(g::text, 7000))) FROM generate_series(1, %d) g";
+      String flood =
+          "SELECT count(pg_notify('flood', lpad(g::text, 7000))) FROM generate_series(1, %d) g";
       assertThat(sender.run(flood.formatted(2_000))).isEqualTo("error 54000");
       for (int i = 0; i < 3; i++) {
         sender.must(flood.formatted(1_000));
@@ -154,7 +157,8 @@ class NotificationsTest {
   void aListenerMissesNothingWhenTheLeaderChanges(@TempDir Path root) throws Exception {
     try (EmbeddedCluster cluster = new EmbeddedCluster(root);
         Network network = new Network(null, cluster.directory().credentials());
-        CatalogClient catalog = CatalogClient.connect(network, cluster.description().catalogAddresses());
+        CatalogClient catalog =
+            CatalogClient.connect(network, cluster.description().catalogAddresses());
         Hearer listener = new Hearer(cluster.connect("proxy-1"));
         Client sender = new Client(cluster.connect("proxy-2"))) {
       Address leader = catalog.status(Deadline.after(TimeLimits.STATEMENT)).join().leader();

@@ -1,22 +1,28 @@
 package turntable.system.transactions;
 
-import turntable.catalog.state.Limits;
-import org.postgresql.PGConnection;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import turntable.system.EmbeddedCluster;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.sql.Connection;
-import java.io.Writer;
-import org.junit.jupiter.params.provider.CsvFileSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.Writer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import turntable.catalog.state.Limits;
+import turntable.system.EmbeddedCluster;
+import turntable.system.ToleratesPauses;
+
 /** Each way of reading conflicts with a change to what it read, and not with one next to that. */
+@ToleratesPauses
 class SerializableTest extends TwoClients {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL SERIALIZABLE";
   private static final String WRITE = "INSERT INTO notes VALUES (1)";
@@ -48,14 +54,22 @@ class SerializableTest extends TwoClients {
   }
 
   @ParameterizedTest
-  @CsvFileSource(resources = "/transactions/serializable-reads.txt", delimiterString = " | ", quoteCharacter = '`')
+  @Execution(ExecutionMode.CONCURRENT)
+  @CsvFileSource(
+      resources = "/transactions/serializable-reads.txt",
+      delimiterString = " | ",
+      quoteCharacter = '`')
   void aReadConflictsWithWhatChangesItsAnswer(String read, String harmless, String harmful) {
     assertThat(commitAfter(read, harmless, false)).isEqualTo(COMMITTED);
     assertThat(commitAfter(read, harmful, false)).isEqualTo(REFUSED);
   }
 
   @ParameterizedTest
-  @CsvFileSource(resources = "/transactions/serializable-reads.txt", delimiterString = " | ", quoteCharacter = '`')
+  @Execution(ExecutionMode.CONCURRENT)
+  @CsvFileSource(
+      resources = "/transactions/serializable-reads.txt",
+      delimiterString = " | ",
+      quoteCharacter = '`')
   void alsoAfterAnEarlierQueryAndThroughFlips(String read, String harmless, String harmful) {
     String flip = "; ALTER TABLE t SET ENGINE ";
     assertThat(commitAfter(read, harmless + flip + "b", true)).isEqualTo(COMMITTED);
@@ -104,7 +118,10 @@ class SerializableTest extends TwoClients {
     Connection connection = EmbeddedCluster.shared().connect("proxy-1");
     try (Client copier = new Client(connection, schema)) {
       copier.must(BEGIN, WRITE);
-      connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY t TO STDOUT", Writer.nullWriter());
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut("COPY t TO STDOUT", Writer.nullWriter());
       other.must("UPDATE t SET note = 'x' WHERE id = 5");
       assertThat(copier.run("COMMIT")).isEqualTo(REFUSED);
     }
@@ -161,10 +178,23 @@ class SerializableTest extends TwoClients {
       stale.must(BEGIN, "SELECT n FROM t WHERE id = 2", WRITE);
       other.must("UPDATE t SET n = 0 WHERE id = 2");
       for (int keys = 0; keys <= Limits.DEFAULT.recentKeys(); keys += 1_000) {
-        other.must("INSERT INTO once (id) SELECT g + %d FROM generate_series(2, 1001) g".formatted(keys));
+        other.must(
+            "INSERT INTO once (id) SELECT g + %d FROM generate_series(2, 1001) g".formatted(keys));
       }
-      assertThat(List.of(one.run("COMMIT"), stale.run("COMMIT"))).containsExactly(COMMITTED, REFUSED);
+      assertThat(List.of(one.run("COMMIT"), stale.run("COMMIT")))
+          .containsExactly(COMMITTED, REFUSED);
     }
+  }
+
+  @Test
+  void aCheckThatWouldTakeTooLongAsksForARetry() {
+    String ranges =
+        IntStream.range(0, 300)
+            .mapToObj(i -> "(SELECT n FROM t WHERE id < -%d)".formatted(i))
+            .collect(Collectors.joining(", ", "SELECT ", ""));
+    String load = "INSERT INTO t SELECT generate_series(10, 20000)";
+    assertThat(commitAfter(ranges, load, false)).isEqualTo(REFUSED);
+    assertThat(commitAfter(ranges, "DELETE FROM t WHERE id > 19000", false)).isEqualTo(COMMITTED);
   }
 
   @Test
@@ -174,7 +204,8 @@ class SerializableTest extends TwoClients {
             + " UPDATE t SET n = n + 1 WHERE id = x; COMMIT; END LOOP; END'");
     List<CompletableFuture<String>> churns =
         IntStream.rangeClosed(2, 5)
-            .mapToObj(id -> CompletableFuture.supplyAsync(() -> churn(id), Thread::startVirtualThread))
+            .mapToObj(
+                id -> CompletableFuture.supplyAsync(() -> churn(id), Thread::startVirtualThread))
             .toList();
     try {
       for (int i = 0; i < 30; i++) {

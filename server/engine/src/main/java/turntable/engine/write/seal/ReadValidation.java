@@ -36,7 +36,9 @@ public final class ReadValidation {
   /** To test each changed row against so many regions costs about as much as to read it. */
   private static final int FEW_REGIONS = 16;
 
-  /** Past so many further tests, a retry is cheaper than the answer, for which other commits wait. */
+  /**
+   * Past so many further tests, a retry is cheaper than the answer, for which other commits wait.
+   */
   private static final long MOST_TESTS = 5_000_000;
 
   private record Term(int place, TypeCodec codec, Expr.Comparison comparison, List<Object> sorted) {

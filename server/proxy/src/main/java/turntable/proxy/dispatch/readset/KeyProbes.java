@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch.readset;
 
-import turntable.sql.plan.Source;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -27,7 +27,8 @@ final class KeyProbes {
   private final Definition.Table table;
   private final Conditions none;
 
-  KeyProbes(Program.Write<Plan> write, List<Source> sources, Definition.Table table, Conditions none) {
+  KeyProbes(
+      Program.Write<Plan> write, List<Source> sources, Definition.Table table, Conditions none) {
     this.sources = sources;
     this.write = write;
     this.table = table;
@@ -47,7 +48,10 @@ final class KeyProbes {
     Plan update = write.onConflict() == null ? null : write.onConflict().update();
     return update != null
         && !ChangedColumns.keeps(
-            update, slot -> sources.get(slot).role() == Source.Role.CONFLICTS, table, placesOf(key));
+            update,
+            slot -> sources.get(slot).role() == Source.Role.CONFLICTS,
+            table,
+            placesOf(key));
   }
 
   /** Those that may have made DO NOTHING pass over a row, if the write changed so many. */

@@ -91,7 +91,8 @@ public final class ReadSet implements AutoCloseable {
     if (bound.program() instanceof Program.Write<Plan> write) {
       Relation target = bound.relations().get(write.target());
       which
-          .apply(new KeyProbes(write, bound.sources(), (Definition.Table) target.definition(), none))
+          .apply(
+              new KeyProbes(write, bound.sources(), (Definition.Table) target.definition(), none))
           .forEach(region -> add(into, target.id(), region, snapshot));
     }
   }

@@ -46,14 +46,16 @@ final class Dependencies {
       }
     }
     for (Node node : nodes) {
-      node.turn.seen().forEach((counter, value) -> {
-        Node writer = writers.get(new Value(counter, value));
-        if (writer == null && value != 0) {
-          verdict.add(Promise.SERIAL, "saw a value that nobody committed: " + node.turn);
-        }
-        order(writer, node);
-        order(node, writers.get(new Value(counter, value + 1)));
-      });
+      node.turn
+          .seen()
+          .forEach((counter, value) -> {
+            Node writer = writers.get(new Value(counter, value));
+            if (writer == null && value != 0) {
+              verdict.add(Promise.SERIAL, "saw a value that nobody committed: " + node.turn);
+            }
+            order(writer, node);
+            order(node, writers.get(new Value(counter, value + 1)));
+          });
     }
     List<Turn> cycle = cycleAmong(nodes);
     if (!cycle.isEmpty()) {

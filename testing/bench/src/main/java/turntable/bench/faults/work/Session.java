@@ -1,7 +1,5 @@
 package turntable.bench.faults.work;
 
-import org.postgresql.PGNotification;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -13,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
 import turntable.bench.faults.check.Checker;
 import turntable.bench.faults.history.Call;
 import turntable.bench.faults.history.Event;

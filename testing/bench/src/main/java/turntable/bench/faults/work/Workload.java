@@ -171,11 +171,13 @@ public final class Workload implements AutoCloseable {
     for (int i = 0; i < 2; i++) {
       launch(
           TURN_PAUSE,
-          random -> session -> new Listening(new Turns(session, keys, random), history).run(schema));
+          random ->
+              session -> new Listening(new Turns(session, keys, random), history).run(schema));
     }
     launch(
         settings.flipPause(),
-        random -> session -> List.of(Flips.flip(session, schema, any(Turns.TABLES, random), random)));
+        random ->
+            session -> List.of(Flips.flip(session, schema, any(Turns.TABLES, random), random)));
   }
 
   /** The other clients soon give up on a login, and try another proxy. */

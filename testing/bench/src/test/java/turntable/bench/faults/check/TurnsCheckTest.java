@@ -55,7 +55,8 @@ class TurnsCheckTest {
     assertThat(broken(first, second, turn(9, Outcome.DONE, 1, 0, Turn.NONE))).isEmpty();
     assertThat(broken(first, second, turn(9, Outcome.DONE, 0, 1, Turn.NONE)))
         .containsExactly(Promise.SERIAL);
-    assertThat(broken(first, turn(9, Outcome.DONE, 2, 0, Turn.NONE))).containsExactly(Promise.SERIAL);
+    assertThat(broken(first, turn(9, Outcome.DONE, 2, 0, Turn.NONE)))
+        .containsExactly(Promise.SERIAL);
   }
 
   @Test
@@ -89,7 +90,8 @@ class TurnsCheckTest {
     assertThat(broken(sent(1, 10), sent(2, 10), heard(2L, 1L))).isEmpty();
     assertThat(broken(sent(1, 10), sent(2, 10), sent(3, 30), heard(2L, 1L, 3L), heard(1L, 2L, 3L)))
         .containsExactly(Promise.NOTIFIED);
-    assertThat(broken(turn(1, Outcome.DONE, 0, 0, 0), turn(2, Outcome.DONE, 1, 0, 0), heard(2L, 1L)))
+    assertThat(
+            broken(turn(1, Outcome.DONE, 0, 0, 0), turn(2, Outcome.DONE, 1, 0, 0), heard(2L, 1L)))
         .containsExactly(Promise.NOTIFIED);
   }
 }

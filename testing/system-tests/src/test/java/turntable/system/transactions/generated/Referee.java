@@ -90,6 +90,11 @@ final class Referee {
       compareRead(session, actual, expected);
     } else if (actual.matches(expected)) {
       accept(session);
+    } else if (actual.isError(Answer.REFUSED)
+        && expected.isError(Answer.UNIQUE_VIOLATION)
+        && session.transaction.mayHaveStaleReads()) {
+      tally.add("40001 in place of a duplicate key");
+      accept(session);
     } else if (session.mayHaveStartedOver()
         && actual.hasRows()
         && !expected.hasRows()

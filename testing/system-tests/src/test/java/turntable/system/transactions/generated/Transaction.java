@@ -1,14 +1,14 @@
 package turntable.system.transactions.generated;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What has befallen one transaction, which decides what it may be told that PostgreSQL's is not.
@@ -53,7 +53,8 @@ final class Transaction {
   boolean wroteSinceRollback;
 
   boolean keepsSnapshot() {
-    return statements.stream().anyMatch(statement -> statement.contains("REPEATABLE READ", "SERIALIZABLE"))
+    return statements.stream()
+            .anyMatch(statement -> statement.contains("REPEATABLE READ", "SERIALIZABLE"))
         && statements.stream().anyMatch(Statement::takesSnapshot);
   }
 
@@ -61,10 +62,9 @@ final class Transaction {
     return statements.stream().anyMatch(statement -> statement.contains("SERIALIZABLE"));
   }
 
-  /** At its commit, or in place of a duplicate key, after another has changed a table of its own. */
-  private boolean mayHaveStaleReads(Statement statement) {
+  /** If so, it may be refused at a commit of changes, or in place of a duplicate key. */
+  boolean mayHaveStaleReads() {
     return isSerializable()
-        && (statement.startsWith("COMMIT") || statement.mayAddKey())
         && statements.stream()
             .flatMap(each -> Stream.concat(each.tables().stream(), each.targets().stream()))
             .anyMatch(changedSinceSnapshot::contains);
@@ -194,8 +194,7 @@ final class Transaction {
    */
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
-        || (mayHaveLostRead && commitsChanges(statement))
-        || mayHaveStaleReads(statement)
+        || ((mayHaveLostRead || mayHaveStaleReads()) && commitsChanges(statement))
         || meetsNewDefinition(statement)
         || (statement.mayAddKey()
             && !Collections.disjoint(lostKeysSinceSnapshot, statement.targets()))
