@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -82,7 +81,7 @@ public final class ReadCheck {
         || !(entries.asRelation(item).definition() instanceof Definition.Table table)) {
       return null;
     }
-    SortedSet<Long> keys = new TreeSet<>();
+    Set<Long> keys = new TreeSet<>();
     for (RowRegion region : reads.under(table)) {
       long[] more = region.keyHashes(table, most - keys.size());
       if (more == null) {
