@@ -105,14 +105,7 @@ public final class Bench {
     }
     List<String> setUp =
         options.resultCache ? List.of() : List.of("SET turntable.result_cache = off");
-    List<Lane> lanes =
-        Stream.generate(Lane::new)
-            .limit(
-                options.rate <= HIGH_RATE
-                    ? 0
-                    : (long)
-                        Math.ceil(options.rate * (options.overload > 0 ? 2 : 1) / RATE_PER_LANE))
-            .toList();
+    List<Lane> lanes = Stream.generate(Lane::new).limit(laneCount()).toList();
     List<Client> clients =
         IntStream.range(0, options.connections)
             .mapToObj(number ->
@@ -426,5 +419,15 @@ public final class Bench {
                 waits.getMaxValue() / 1e3,
                 answered.getOrDefault(second, 0L) / 1e3)));
     return lines;
+  }
+
+  /** TLS about doubles what a statement costs its lane. */
+  private long laneCount() {
+    double most =
+        options.rate * (options.overload > 0 ? 2.0 : 1) * (endpoint.tls().isEmpty() ? 1 : 2);
+    return options.rate <= HIGH_RATE
+        ? 0
+        : Math.min(
+            (long) Math.ceil(most / RATE_PER_LANE), Runtime.getRuntime().availableProcessors());
   }
 }

@@ -1,5 +1,6 @@
 package turntable.bench.client;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** As much of a socket as the driver uses. A read waits until its {@link Lane} has seen bytes. */
 final class LaneSocket extends Socket {
   private static final long FULL_PAUSE_NANOS = 1_000_000;
+
+  /** TLS would otherwise make one system call for a header, and another for its record. */
+  private static final int SMALL_ANSWER_BYTES = 512;
 
   private final SocketChannel channel = SocketChannel.open();
   private final Lane lane;
@@ -79,18 +83,20 @@ final class LaneSocket extends Socket {
 
   @Override
   public InputStream getInputStream() {
-    return new InputStream() {
-      @Override
-      public int read() throws IOException {
-        ByteBuffer one = ByteBuffer.allocate(1);
-        return receive(one) < 0 ? -1 : Byte.toUnsignedInt(one.get(0));
-      }
+    InputStream unbuffered =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            ByteBuffer one = ByteBuffer.allocate(1);
+            return receive(one) < 0 ? -1 : Byte.toUnsignedInt(one.get(0));
+          }
 
-      @Override
-      public int read(byte[] bytes, int from, int length) throws IOException {
-        return receive(ByteBuffer.wrap(bytes, from, length));
-      }
-    };
+          @Override
+          public int read(byte[] bytes, int from, int length) throws IOException {
+            return receive(ByteBuffer.wrap(bytes, from, length));
+          }
+        };
+    return new BufferedInputStream(unbuffered, SMALL_ANSWER_BYTES);
   }
 
   @Override
