@@ -158,11 +158,17 @@ public final class EngineProtocol {
 
   /**
    * Ends a transaction. {@code position} is that of its commit, or 0 if there was none. {@code
-   * made} is by table.
+   * made} is by table. {@code unbroken} is as in {@link Tenures}, and may be left out.
    */
-  public record Finish(long transaction, long position, Map<Long, Made> made) implements Freeing {
+  public record Finish(
+      long transaction, long position, Map<Long, Made> made, List<Tenures.Unbroken> unbroken)
+      implements Freeing {
     /** The position of a commit that may have applied, or may yet. */
     public static final long IN_DOUBT = -1;
+
+    public Finish(long transaction, long position, Map<Long, Made> made) {
+      this(transaction, position, made, List.of());
+    }
   }
 
   /** From a table's former writer: the transaction's proxy has fallen silent. */

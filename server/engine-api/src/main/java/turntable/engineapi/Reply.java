@@ -22,22 +22,32 @@ public sealed interface Reply {
   /**
    * A write is done: committed, or without effect, or else {@code staged} for the proxy to commit.
    * {@code sealed} is what a seal would give if the transaction did no more to the table. {@code
-   * keyReports} answer the request's {@link KeyWatch}es.
+   * keyReports} answer the request's {@link KeyWatch}es. {@code tenures} are from a commit that it
+   * waited for.
    */
   record Written(
       long count,
       Rows returned,
       @Nullable StagedPart staged,
       @Nullable Sealed sealed,
-      List<KeyReport> keyReports)
+      List<KeyReport> keyReports,
+      @Nullable Tenures tenures)
       implements Reply {
     public Written(
         long count, Rows returned, @Nullable StagedPart staged, @Nullable Sealed sealed) {
-      this(count, returned, staged, sealed, List.of());
+      this(count, returned, staged, sealed, List.of(), null);
     }
 
     public Written(long count, Rows returned, @Nullable StagedPart staged) {
       this(count, returned, staged, null);
+    }
+
+    public Written with(List<KeyReport> reports) {
+      return new Written(count, returned, staged, sealed, reports, tenures);
+    }
+
+    public Written after(Tenures shown) {
+      return new Written(count, returned, staged, sealed, keyReports, shown);
     }
   }
 

@@ -9,6 +9,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Notice;
 import turntable.engine.batch.BatchRouting;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
@@ -31,6 +32,7 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Input;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Partnership;
+import turntable.engineapi.PendingFinish;
 import turntable.engineapi.Piece;
 import turntable.engineapi.RanPlans;
 import turntable.engineapi.Reply;
@@ -157,14 +159,10 @@ public final class EngineNode implements AutoCloseable {
         silently(table -> transactions.writers().of(table.target(), table.definition())));
     transport.serveBlocking(EngineProtocol.FORWARD, silently(transactions::forwarded));
     transport.serveBriefly(EngineProtocol.RELEASE, silently(transactions::release));
+    transport.serve(EngineProtocol.FINISH, this::finish);
     transport.serve(
-        EngineProtocol.FINISH,
-        finish -> {
-          transactions.expectFinish(finish.transaction());
-
-          return CompletableFuture.supplyAsync(
-              () -> silently(transactions::finish).apply(finish), EagerThreads::start);
-        });
+        Notice.COMMITTED,
+        sent -> finish(PendingFinish.CODEC.fromBytes(sent.note()).after(sent.outcome())));
     transport.serveBlocking(
         EngineProtocol.WARM,
         silently(warm -> {
@@ -177,6 +175,13 @@ public final class EngineNode implements AutoCloseable {
     transport.serveBlocking(
         EngineProtocol.HISTORY,
         of -> new EngineProtocol.History(tables.history(of.tableId(), of.position())));
+  }
+
+  private CompletableFuture<Method.Nothing> finish(EngineProtocol.Finish finish) {
+    Transactions transactions = writer.transactions();
+    transactions.expectFinish(finish.transaction());
+    return CompletableFuture.supplyAsync(
+        () -> silently(transactions::finish).apply(finish), EagerThreads::start);
   }
 
   private static <Q> Function<Q, Method.Nothing> silently(Consumer<Q> handler) {

@@ -9,10 +9,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Announcements;
 import turntable.catalog.api.CatalogStatus;
+import turntable.catalog.api.Commit;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Notice;
+import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.api.Tails;
@@ -127,7 +131,13 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
 
   @Override
   CompletableFuture<Command.Result> submit(Command command, Deadline deadline) {
-    return commands.submit(command, deadline);
+    return commands.submit(command, List.of(), deadline);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> commit(
+      Commit commit, List<LockTrace> locks, List<Notice> notices, Deadline deadline) {
+    return write(commit, locks, command -> commands.submit(command, notices, deadline));
   }
 
   @Override

@@ -2,6 +2,7 @@ package turntable.catalog;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
@@ -23,12 +24,19 @@ abstract class CommandCatalog implements Catalog {
   @Override
   public CompletableFuture<Outcome> commit(
       Commit commit, List<LockTrace> locks, Deadline deadline) {
+    return write(commit, locks, command -> submit(command, deadline));
+  }
+
+  static CompletableFuture<Outcome> write(
+      Commit commit, List<LockTrace> locks, Function<Command, CompletableFuture<Result>> submit) {
     if (commit.entryBytes() > Room.COMMIT_BYTES) {
       return CompletableFuture.completedFuture(new Outcome.Rejected(Outcome.Reason.NO_ROOM, 0));
     }
     return outcomeOf(
-        locks.isEmpty() ? new Command.Write(commit) : new Command.WriteUnderLocks(commit, locks),
-        deadline);
+        submit.apply(
+            locks.isEmpty()
+                ? new Command.Write(commit)
+                : new Command.WriteUnderLocks(commit, locks)));
   }
 
   @Override
@@ -103,9 +111,12 @@ abstract class CommandCatalog implements Catalog {
   }
 
   private CompletableFuture<Outcome> outcomeOf(Command command, Deadline deadline) {
-    return submit(command, deadline)
-        .handle((result, _) ->
-            result instanceof Result.Ended(Outcome outcome) ? outcome : new Outcome.Unknown());
+    return outcomeOf(submit(command, deadline));
+  }
+
+  private static CompletableFuture<Outcome> outcomeOf(CompletableFuture<Result> submitted) {
+    return submitted.handle((result, _) ->
+        result instanceof Result.Ended(Outcome outcome) ? outcome : new Outcome.Unknown());
   }
 
   private CompletableFuture<Long> valueOf(Command command, Deadline deadline) {

@@ -18,6 +18,7 @@ import turntable.engineapi.Ending;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Reply;
 import turntable.engineapi.StagedPart;
+import turntable.engineapi.Tenures;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
@@ -84,7 +85,9 @@ final class KeyedPath extends WritePath {
       }
       case Ending.Stage _ -> {
         StagedPart part = change.stage();
-        yield now(change.sealedAhead(part == null ? null : afterScan(part)));
+        Reply.Written answer = change.sealedAhead(part == null ? null : afterScan(part));
+        Tenures shown = locking.writer().tenures();
+        yield now(shown != null && shown.position() >= scannedAt ? answer.after(shown) : answer);
       }
     };
   }

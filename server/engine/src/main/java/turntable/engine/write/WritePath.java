@@ -72,12 +72,7 @@ abstract sealed class WritePath permits KeyedPath, SnapshotPath {
   }
 
   private Reply.Written withKeyReports(Reply.Written written) {
-    return new Reply.Written(
-        written.count(),
-        written.returned(),
-        written.staged(),
-        written.sealed(),
-        run.keyLog().reports());
+    return written.with(run.keyLog().reports());
   }
 
   final CompletableFuture<Reply> apply(List<@Nullable Object[]> proposals) {

@@ -296,18 +296,22 @@ public final class StagedTransaction implements Transaction {
    */
   private StagedTable stage(
       Request.Target target, Definition.Table table, StagedPart part, Member writer) {
-    boolean heldOthers = holdsLocks();
-    StagedTable staged = work.add(owner.step(), target, table, part, writer);
     Grant grant = part.grant();
-    if (grant != null && (staged.locks().inDoubt() || (heldOthers && isAheadOfReadPoint(grant)))) {
+    boolean ahead = grant != null && holdsLocks() && isAheadOfLocks(grant, part);
+    StagedTable staged = work.add(owner.step(), target, table, part, writer);
+    if (ahead || (grant != null && staged.locks().inDoubt())) {
       readPoint(new long[] {target.head().id()});
     }
     return staged;
   }
 
-  private boolean isAheadOfReadPoint(Grant grant) {
+  private boolean isAheadOfLocks(Grant grant, StagedPart part) {
     ReadPoint confirmed = work.lastWritePoint();
-    return grant.sawNewer() || grant.scannedAt() > (confirmed == null ? 0 : confirmed.position());
+    return (grant.sawNewer() || grant.scannedAt() > (confirmed == null ? 0 : confirmed.position()))
+        && (grant.scannedAt() == 0
+            || !new LockCheck(links, owner, work)
+                .areShownThrough(
+                    Math.max(grant.scannedAt(), grant.sawNewer() ? part.basePosition() : 0)));
   }
 
   /** Of what a write has taken since that step, keeps only the lock on its table. */

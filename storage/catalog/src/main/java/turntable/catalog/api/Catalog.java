@@ -54,6 +54,12 @@ public interface Catalog {
    */
   CompletableFuture<Outcome> commit(Commit commit, List<LockTrace> locks, Deadline deadline);
 
+  /** With notices. In one process there is no leader to send them. */
+  default CompletableFuture<Outcome> commit(
+      Commit commit, List<LockTrace> locks, List<Notice> notices, Deadline deadline) {
+    return commit(commit, locks, deadline);
+  }
+
   /** For a commit that holds no locks. */
   default CompletableFuture<Outcome> commit(Commit commit, Deadline deadline) {
     return commit(commit, List.of(), deadline);

@@ -1,10 +1,14 @@
 package turntable.catalog.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Notice;
 import turntable.catalog.api.Part;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
@@ -22,7 +26,9 @@ public final class CommandStream {
   /** A batch outlives any one caller's deadline; the link bounds each attempt. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
-  private final Batcher<Command, Command.Result> batcher;
+  private record Noted(Command command, List<Notice> notices) {}
+
+  private final Batcher<Noted, Command.Result> batcher;
 
   public CommandStream(LeaderLink link) {
 
@@ -32,12 +38,23 @@ public final class CommandStream {
             MAX_IN_FLIGHT,
             new Batcher.Exchange<>() {
               @Override
-              public CompletableFuture<Reply> send(List<Command> batch, boolean last) {
+              public CompletableFuture<Reply> send(List<Noted> batch, boolean last) {
+                List<Command> commands = new ArrayList<>(batch.size());
+                Map<Integer, List<Notice>> notices = new HashMap<>(0);
+                for (Noted each : batch) {
+                  if (!each.notices().isEmpty()) {
+                    notices.put(commands.size(), each.notices());
+                  }
+                  commands.add(each.command());
+                }
                 LeaderLink.View view = link.view();
                 return link.attempt(
                     view,
                     new Request.Submit(
-                        view.term(), new Request.Commands(batch), last || link.servesSessions()),
+                        view.term(),
+                        new Request.Commands(commands),
+                        last || link.servesSessions(),
+                        notices),
                     link.scheduler().after(MAX_WAIT));
               }
 
@@ -47,10 +64,10 @@ public final class CommandStream {
               }
 
               @Override
-              public long weight(Command command) {
+              public long weight(Noted noted) {
                 long bytes = COMMAND_BYTES;
                 Commit commit =
-                    switch (command) {
+                    switch (noted.command()) {
                       case Command.Write write -> write.commit();
                       case Command.WriteUnderLocks write -> write.commit();
                       case Command.WriteAdding write -> write.commit();
@@ -78,9 +95,10 @@ public final class CommandStream {
             });
   }
 
-  public CompletableFuture<Command.Result> submit(Command command, Deadline deadline) {
+  public CompletableFuture<Command.Result> submit(
+      Command command, List<Notice> notices, Deadline deadline) {
     // Whatever else this loop commits in the same burst shares the batch.
-    return batcher.add(command, deadline, Loop.currentOrCaller());
+    return batcher.add(new Noted(command, notices), deadline, Loop.currentOrCaller());
   }
 
   public void expire() {

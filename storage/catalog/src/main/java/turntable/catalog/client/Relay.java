@@ -62,7 +62,7 @@ public final class Relay {
       case Request.Heads(long[] ids) ->
           readPoints.of(ids, deadline).thenApply(point -> confirmed(only(ids, point)));
       case Request.AllHeads _ -> readPoints.ofAll(deadline).thenApply(this::confirmed);
-      case Request.Submit submit -> submit(submit.commands().list(), deadline);
+      case Request.Submit submit -> submit(submit, deadline);
       case Request.Heartbeat heartbeat ->
           CompletableFuture.completedFuture(heartbeats.carry(heartbeat));
       case Request.ReadLog pull -> logs.pull(pull, deadline);
@@ -100,9 +100,13 @@ public final class Relay {
         question -> merged.keys().getOrDefault(question, Long.MAX_VALUE));
   }
 
-  private CompletableFuture<Reply> submit(List<Command> batch, Deadline deadline) {
+  private CompletableFuture<Reply> submit(Request.Submit submit, Deadline deadline) {
+    List<Command> batch = submit.commands().list();
     List<CompletableFuture<Command.Result>> results = new ArrayList<>(batch.size());
-    batch.forEach(command -> results.add(commands.submit(command, deadline)));
+    for (int i = 0; i < batch.size(); i++) {
+      results.add(
+          commands.submit(batch.get(i), submit.notices().getOrDefault(i, List.of()), deadline));
+    }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> new Reply.Results(results.stream().map(CompletableFuture::join).toList()));
   }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Notice;
 import turntable.catalog.state.Command;
 import turntable.net.Address;
 import turntable.net.Versions;
@@ -51,9 +52,10 @@ public sealed interface Request {
   /**
    * Only the leader of {@code term} takes it, so a later batch cannot pass one that was turned
    * away. It is {@code hurried} if others may be queueing behind it: for its locks, or because its
-   * sender can send no more.
+   * sender can send no more. {@code notices} are by the index of their command.
    */
-  record Submit(int term, Commands commands, boolean hurried) implements Request {}
+  record Submit(int term, Commands commands, boolean hurried, Map<Integer, List<Notice>> notices)
+      implements Request {}
 
   /**
    * A sign of life from one node, with how long its last ones travelled, how late they began, and

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import turntable.catalog.api.Notice;
+import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.host.Scheduler;
@@ -17,6 +19,7 @@ import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.raft.Replica;
 import turntable.catalog.state.CatalogState;
+import turntable.catalog.state.Command;
 import turntable.catalog.state.StateChunk;
 import turntable.net.RpcException;
 import turntable.net.Transport;
@@ -35,6 +38,7 @@ public final class CatalogService {
   private static final int FEW_VERSIONS = 1_000;
 
   private final Replica replica;
+  private final Transport transport;
   private final Scheduler scheduler;
   private final FleetTracker fleet;
   private final StateExports exports;
@@ -43,6 +47,7 @@ public final class CatalogService {
 
   private CatalogService(Replica replica, Transport transport, Scheduler scheduler) {
     this.replica = replica;
+    this.transport = transport;
     this.scheduler = scheduler;
     fleet = new FleetTracker(transport, scheduler, replica.address());
     memory = new MemoryWatch(replica, scheduler);
@@ -125,8 +130,10 @@ public final class CatalogService {
               }));
       case Request.OldestOpen _ ->
           completedFuture(asLeader(term -> new Reply.Position(fleet.oldestOpenPosition(term))));
-      case Request.Submit(int term, Request.Commands commands, boolean hurried) ->
-          replica.submit(term, commands, hurried);
+      case Request.Submit submit ->
+          replica
+              .submit(submit.term(), submit.commands(), submit.hurried())
+              .thenApply(reply -> afterNotices(submit, reply));
       case Request.Heartbeat heartbeat ->
           completedFuture(
               asLeader(term -> fleet.heard(term, heartbeat, replica.state().edition())));
@@ -138,6 +145,21 @@ public final class CatalogService {
         yield completedFuture(new Reply.Done(null));
       }
     };
+  }
+
+  private Reply afterNotices(Request.Submit submit, Reply reply) {
+    if (!submit.notices().isEmpty()
+        && reply instanceof Reply.Results(List<Command.Result> results)) {
+      for (int i = 0; i < results.size(); i++) {
+        if (results.get(i) instanceof Command.Result.Ended(Outcome.Committed committed)) {
+          for (Notice notice : submit.notices().getOrDefault(i, List.of())) {
+            transport.send(
+                notice.to(), Notice.COMMITTED, new Notice.Sent(notice.note(), committed));
+          }
+        }
+      }
+    }
+    return reply;
   }
 
   /**

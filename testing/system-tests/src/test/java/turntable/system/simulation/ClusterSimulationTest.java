@@ -297,6 +297,16 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aBusyRowPassesOnOnlyOnceItsCommitHasApplied() throws Exception {
+    assertThat(simulate(Queues.class, 0, 2))
+        .containsExactly(
+            "a slow proxy: 2, and others see 1",
+            "a late notice: 2, the next waits and gets 3",
+            "a flip: 2, and others see 1",
+            "a lost lock: 40001");
+  }
+
+  @Test
   void anInsertThatRunsTwiceDrawsOnce() throws Exception {
     assertThat(simulate(EarlyDraws.class, 0, 1))
         .containsExactly(

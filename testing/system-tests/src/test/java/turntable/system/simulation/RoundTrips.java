@@ -81,6 +81,18 @@ public final class RoundTrips {
               LOCK,
               INSERT,
               DEBIT,
+              "COMMIT"),
+          new Work("update, lock and update", true, "BEGIN", FEE, LOCK, DEBIT, "COMMIT"),
+          new Work(
+              "the same, and three inserts",
+              true,
+              "BEGIN",
+              FEE,
+              LOCK,
+              DEBIT,
+              INSERT,
+              INSERT,
+              INSERT,
               "COMMIT"));
 
   private final Testbed bed;

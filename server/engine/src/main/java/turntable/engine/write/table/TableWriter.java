@@ -15,6 +15,7 @@ import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.Version;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
+import turntable.engineapi.Tenures;
 import turntable.sql.memory.Futures;
 import turntable.sql.schema.Definition;
 import turntable.table.Snapshot;
@@ -44,6 +45,7 @@ public final class TableWriter {
   private volatile long lastUsed = System.nanoTime();
 
   private volatile int chainsLost;
+  private volatile @Nullable Tenures tenures;
 
   public TableWriter(Services services, Request.Target target, Definition.Table definition) {
     this.id = services.ids().next();
@@ -131,6 +133,19 @@ public final class TableWriter {
 
   public Gate gate() {
     return gate;
+  }
+
+  /** What the last commit that others may have waited for has shown. */
+  public @Nullable Tenures tenures() {
+    return tenures;
+  }
+
+  /** A race may keep the older of two, which is as true. */
+  void note(Tenures shown) {
+    Tenures known = tenures;
+    if (known == null || known.position() < shown.position()) {
+      tenures = shown;
+    }
   }
 
   /** Moves on to what a read point shows, unless that is under another definition. */

@@ -20,6 +20,7 @@ import turntable.engine.write.lock.Locks;
 import turntable.engine.write.rows.Version;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Releases;
+import turntable.engineapi.Tenures;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
@@ -241,6 +242,9 @@ public final class Transactions {
         writer.changes().committed(version, seal.change());
       }
       writer.head().catchUp(version);
+      if (!finish.unbroken().isEmpty()) {
+        writer.note(new Tenures(finish.position(), finish.unbroken()));
+      }
       if (seal != null) {
         writer.locks().noteFencePassed();
       }

@@ -1,8 +1,8 @@
 package turntable.proxy.dispatch.commit;
 
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +11,11 @@ import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
+import turntable.catalog.api.Notice;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.CatalogFull;
-import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.PendingFinish;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
 import turntable.net.RpcException;
@@ -76,17 +77,22 @@ public final class Committing {
       boolean someAhead = tables.stream().anyMatch(StagedTable::isSealedAhead);
       List<Reply.Sealed> seals = new Sealer(links, owner, work, budget).seal(tables);
       if (seals != null) {
+        boolean contended =
+            tables.stream().anyMatch(table -> links.written().isContended(table.id()));
+        PendingFinish finish = finishOf(seals, contended);
+        boolean writesAll =
+            new HashSet<>(tables).containsAll(locked)
+                && locked.stream().allMatch(StagedTable::writesAllItLocks);
+        List<Notice> notices =
+            contended && !owner.awaitsRelease(writesAll) && changes.isEmpty()
+                ? noticesOf(finish)
+                : List.of();
         Outcome outcome =
             reads == null
-                ? submit(seals, List.of())
-                : reads.submit(conditions -> submit(seals, conditions));
+                ? submit(seals, notices, List.of())
+                : reads.submit(conditions -> submit(seals, notices, conditions));
         if (outcome instanceof Outcome.Committed committed) {
-          Map<Long, EngineProtocol.Made> made = made(seals, committed);
-          owner.committed(
-              committed.position(),
-              made,
-              locked.stream()
-                  .allMatch(table -> made.containsKey(table.id()) && table.writesAllItLocks()));
+          owner.committed(finish.after(committed), writesAll);
           return committed.position();
         }
         requireWorthRetrying((Outcome.Rejected) outcome);
@@ -103,19 +109,29 @@ public final class Committing {
     }
   }
 
-  /** By table, what the writers must hear of a commit of these seals. */
-  private static Map<Long, EngineProtocol.Made> made(
-      List<Reply.Sealed> seals, Outcome.Committed committed) {
-    Map<Long, EngineProtocol.Made> made = new HashMap<>();
-    for (int i = 0; i < seals.size(); i++) {
-      made.put(
-          seals.get(i).part().tableId(),
-          new EngineProtocol.Made(committed.versions()[i], seals.get(i).id()));
-    }
-    return made;
+  private PendingFinish finishOf(List<Reply.Sealed> seals, boolean contended) {
+    return new PendingFinish(
+        owner.id(),
+        seals.stream().mapToLong(seal -> seal.part().tableId()).toArray(),
+        seals.stream().mapToLong(Reply.Sealed::id).toArray(),
+        contended
+            ? locked.stream().map(table -> table.locks().unbroken(table.id())).toList()
+            : List.of());
   }
 
-  private Outcome submit(List<Reply.Sealed> seals, List<EntryChange> unwritten) {
+  /** Has the leader tell the writers too, as its word reaches their queues a message sooner. */
+  private List<Notice> noticesOf(PendingFinish finish) {
+    byte[] note = PendingFinish.CODEC.toBytes(finish);
+    return tables.stream()
+        .map(table -> table.writerAmong(links.nodes()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .map(writer -> new Notice(writer.address(), note))
+        .toList();
+  }
+
+  private Outcome submit(
+      List<Reply.Sealed> seals, List<Notice> notices, List<EntryChange> unwritten) {
     // A seal that stores files may outlast any position that was fresh before it.
     long position = links.positions().fresh();
     position = position != 0 ? position : links.readPoint(new long[0], budget).position();
@@ -140,7 +156,9 @@ public final class Committing {
             .toList();
     try {
       return links.submit(
-          commit.id(), deadline -> links.catalog().commit(commit, traces, deadline), budget);
+          commit.id(),
+          deadline -> links.catalog().commit(commit, traces, notices, deadline),
+          budget);
     } catch (SqlException failure) {
       if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         owner.inDoubt();

@@ -17,9 +17,24 @@ public final class RecentTargets {
   /** Tables that share a slot push each other out, which costs them only a read point. */
   private static final int SLOTS = 1 << 13;
 
+  /** How long after a wait for a table's locks others are expected to wait too. */
+  private static final Duration CONTENDED_FOR = Duration.ofMillis(500);
+
   private record Recent(Request.Target target, Deadline expiry) {}
 
   private final AtomicReferenceArray<@Nullable Recent> slots = new AtomicReferenceArray<>(SLOTS);
+
+  private final AtomicReferenceArray<@Nullable Deadline> contended =
+      new AtomicReferenceArray<>(SLOTS);
+
+  public void noteWaitedFor(long tableId) {
+    contended.lazySet(slotOf(tableId), Deadline.after(CONTENDED_FOR));
+  }
+
+  public boolean isContended(long tableId) {
+    Deadline until = contended.get(slotOf(tableId));
+    return until != null && !until.passed();
+  }
 
   public void note(Request.Target target) {
     slots.lazySet(slotOf(target.head().id()), new Recent(target, Deadline.after(KEPT_FOR)));

@@ -1,6 +1,7 @@
 package turntable.proxy.dispatch.lock;
 
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.LockHistory;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
@@ -8,6 +9,7 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.Grant;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.Tenures;
 import turntable.net.Deadline;
 
 /**
@@ -21,6 +23,9 @@ public final class HeldLocks {
   private long tenure;
   private long since;
   private long version;
+
+  /** From here through {@link #since}, no commit was made under another tenure. */
+  private long unbrokenSince = Long.MAX_VALUE;
 
   /** Null while they must be reclaimed, wherever the writer is. */
   private @Nullable Member writer;
@@ -59,6 +64,7 @@ public final class HeldLocks {
   public void noteGrant(Grant grant, Member grantor) {
     if (grant.tenure() != tenure) {
       tenure = SEVERAL;
+      unbrokenSince = Long.MAX_VALUE;
     }
     writer = writer != null && tenure != SEVERAL ? grantor : null;
   }
@@ -90,15 +96,23 @@ public final class HeldLocks {
       return false;
     }
     if (point.position() > since) {
+      LockHistory.Last last = point.locksOf(table.id()).any();
+      unbrokenSince = last.tenure() == tenure ? last.otherPosition() : last.position();
       since = point.position();
       version = table.version();
     }
     return true;
   }
 
+  /** What a commit under these locks will show, as the catalog checks the rest of the stretch. */
+  public Tenures.Unbroken unbroken(long tableId) {
+    return new Tenures.Unbroken(tableId, tenure, Math.min(unbrokenSince, since));
+  }
+
   public void reclaimed(Reply.Reclaimed reply, Member grantor, Deadline renewed) {
     lease = renewed;
     tenure = reply.tenure();
+    unbrokenSince = Long.MAX_VALUE;
     since = reply.position();
     version = reply.version();
     writer = grantor;

@@ -208,14 +208,15 @@ public final class LockOwner implements LockRequest.Sender {
    * Unless it {@code wroteAllItLocked}, this waits for the locks to be freed: the commit itself
    * does not show that they are, and the next SKIP LOCKED would pass over them.
    */
-  public void committed(
-      long position, Map<Long, EngineProtocol.Made> made, boolean wroteAllItLocked) {
+  public void committed(EngineProtocol.Finish finish, boolean wroteAllItLocked) {
     if (terms.traced()) {
-      terms.log("its transaction committed at position " + position);
+      terms.log("its transaction committed at position " + finish.position());
     }
-    finish(
-        new EngineProtocol.Finish(id, position, made),
-        !wroteAllItLocked || (kept != null && kept.anyPassedOn()));
+    finish(finish, awaitsRelease(wroteAllItLocked));
+  }
+
+  public boolean awaitsRelease(boolean wroteAllItLocked) {
+    return !wroteAllItLocked || (kept != null && kept.anyPassedOn());
   }
 
   public void inDoubt() {

@@ -8,6 +8,7 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.Tenures;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.fleet.Links;
 import turntable.proxy.dispatch.lock.HeldLocks;
@@ -36,6 +37,26 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
     return point;
   }
 
+  /** For one who stands in a queue, so that its turn does not begin with a round trip. */
+  public void renewLeases(RetryBudget budget) {
+    new Renewals(links, owner, work.watched(), Renewals.QUEUED_MARGIN_NANOS, budget).awaitAll();
+  }
+
+  /** Whether another's commit has shown that all the locks lasted through a position. */
+  public boolean areShownThrough(long position) {
+    Tenures shown = work.tenures();
+    long now = System.nanoTime();
+    return shown != null
+        && work.guard() == null
+        && work.watched().stream()
+            .allMatch(table -> {
+              HeldLocks locks = table.locks();
+              return shown.extend(table.id(), locks.tenure(), locks.since()) >= position
+                  && locks.areAt(table.writerAmong(links.nodes()))
+                  && !locks.mayHaveLapsed(owner, now);
+            });
+  }
+
   /** For locks that belong to no transaction. */
   static void confirmAlone(Links links, LockOwner owner, StagedTable table, RetryBudget budget) {
     new LockCheck(links, owner, new StagedWork())
@@ -52,7 +73,7 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
       ids[tableIds.length + i] = ReadPoint.withLocks(locked.get(i).id());
     }
     while (true) {
-      Renewals renewals = new Renewals(links, owner, locked, budget);
+      Renewals renewals = new Renewals(links, owner, locked, Renewals.MARGIN_NANOS, budget);
       ReadPoint point = links.readPoint(ids, budget);
       // Leases need only outlast the point, however long it takes to go through the tables.
       long at = System.nanoTime();

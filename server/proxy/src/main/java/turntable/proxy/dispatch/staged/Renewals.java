@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
@@ -24,7 +25,10 @@ import turntable.sql.memory.Futures;
  */
 final class Renewals {
   /** A lease with less left may not outlast the read point. */
-  private static final long MARGIN_NANOS = Duration.ofMillis(100).toNanos();
+  static final long MARGIN_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Or the time until a request in a long queue is next looked at. */
+  static final long QUEUED_MARGIN_NANOS = Duration.ofMillis(200).toNanos();
 
   /** About what reclaiming a table may take in its place. */
   private static final long PATIENCE_PER_TABLE_NANOS = Duration.ofMillis(25).toNanos();
@@ -35,10 +39,15 @@ final class Renewals {
   private final RetryBudget budget;
   private final List<Asked> asked = new ArrayList<>(0);
 
-  Renewals(Links links, LockOwner owner, List<StagedTable> locked, RetryBudget budget) {
+  Renewals(
+      Links links,
+      LockOwner owner,
+      List<StagedTable> locked,
+      long marginNanos,
+      RetryBudget budget) {
     this.owner = owner;
     this.budget = budget;
-    long soon = System.nanoTime() + MARGIN_NANOS;
+    long soon = System.nanoTime() + marginNanos;
     Map<Member, List<StagedTable>> due = new LinkedHashMap<>(0);
     for (StagedTable table : locked) {
       Member writer =
@@ -71,8 +80,16 @@ final class Renewals {
    * stays unconfirmed is reclaimed table by table, which also finds a failed writer.
    */
   void awaitThoseDueAt(long nanoTime) {
+    await(nanoTime, table -> table.locks().mayHaveLapsed(owner, nanoTime));
+  }
+
+  void awaitAll() {
+    await(System.nanoTime(), _ -> true);
+  }
+
+  private void await(long nanoTime, Predicate<StagedTable> needed) {
     for (Asked each : asked) {
-      if (each.tables().stream().anyMatch(table -> table.locks().mayHaveLapsed(owner, nanoTime))) {
+      if (each.tables().stream().anyMatch(needed)) {
         long patience = PATIENCE_PER_TABLE_NANOS * each.tables().size();
         Futures.awaitFor(each.kept(), nanoTime + patience - System.nanoTime());
       }

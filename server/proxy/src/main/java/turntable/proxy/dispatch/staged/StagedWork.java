@@ -21,6 +21,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.engineapi.Tenures;
 import turntable.proxy.dispatch.readset.ReadSet;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.memory.Charge;
@@ -72,6 +73,7 @@ public final class StagedWork {
 
   private @Nullable NamedLocks guard;
   private @Nullable ReadPoint lastWritePoint;
+  private @Nullable Tenures tenures;
   private @Nullable ReadSet reads;
 
   private record Drawn(Statement statement, List<Reply.LastValue> values) {}
@@ -208,6 +210,14 @@ public final class StagedWork {
             .withoutKeyNames()
             .uniqueKeys()
             .equals(committed(table).withoutKeyNames().uniqueKeys());
+  }
+
+  public void noteTenures(@Nullable Tenures shown) {
+    tenures = shown;
+  }
+
+  @Nullable Tenures tenures() {
+    return tenures;
   }
 
   public List<StagedTable> locked() {

@@ -72,7 +72,12 @@ final class KeyedWriting {
     Request.Target target = request.target();
     StagedWork work = write.scope().work();
     ReadPoint meanwhile = work == null ? null : confirm(exchange, work);
-    attempt.whileWaiting(() -> withdrawIfFlipped(exchange));
+    attempt.whileWaiting(() -> {
+      withdrawIfFlipped(exchange);
+      if (work != null) {
+        new LockCheck(write.links, write.owner, work).renewLeases(write.budget);
+      }
+    });
     Reply reply = attempt.await(request, exchange);
     if (reply instanceof Reply.Again(Reply.Why why)
         && why == Reply.Why.NOT_CACHED
@@ -84,6 +89,9 @@ final class KeyedWriting {
     }
     write.invocation.watched().report(written.keyReports());
     attempt.noteCached();
+    if (work != null) {
+      work.noteTenures(written.tenures());
+    }
     Request.Target seen =
         written.staged() == null ? target : requireNewest(target, written, meanwhile);
     Writing.Done done =

@@ -109,9 +109,15 @@ final class WriteAttempt {
   }
 
   private Reply replyOf(Exchange exchange) {
-    return exchange
-        .telling(write.invocation.draws()::note)
-        .await(write.invocation.cancellation(), write.budget, whileWaiting);
+    Reply reply =
+        exchange
+            .telling(write.invocation.draws()::note)
+            .await(write.invocation.cancellation(), write.budget, whileWaiting);
+    if (exchange.reply().resultNow() instanceof Reply.Waited waited
+        && waited.queued().nanos() > 0) {
+      write.links.written().noteWaitedFor(write.table.id());
+    }
+    return reply;
   }
 
   /** Whether the writer holds nothing more for a lone write whose first request ended so. */
