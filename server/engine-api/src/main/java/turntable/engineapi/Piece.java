@@ -41,6 +41,7 @@ public record Piece(
    * @param last whether its statement ends with it
    * @param lastValues by parameter, the sequence whose last value in this piece it stands for, or
    *     {@link #ANY_SEQUENCE}
+   * @param flow null unless it is a statement of a stored function
    */
   public record Step(
       Call call,
@@ -48,11 +49,17 @@ public record Piece(
       @Nullable Passing passing,
       boolean last,
       boolean atPartner,
-      Map<Integer, Long> lastValues) {
+      Map<Integer, Long> lastValues,
+      @Nullable Flow flow) {
     public static final long ANY_SEQUENCE = 0;
 
     public Step with(Call other) {
-      return new Step(other, checks, passing, last, atPartner, lastValues);
+      return new Step(other, checks, passing, last, atPartner, lastValues, flow);
+    }
+
+    /** Whether the client is told its result. */
+    public boolean answers() {
+      return last && (flow == null || flow.use() == Flow.Use.ANSWER);
     }
   }
 

@@ -73,7 +73,7 @@ public final class Statements {
         new CommandContext(
             session, planning, executor, named.statements(), named.portals(), routines);
     this.schema = new SchemaCommands(context);
-    this.piece = new OnePiece(session, planning, executor.engines());
+    this.piece = new OnePiece(session, planning, executor.engines(), routines);
   }
 
   /**

@@ -102,7 +102,8 @@ final class Attempt implements Runner {
               step.passing(),
               step.last(),
               delivery.isAtPartner(statement),
-              step.lastValues()));
+              step.lastValues(),
+              step.flow()));
       goOn();
     }
     if (receipt instanceof Delivery.Answered(Reply.Ran ran, boolean _)) {

@@ -6,20 +6,29 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.engineapi.Flow;
 import turntable.engineapi.Piece;
+import turntable.engineapi.Reply;
 import turntable.metadata.Entries;
 import turntable.metadata.Premises;
 import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.piece.Courier;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.EngineCalls;
 import turntable.proxy.execution.StepRunner;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.EarlyPremises;
 import turntable.proxy.planning.Planning;
+import turntable.proxy.routine.BareCall;
+import turntable.proxy.routine.CallSteps;
+import turntable.proxy.routine.RoutineRunner;
+import turntable.proxy.routine.Unfolding;
 import turntable.proxy.session.Session;
 import turntable.sql.SqlException;
 import turntable.sql.bind.RowSteps;
@@ -37,16 +46,22 @@ final class Blueprint {
       List<Piece.KeyCheck> checks,
       Piece.@Nullable Passing passing,
       boolean last,
-      Map<Integer, Long> lastValues) {}
+      Map<Integer, Long> lastValues,
+      @Nullable Flow flow) {}
 
   private final Session session;
   private final EngineCalls engines;
+  private final RoutineRunner routines;
   private final Entries entries;
   private final List<CachedPlan> plans = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
   private final SortedSet<Long> tableIds = new TreeSet<>();
 
-  private Blueprint(Session session, EngineCalls engines) {
+  /** The calls of stored functions, by their first steps. */
+  private final NavigableMap<Integer, CallSteps> calls = new TreeMap<>();
+
+  private Blueprint(Session session, EngineCalls engines, RoutineRunner routines) {
+    this.routines = routines;
     this.session = session;
     this.engines = engines;
     this.entries = session.transaction().entries();
@@ -54,8 +69,12 @@ final class Blueprint {
 
   /** Null unless a writer can run them all. Any error is left for its own statement to report. */
   static @Nullable Blueprint of(
-      List<Sent> statements, Session session, Planning planning, EngineCalls engines) {
-    Blueprint blueprint = new Blueprint(session, engines);
+      List<Sent> statements,
+      Session session,
+      Planning planning,
+      EngineCalls engines,
+      RoutineRunner routines) {
+    Blueprint blueprint = new Blueprint(session, engines, routines);
     try {
       for (Sent sent : statements) {
         planning.fit(sent.statement(), sent.call().parameters());
@@ -90,10 +109,25 @@ final class Blueprint {
    * called.
    */
   @Nullable Premises premises() {
-    Premises noted = EarlyPremises.of(plans, tableIds(), entries, session);
-    return noted == null || plans.stream().allMatch(plan -> plan.sessionValues().calls().isEmpty())
+    List<CachedPlan> all = new ArrayList<>(plans);
+    steps.stream().filter(step -> step.flow() != null).forEach(step -> all.add(step.plan()));
+    Premises noted = EarlyPremises.of(all, tableIds(), entries, session);
+    return noted == null
+            || (all.stream().allMatch(plan -> plan.sessionValues().calls().isEmpty())
+                && calls.values().stream().noneMatch(CallSteps::namesTypes))
         ? noted
         : Premises.allOf(entries);
+  }
+
+  /** What the client is told of the failure of its piece. */
+  SqlException errorOf(Reply.Ran ran) {
+    SqlException failure = requireNonNull(ran.failure()).toException();
+    Flow.Halt halt = ran.halt();
+    if (halt == null) {
+      return failure;
+    }
+    Map.Entry<Integer, CallSteps> call = requireNonNull(calls.floorEntry(halt.step()));
+    return call.getValue().errorAt(halt, call.getKey(), failure);
   }
 
   List<Step> steps() {
@@ -122,16 +156,49 @@ final class Blueprint {
     return shape;
   }
 
+  /** A view's lock is not at the writer. */
+  private boolean isOnTables(CachedPlan plan) {
+    return plan.agreesWith(entries)
+        && plan.lookups().stream()
+            .noneMatch(name -> name.found() != null && name.found().kind() == Entry.Kind.VIEW);
+  }
+
+  private boolean addCall(BareCall query, List<@Nullable Object> own, Call call) {
+    Courier courier = session.services().dispatcher().courier();
+    if (!courier.isWorthTrying(query.routine().id())) {
+      return false;
+    }
+    CallSteps body = Unfolding.of(routines, query, own);
+    List<CallSteps.Step> parts = body == null ? List.of() : body.steps();
+    boolean suited =
+        steps.size() + parts.size() <= OnePiece.MAX_STATEMENTS
+            && parts.stream().anyMatch(part -> changesRows(part.plan()));
+    courier.noteSuited(query.routine().id(), suited);
+    if (!suited) {
+      return false;
+    }
+    calls.put(steps.size(), requireNonNull(body));
+    for (CallSteps.Step part : parts) {
+      List<Boolean> binary = part.flow().use() == Flow.Use.ANSWER ? call.binary() : List.of();
+      if (!isOnTables(part.plan())
+          || !addStep(part.plan(), part.arguments(), binary, null, true, part.flow())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private boolean add(CachedPlan plan, List<@Nullable Object> own, Call call) {
-    // A view's lock is not at the writer.
-    if (!plan.agreesWith(entries)
-        || plan.lookups().stream()
-            .anyMatch(name -> name.found() != null && name.found().kind() == Entry.Kind.VIEW)) {
+    if (!isOnTables(plan)) {
       return false;
     }
     plans.add(plan);
+    BareCall function = plan.callsRoutines() && plan.steps().isEmpty() ? BareCall.in(plan) : null;
+    if (function != null) {
+      return addCall(function, own, call);
+    }
     if (plan.steps().isEmpty()) {
-      return addStep(plan, own, call.binary(), null, true);
+      return addStep(plan, own, call.binary(), null, true, null);
     }
     List<@Nullable Object> all = StepRunner.withNoRowsPassed(plan, own);
     for (int i = 0; i < plan.steps().size(); i++) {
@@ -143,7 +210,7 @@ final class Blueprint {
               step.touches(),
               step.width(),
               part.fields().stream().map(field -> field.type().plain()).toList());
-      if (!addStep(part, all, call.binary(), passing, i == plan.steps().size() - 1)) {
+      if (!addStep(part, all, call.binary(), passing, i == plan.steps().size() - 1, null)) {
         return false;
       }
     }
@@ -155,7 +222,8 @@ final class Blueprint {
       List<@Nullable Object> arguments,
       List<Boolean> binary,
       Piece.@Nullable Passing passing,
-      boolean last) {
+      boolean last,
+      @Nullable Flow flow) {
     List<Piece.KeyCheck> checks =
         suits(plan) ? KeyChecks.of(plan, entries, session.transaction()) : null;
     if (checks == null || (passing != null && !plan.sessionValues().calls().isEmpty())) {
@@ -190,7 +258,8 @@ final class Blueprint {
             checks,
             passing,
             last,
-            lastValues));
+            lastValues,
+            flow));
     return true;
   }
 

@@ -21,8 +21,10 @@ import turntable.proxy.execution.Outcome;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
+import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.TransactionState;
+import turntable.sql.SqlException;
 
 /** Commits one session's pieces, and keeps their answers until each statement's turn comes. */
 public final class OnePiece {
@@ -39,6 +41,7 @@ public final class OnePiece {
   private final TransactionState transaction;
   private final Planning planning;
   private final EngineCalls engines;
+  private final RoutineRunner routines;
   private final Courier courier;
 
   /** What each statement that has run is yet to be told. The last may throw. */
@@ -49,7 +52,8 @@ public final class OnePiece {
   private long ranIn = -1;
   private long committedIn = -1;
 
-  public OnePiece(Session session, Planning planning, EngineCalls engines) {
+  public OnePiece(Session session, Planning planning, EngineCalls engines, RoutineRunner routines) {
+    this.routines = routines;
     this.session = session;
     this.transaction = session.transaction();
     this.planning = planning;
@@ -75,7 +79,7 @@ public final class OnePiece {
 
   /** The statement's answer, if it has run as part of a piece or now runs as a whole one. */
   public @Nullable Answer answer(Planned statement, Call call) {
-    if (!statement.isQuery()
+    if ((!statement.isQuery() || statement.callsRoutines())
         && transaction.isAlone(call.place())
         && mayStart()
         && isSeveral(statement)) {
@@ -88,7 +92,7 @@ public final class OnePiece {
   /** Any other lone write is committed by its writer as it is. */
   private boolean isSeveral(Planned statement) {
     CachedPlan plan = planning.current(statement);
-    if (!plan.steps().isEmpty()) {
+    if (!plan.steps().isEmpty() || statement.isQuery()) {
       return true;
     }
     List<KeySides.Side> sides = KeySides.of(plan, transaction.entries(), transaction);
@@ -107,7 +111,7 @@ public final class OnePiece {
     boolean resend = false;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       session.cancellation().throwIfCancelled();
-      Blueprint blueprint = Blueprint.of(statements, session, planning, engines);
+      Blueprint blueprint = Blueprint.of(statements, session, planning, engines, routines);
       Delivery delivery =
           blueprint != null && courier.isWorthTrying(blueprint.shape())
               ? courier.to(blueprint.tableIds(), blueprint.lead(), attempt > 0)
@@ -119,7 +123,7 @@ public final class OnePiece {
       if (confirmed != null
           && transaction.view().entriesAt(confirmed).definitionsAt()
               != blueprint.entries().definitionsAt()) {
-        blueprint = Blueprint.of(statements, session, planning, engines);
+        blueprint = Blueprint.of(statements, session, planning, engines, routines);
       }
       if (blueprint == null || !delivery.mayHave(blueprint.tableIds(), blueprint.entries())) {
         continue;
@@ -171,10 +175,10 @@ public final class OnePiece {
                       delivery.engineFor(blueprint.steps().getFirst().plan().statement())))
               .answer());
     }
-    Reply.Failed failure = ran.failure();
-    if (failure != null) {
+    if (ran.failure() != null) {
+      SqlException error = blueprint.errorOf(ran);
       owed.add(() -> {
-        throw failure.toException();
+        throw error;
       });
     }
     statements.forEach(sent -> sent.statement().releasePlan());

@@ -48,6 +48,7 @@ public final class Planned implements Prepared {
   private Recipe recipe;
   private List<@Nullable Object> literals;
   private final boolean query;
+  private boolean callsRoutines;
   private long[] tableIds;
   private List<SqlType> boundParameters;
   private @Nullable List<Field> fields;
@@ -79,6 +80,7 @@ public final class Planned implements Prepared {
     this.recipe = recipe;
     this.literals = literals;
     this.plan = plan;
+    this.callsRoutines = plan.callsRoutines();
     this.boundParameters = plan.parameters();
     this.tableIds = plan.statement().tableIds();
     this.query =
@@ -221,6 +223,11 @@ public final class Planned implements Prepared {
     }
   }
 
+  /** As it was last planned. */
+  public boolean callsRoutines() {
+    return callsRoutines;
+  }
+
   /** Whether it changes no rows, though it may lock some. */
   public boolean isQuery() {
     return query;
@@ -270,6 +277,7 @@ public final class Planned implements Prepared {
     written = fresh.written;
     literals = fresh.literals;
     plan = fresh.plan;
+    callsRoutines = fresh.callsRoutines;
     boundParameters = fresh.boundParameters;
     fields = fresh.fields;
     tableIds = fresh.tableIds;

@@ -76,13 +76,13 @@ final class Interpreter {
             new SqlException(
                 SqlState.FUNCTION_EXECUTED_NO_RETURN,
                 "control reached end of function without RETURN"),
-            name());
+            name(call));
       }
     }
     return results.value();
   }
 
-  private String name() {
+  private static String name(RoutineCall call) {
     return "PL/pgSQL function "
         + call.name()
         + (call.id() == 0
@@ -93,7 +93,11 @@ final class Interpreter {
   }
 
   private String place(Line line) {
-    return name() + " line " + line.number() + " at " + line.name();
+    return place(call, line);
+  }
+
+  static String place(RoutineCall call, Line line) {
+    return name(call) + " line " + line.number() + " at " + line.name();
   }
 
   private @Nullable Leap run(List<Line> lines) {

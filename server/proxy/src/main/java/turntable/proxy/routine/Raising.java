@@ -107,9 +107,12 @@ record Raising(Session session, Frame frame, SqlRunner sql) {
     }
   }
 
+  static boolean checksAssertions(Session session) {
+    return !"off".equals(session.settings().find("plpgsql.check_asserts"));
+  }
+
   void check(Procedural.Assert assertion) {
-    if (!"off".equals(session.settings().find("plpgsql.check_asserts"))
-        && !sql.holds(assertion.condition())) {
+    if (checksAssertions(session) && !sql.holds(assertion.condition())) {
       throw new SqlException(
           SqlState.ASSERT_FAILURE,
           Objects.requireNonNullElse(

@@ -230,8 +230,12 @@ public final class RoutineRunner implements Nesting.Routines {
       }
       return results.value();
     } catch (SqlException error) {
-      throw Raising.inContext(error, "SQL function \"" + call.name() + "\" statement " + number);
+      throw Raising.inContext(error, placeInSql(call, number));
     }
+  }
+
+  static String placeInSql(RoutineCall call, int statement) {
+    return "SQL function \"" + call.name() + "\" statement " + statement;
   }
 
   private @Nullable Object asDefiner(RoutineCall call, Supplier<@Nullable Object> work) {

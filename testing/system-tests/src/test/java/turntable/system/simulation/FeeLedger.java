@@ -35,6 +35,13 @@ final class FeeLedger {
       INSERT INTO entries (payment, account, count) SELECT p.id, d.id, count FROM p, d, f RETURNING id, count
       """;
 
+  private static final String FUNCTION =
+      """
+      CREATE OR REPLACE FUNCTION pay(p1 bigint, p2 bigint, p3 bigint, OUT entry bigint, OUT fee bigint)
+      LANGUAGE plpgsql AS $$ BEGIN %s INTO entry, fee; END $$
+      """
+          .formatted(String.join(";", STATEMENTS).replace('$', 'p'));
+
   private final World world;
   private final Journal journal;
   private final boolean calm;
@@ -72,6 +79,9 @@ final class FeeLedger {
         INSERT INTO accounts SELECT g, %d FROM generate_series(0, %d) g ON CONFLICT DO NOTHING
         """
             .formatted(OPENING, ACCOUNTS - 1));
+    if (onlyPieces) {
+      insist(client, FUNCTION);
+    }
   }
 
   void pay(Client client) {
@@ -107,7 +117,7 @@ final class FeeLedger {
 
   private Client.Answer send(Client client, long[] parameters) {
     String all = String.join(";", STATEMENTS);
-    return switch (onlyPieces ? world.random.nextInt(1, 10) : world.random.nextInt(10)) {
+    return switch (onlyPieces ? world.random.nextInt(1, 15) : world.random.nextInt(10)) {
       case 0 -> {
         client.run("BEGIN");
         List<Client.Answer> answers =
@@ -117,7 +127,8 @@ final class FeeLedger {
       }
       case 1, 2 -> client.run(AS_WITH, parameters);
       case 3, 4, 5 -> client.runToRows("BEGIN;" + all + ";COMMIT", parameters);
-      default -> client.runToRows(all, parameters);
+      case 6, 7, 8, 9 -> client.runToRows(all, parameters);
+      default -> client.run("SELECT * FROM pay($1, $2, $3)", parameters);
     };
   }
 

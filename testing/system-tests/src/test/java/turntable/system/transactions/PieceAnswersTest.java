@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.system.EmbeddedCluster;
@@ -46,6 +48,84 @@ class PieceAnswersTest {
         FOREIGN KEY (account, day) REFERENCES totals (account, day) ON DELETE CASCADE INITIALLY DEFERRED);
       INSERT INTO accounts SELECT g, 'c' || g, 100 FROM generate_series(0, 7) g
       """;
+
+  private static final String FUNCTIONS =
+      """
+      CREATE FUNCTION pay(k text, a int, b int, n int, OUT rest bigint, OUT entry int) LANGUAGE plpgsql AS $$
+      DECLARE fee numeric(4, 1) := n / 7.0; made int;
+      BEGIN
+        INSERT INTO payments (key) VALUES (k) ON CONFLICT DO NOTHING;
+        GET DIAGNOSTICS made = ROW_COUNT;
+        IF made = 0 AND n > 30 THEN RETURN; END IF;
+        UPDATE accounts SET cents = cents - n - fee WHERE id = a AND cents >= n RETURNING cents INTO rest;
+        IF NOT found THEN
+          RAISE 'account % lacks %', a, n + fee USING ERRCODE = 'TT001', HINT = made;
+        ELSIF n < 3 THEN
+          FOR i IN 1..n LOOP INSERT INTO history VALUES (a, i); END LOOP;
+        ELSIF n < 9 THEN
+          DECLARE fee smallint := fee * 30000; BEGIN INSERT INTO history VALUES (a, fee); END;
+        END IF;
+        UPDATE accounts SET cents = cents + n + fee WHERE id = b RETURNING id INTO STRICT made;
+        INSERT INTO entries (payment, account, cents) VALUES (k, made, fee) RETURNING id INTO entry;
+        ASSERT n <> 13;
+      END $$;
+      CREATE FUNCTION top_up(a int, n numeric) RETURNS text STRICT LANGUAGE plpgsql AS $$
+      DECLARE had accounts.cents%TYPE;
+      BEGIN
+        SELECT cents INTO had FROM accounts WHERE id = a FOR UPDATE;
+        CASE WHEN had > 150 THEN RETURN 'full'; WHEN had >= 0 THEN n := n + 1 / (a - 3); END CASE;
+        UPDATE accounts SET cents = had + n WHERE id = a;
+        PERFORM FROM totals WHERE day = 1 AND account = a;
+        IF found OR a > 1 THEN RETURN had + n; END IF;
+      END $$;
+      CREATE FUNCTION note(a int, n bigint = 5) RETURNS void LANGUAGE plpgsql AS $$
+      BEGIN
+        INSERT INTO entries (account, cents) VALUES (a, n);
+        IF n > 35 THEN RAISE division_by_zero; END IF;
+        INSERT INTO history VALUES (a, currval('entries_id_seq'));
+      END $$;
+      CREATE FUNCTION book(k text, a int, n int) RETURNS TABLE (state text, rest bigint) LANGUAGE plpgsql AS $$
+      DECLARE account accounts; got record;
+      BEGIN
+        BEGIN
+          INSERT INTO payments (key) VALUES (k);
+          IF n = 7 THEN RAISE unique_violation; END IF;
+        EXCEPTION WHEN unique_violation THEN RETURN QUERY SELECT 'again', 0::bigint; RETURN;
+        END;
+        SELECT * INTO account FROM accounts WHERE id = a FOR UPDATE;
+        account.cents := account.cents - n;
+        IF account.cents < 0 THEN RAISE '% is short', account.code; END IF;
+        IF n > 4 THEN
+          UPDATE accounts SET cents = account.cents WHERE id = a RETURNING code, cents INTO got;
+          state := got.code; rest := got.cents;
+          IF n > 20 THEN RETURN NEXT; END IF;
+        END IF;
+        IF n < 6 THEN rest := got.cents; END IF;
+        IF n < 23 THEN RETURN QUERY SELECT code, cents FROM accounts WHERE id = a; END IF;
+      END $$;
+      CREATE FUNCTION move(a int, b int, n int) RETURNS numeric LANGUAGE sql AS $$
+        UPDATE accounts SET cents = cents - n WHERE id = a;
+        UPDATE accounts SET cents = cents + n WHERE id = b RETURNING cents / 8.0
+      $$
+      """;
+
+  private static final List<String> CALLS =
+      """
+      SELECT * FROM pay(':K', :A, :B, :N)
+      SELECT entry, entry, rest FROM pay(n => :N, k => ':K', a => :A, b => :B)
+      SELECT pay(':K', :A, :B, :N)
+      SELECT top_up(:A, :N.50)
+      SELECT * FROM book('b:K', :A, :N)
+      SELECT book('c:K', :B, :N)
+      SELECT * FROM top_up(:B, nullif(:A, 0))
+      SELECT note(:A, :N)
+      SELECT * FROM note(:B)
+      SELECT move(:A, :B, :N)
+      SELECT * FROM generate_series(1, sign(move(:A, :B, 1)))
+      INSERT INTO totals VALUES (1, :A, :N) ON CONFLICT DO NOTHING
+      """
+          .lines()
+          .toList();
 
   /** A is an account, B another, K the transaction's key and N an amount. */
   private static final List<String> STATEMENTS =
@@ -88,6 +168,17 @@ class PieceAnswersTest {
 
   @Test
   void bothPathsAnswerAsPostgresDoes(@TempDir Path root) throws SQLException {
+    play(root, STATEMENTS, 5, TRANSACTIONS, TRANSACTIONS);
+  }
+
+  @Test
+  void soDoStoredFunctions(@TempDir Path root) throws SQLException {
+    // No function runs as a piece while its tables are on both engines.
+    play(root, CALLS, 2, TRANSACTIONS / 2, TRANSACTIONS / 4);
+  }
+
+  private static void play(Path root, List<String> forms, int longest, int rounds, int leastPieces)
+      throws SQLException {
     Map<String, Tap> taps = new ConcurrentHashMap<>();
     try (Postgres postgres = new Postgres();
         EmbeddedCluster cluster =
@@ -108,25 +199,37 @@ class PieceAnswersTest {
         try (Connection oracle = postgres.endpoint().connect(options);
             Connection whole = cluster.endpoint().connect(options);
             Connection stepwise = cluster.endpoint().connect(options)) {
-          compare(mode, oracle, whole, stepwise);
+          compare(
+              mode,
+              oracle,
+              whole,
+              stepwise,
+              rounds,
+              (random, round) -> transaction(random, round, forms, longest));
         }
       }
       assertThat(ran.stream().mapToInt(AtomicInteger::get).sum())
           .as("transactions that ran as pieces")
-          .isGreaterThan(TRANSACTIONS);
+          .isGreaterThan(leastPieces);
     }
   }
 
-  private static void compare(String mode, Connection oracle, Connection whole, Connection stepwise)
+  private static void compare(
+      String mode,
+      Connection oracle,
+      Connection whole,
+      Connection stepwise,
+      int rounds,
+      BiFunction<Random, Integer, List<String>> transactions)
       throws SQLException {
     List<Client> clients =
         List.of(
             new Client(oracle, mode),
             new Client(whole, mode),
             new Client(stepwise, mode + "_steps"));
-    clients.forEach(client -> client.must(SCHEMA));
+    clients.forEach(client -> client.must(SCHEMA, FUNCTIONS));
     Random random = new Random(mode.length());
-    for (int round = 0; round < TRANSACTIONS; round++) {
+    for (int round = 0; round < rounds; round++) {
       if (round % 20 == 19) {
         boolean together = random.nextBoolean();
         for (String table : TABLES) {
@@ -134,7 +237,7 @@ class PieceAnswersTest {
           clients.get(1).must("ALTER TABLE " + table + " SET ENGINE " + (toB ? "b" : "a"));
         }
       }
-      List<String> statements = transaction(random, round);
+      List<String> statements = transactions.apply(random, round);
       String body = String.join("; ", statements);
       String sql = random.nextBoolean() ? body : "BEGIN; " + body + "; COMMIT";
       List<String> expected = answers(oracle, List.of(sql));
@@ -159,13 +262,14 @@ class PieceAnswersTest {
     }
   }
 
-  private static List<String> transaction(Random random, int round) {
+  private static List<String> transaction(
+      Random random, int round, List<String> forms, int longest) {
     String payer = String.valueOf(random.nextInt(9));
     String key = "k" + (round - random.nextInt(3));
     return random
-        .ints(1 + random.nextInt(5), 0, STATEMENTS.size())
+        .ints(1 + random.nextInt(longest), 0, forms.size())
         .mapToObj(i ->
-            STATEMENTS
+            forms
                 .get(i)
                 .replace(":A", payer)
                 .replace(":K", key)
@@ -193,7 +297,11 @@ class PieceAnswersTest {
         return answers;
       } catch (PSQLException error) {
         statement.execute("ROLLBACK");
-        return List.of(error.getSQLState() + " " + error.getServerErrorMessage().getMessage());
+        ServerErrorMessage told = error.getServerErrorMessage();
+        String line =
+            String.valueOf(told.getWhere())
+                .replaceAll("(?s).*( line \\d+ at (RAISE|SQL statement))|.*", "$1");
+        return List.of(error.getSQLState() + " " + told.getMessage() + line);
       }
     }
   }

@@ -195,6 +195,31 @@ class PieceLocksTest extends TappedCluster {
   }
 
   @Test
+  void aFunctionRunsAsItNowIsAndOnlyWithItsRights() {
+    String define =
+        "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'UPDATE t SET v = v + %d WHERE id = 1 RETURNING v'";
+    AtomicInteger pieces =
+        tap("proxy-1")
+            .count(message ->
+                message instanceof Request request && request.work() instanceof Request.RunPiece);
+    two.must(
+        define.formatted(1),
+        "CREATE ROLE " + schema,
+        "GRANT ALL ON SCHEMA " + schema + " TO PUBLIC",
+        "GRANT ALL ON t TO PUBLIC");
+    assertThat(one.must("SET ROLE " + schema, "SELECT f()", "SELECT f()")).isEqualTo("2");
+    assertThat(pieces).hasPositiveValue();
+    two.must(define.formatted(10));
+    assertThat(one.must("SELECT f()")).isEqualTo("12");
+    for (String right : List.of("EXECUTE ON FUNCTION f", "UPDATE ON t")) {
+      two.must("REVOKE " + right + " FROM PUBLIC");
+      assertThat(one.run("SELECT f()")).isEqualTo("error 42501");
+      two.must("GRANT " + right + " TO PUBLIC");
+      one.must("SELECT f()", "SELECT f()");
+    }
+  }
+
+  @Test
   void anOutdatedPlanDrawsNothing() {
     one.must(PAY);
     two.must("ALTER SEQUENCE log_id_seq RESTART 500");

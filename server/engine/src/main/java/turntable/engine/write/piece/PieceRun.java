@@ -24,6 +24,7 @@ import turntable.engine.run.Speculation;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
+import turntable.engineapi.Flow;
 import turntable.engineapi.KeyReport;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Partnership;
@@ -68,6 +69,7 @@ final class PieceRun implements Speculation {
   private final List<Child> unchecked = new ArrayList<>(0);
   private final List<Output> outputs = new ArrayList<>();
   private final PassedRows passed = new PassedRows();
+  private final CallState call = new CallState();
   private final long firstStamp;
 
   /** Those of the step that is running. */
@@ -220,11 +222,13 @@ final class PieceRun implements Speculation {
     for (Output output : all) {
       values.addAll(output.drawn());
       answer = output.answer() != null ? output.answer() : answer;
-      if (steps.get(output.step()).last() && 2 * output.step() < position) {
+      if (steps.get(output.step()).answers() && 2 * output.step() < position) {
         answers.add(requireNonNull(answer));
       }
     }
-    return new Reply.Ran(answers, failure(), values);
+    boolean inCall =
+        failure() != null && position / 2 < steps.size() && steps.get(position / 2).flow() != null;
+    return new Reply.Ran(answers, failure(), values, inCall ? call.halt() : null);
   }
 
   private void run() {
@@ -243,7 +247,7 @@ final class PieceRun implements Speculation {
     } catch (RunTables.BlockedException _) {
       ownStop = new Stop(position, null, null);
     } catch (SqlException error) {
-      if (tellsOfRows(error)) {
+      if (tellsOfRows(error) && !call.handlesErrorsOf(position / 2)) {
         ownStop = new Stop(position, Reply.Failed.of(error), null);
       } else {
         refuse(error.state() == SqlState.QUERY_CANCELED ? error : refusal());
@@ -259,7 +263,7 @@ final class PieceRun implements Speculation {
   }
 
   private static boolean tellsOfRows(SqlException error) {
-    return error.state().code().startsWith("2");
+    return error.state().code().startsWith("2") || error.state().code().startsWith("P0");
   }
 
   private void refuse(Throwable reason) {
@@ -278,11 +282,14 @@ final class PieceRun implements Speculation {
       if (index == steps.size() || steps.get(index).last()) {
         findParents(index == steps.size());
         passed.clear();
+        call.throwIfExited();
       }
-    } else if (arrival.isHere(steps.get(index).atPartner())) {
-      runStep(index);
-    } else {
+    } else if (steps.get(index).flow() != null && arrival.piece().partner() != null) {
+      throw new AgainException(Reply.Why.WOULD_WAIT);
+    } else if (!arrival.isHere(steps.get(index).atPartner())) {
       standBy(index);
+    } else if (!call.skips(index)) {
+      runStep(index);
     }
   }
 
@@ -328,13 +335,17 @@ final class PieceRun implements Speculation {
 
   /** Those that earlier steps give. */
   private Map<Integer, ?> parametersOf(Piece.Step step) {
-    if (step.lastValues().isEmpty()) {
+    Flow flow = step.flow();
+    if (step.lastValues().isEmpty() && flow == null) {
       return passed.parameters();
     }
     if (arrival.piece().partner() != null) {
       throw new AgainException(Reply.Why.WOULD_WAIT);
     }
-    Map<Integer, Object> all = new HashMap<>(passed.parameters());
+    Map<Integer, @Nullable Object> all = new HashMap<>(passed.parameters());
+    if (flow != null) {
+      call.enter(position / 2, flow, all);
+    }
     step.lastValues()
         .forEach((parameter, sequence) ->
             all.put(
@@ -352,6 +363,13 @@ final class PieceRun implements Speculation {
   /** Null if the rows are only for later steps. */
   private Piece.@Nullable Answer answer(
       Execution execution, long count, List<Batch> rows, @Nullable PlannedQuery query) {
+    Flow flow = steps.get(position / 2).flow();
+    if (flow != null) {
+      call.leave(flow, count, Batches.rows(Batches.stream(rows)), execution.session());
+      if (flow.use() != Flow.Use.ANSWER) {
+        return null;
+      }
+    }
     List<SqlType> types = query == null ? List.of() : query.types();
     Piece.Passing passing = steps.get(position / 2).passing();
     boolean shown = !rows.isEmpty();

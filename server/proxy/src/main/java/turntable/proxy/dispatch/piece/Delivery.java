@@ -218,9 +218,10 @@ public final class Delivery {
 
   private static Reply.Ran usualFor(List<Piece.Step> steps) {
     return new Reply.Ran(
-        steps.stream().filter(Piece.Step::last).map(_ -> Piece.Answer.USUAL).toList(),
+        steps.stream().filter(Piece.Step::answers).map(_ -> Piece.Answer.USUAL).toList(),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   private Reply exchange(Request.RunPiece work, Cancellation cancellation, RetryBudget budget) {
