@@ -134,13 +134,14 @@ final class Blueprint {
     return steps;
   }
 
-  /** The table whose writer commits. Pieces that write the same tables then meet in one batch. */
-  long lead() {
+  /** In rising order. */
+  long[] writtenIds() {
     return steps.stream()
         .filter(step -> step.plan().writes())
         .mapToLong(step -> requireNonNull(step.plan().statement().target()).id())
-        .min()
-        .orElseThrow();
+        .distinct()
+        .sorted()
+        .toArray();
   }
 
   long[] tableIds() {

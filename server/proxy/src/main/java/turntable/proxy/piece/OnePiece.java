@@ -114,7 +114,7 @@ public final class OnePiece {
       Blueprint blueprint = Blueprint.of(statements, session, planning, engines, routines);
       Delivery delivery =
           blueprint != null && courier.isWorthTrying(blueprint.shape())
-              ? courier.to(blueprint.tableIds(), blueprint.lead(), attempt > 0)
+              ? courier.to(blueprint.tableIds(), blueprint.writtenIds(), attempt > 0)
               : null;
       if (blueprint == null || delivery == null) {
         return;

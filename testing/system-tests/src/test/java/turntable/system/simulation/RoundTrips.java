@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,6 +39,8 @@ public final class RoundTrips {
 
   /** Its last client waits for longer than a writer's word on a lock holds. */
   private static final int LONG_QUEUE = 16;
+
+  private static final int OTHER_TABLES = 48;
 
   private static final String READ = "SELECT balance FROM accounts WHERE id = $1";
   private static final String DEBIT = "UPDATE accounts SET balance = balance - 1 WHERE id = $1";
@@ -95,6 +98,8 @@ public final class RoundTrips {
               INSERT,
               "COMMIT"));
 
+  private static final Work SPREAD = new Work("transfers to many writers' tables", true);
+
   private final Testbed bed;
   private final Work work;
   private int keysUsed;
@@ -111,10 +116,49 @@ public final class RoundTrips {
             arguments, work.name(), Weather.STILL, bed -> new RoundTrips(bed, work).count());
       }
     }
+    if (SPREAD.name().matches(System.getProperty("simulation.only", ".*"))) {
+      Scenarios.play(
+          arguments,
+          SPREAD.name(),
+          Weather.STILL,
+          bed -> new RoundTrips(bed, SPREAD).countSpread());
+    }
+  }
+
+  /** Clients pay from the busy row into many tables, which have other writers. */
+  private String countSpread() {
+    Client owner = bed.client(1);
+    for (int i = 0; i < OTHER_TABLES; i++) {
+      // Half of them have lower ids than the busy table.
+      if (i == OTHER_TABLES / 2) {
+        createTables();
+      }
+      Scenarios.createCounter(owner, "other_" + i);
+      owner.run("ALTER TABLE other_" + i + " SET ENGINE b");
+    }
+    slowLinks();
+    AtomicInteger sent = new AtomicInteger();
+    Supplier<List<String>> steps =
+        () -> {
+          String other = "other_" + sent.incrementAndGet() % OTHER_TABLES;
+          return List.of(
+              "BEGIN", DEBIT, "UPDATE " + other + " SET n = n + 1 WHERE k = 1", "COMMIT");
+        };
+    Supplier<Work> piece = () -> new Work("", true, String.join(";", steps.get()));
+    Supplier<Work> mixed =
+        () -> sent.get() % 5 == 0 ? new Work("", true, steps.get()) : piece.get();
+    return String.format(
+        Locale.ROOT,
+        "held %.1f, queue %.1f; with a fifth statement by statement %.1f, queue %.1f",
+        held(3, LONG_QUEUE, piece),
+        held(LONG_QUEUE, 5 * LONG_QUEUE, piece),
+        held(3, 5 * LONG_QUEUE, mixed),
+        held(LONG_QUEUE, 5 * LONG_QUEUE, mixed));
   }
 
   private String count() {
-    prepare();
+    createTables();
+    slowLinks();
     List<Double> cold = runs(UNPREPARED + RUNS);
     // Tables that are written together get one writer, and the definitions settle.
     bed.pause(2_000);
@@ -147,7 +191,7 @@ public final class RoundTrips {
     bed.cluster().members.values().forEach(member -> member.syncIn(nanos));
   }
 
-  private void prepare() {
+  private void createTables() {
     Client client = bed.client(1);
     for (String table : List.of("accounts", "fees")) {
       client.run("CREATE TABLE " + table + " (id bigint PRIMARY KEY, balance bigint)");
@@ -155,6 +199,9 @@ public final class RoundTrips {
     }
     client.run(
         "CREATE TABLE entries (id bigserial PRIMARY KEY, account bigint REFERENCES accounts, amount bigint)");
+  }
+
+  private void slowLinks() {
     Cluster cluster = bed.cluster();
     syncIn(1);
     for (Box from : cluster.boxes) {
@@ -201,19 +248,23 @@ public final class RoundTrips {
 
   /** The trips from one commit to the next, while this many clients queue for the same row. */
   private double held(int clients) {
+    return held(clients, LONG_QUEUE, () -> work);
+  }
+
+  private double held(int clients, int measured, Supplier<Work> next) {
     List<Long> ends = new ArrayList<>();
-    int measured = LONG_QUEUE;
     List<Client> sessions =
         IntStream.range(0, clients).mapToObj(i -> bed.client(1 + i % 2)).toList();
     together(
         sessions,
         (client, own) ->
-            IntStream.range(0, UNPREPARED + 1).forEach(_ -> work.run(client, own, 100 + own)));
+            IntStream.range(0, UNPREPARED + 1)
+                .forEach(_ -> next.get().run(client, own, 100 + own)));
     together(
         sessions,
         (client, own) -> {
           while (ends.size() <= clients + measured) {
-            work.run(client, 0, 100 + own);
+            next.get().run(client, 0, 100 + own);
             ends.add(bed.world().now());
           }
         });

@@ -85,6 +85,9 @@ final class Lock {
    */
   private long turnNanos = LEAST_TURN_NANOS;
 
+  /** Whether it last went to a piece that changes the row. Its turn waits for no client. */
+  private boolean lent;
+
   Lock(@Nullable RowKey key) {
     this.key = key;
   }
@@ -133,7 +136,7 @@ final class Lock {
       turnNanos =
           Math.max(LEAST_TURN_NANOS, turnNanos + (turn > turnNanos ? turnNanos : -turnNanos) / 16);
     }
-    lastTurnWasLong = turn > LONG_TURN_NANOS;
+    lastTurnWasLong = turn > LONG_TURN_NANOS && !lent;
     lastPassedAt = now;
   }
 
@@ -261,6 +264,7 @@ final class Lock {
   }
 
   void grant(Holder holder, LockMode mode, int step) {
+    lent = holder.borrowed && mode == LockMode.CHANGE;
     Hold hold = first;
     if (hold == null || hold.holder != holder || hold.mode != mode) {
       hold = new Hold(this, holder, mode);
@@ -345,9 +349,9 @@ final class Lock {
       } else if ((!waiter.inTurn() || (blockedByEarlier & mode.bit()) == 0)
           && obstacle(waiter.holder(), mode) == null) {
         queue.remove();
+        noteTurn();
         grant(waiter.holder(), mode, waiter.step());
         waiter.holder().noteKeptFor(0);
-        noteTurn();
         // A request that was sent again may be further back, and must not wait for itself.
         blockedByAdmitted |= waiter.holder().waits.size() == 1 ? mode.blocked() : 0;
         waiter.granted().complete(null);

@@ -114,6 +114,21 @@ final class Arrival {
     return lowest;
   }
 
+  /** The lowest id among the other writer's tables, or zero. */
+  long lowestAtPartner() {
+    for (Piece.Table table : piece().tables()) {
+      if (table.atPartner()) {
+        return table.id();
+      }
+    }
+    return 0;
+  }
+
+  /** Whether it has several tables here, of which its proxy has not lately written all. */
+  boolean mayFetchUnderLock() {
+    return writers.size() > 1 && piece().tables().getFirst().definition() != null;
+  }
+
   Execution step(int index) {
     return requireNonNull(steps.get(index));
   }
@@ -130,6 +145,11 @@ final class Arrival {
   boolean mustForetell(Reply.Ran answers) {
     foretold |= !answers.areUsual();
     return foretold;
+  }
+
+  /** How often it has had to wait, this time included. */
+  int waits() {
+    return waitedFor.size();
   }
 
   /**

@@ -25,6 +25,9 @@ final class Lane {
   /** Others wait for a batch's locks while it runs, which this keeps to some milliseconds. */
   private static final int MAX_BATCH = 256;
 
+  /** A batch waits for its partner, so pieces that need different tables there do not share one. */
+  record Key(long tableHere, long tableAtPartner) {}
+
   private final Workshop shop;
   private final Consumer<Lane> onIdle;
   private final Deque<Arrival> queue = new ArrayDeque<>();
@@ -137,6 +140,10 @@ final class Lane {
 
   private void keep(Vigil vigil) {
     Loan loan = vigil.awaitLocks();
+    if (loan != null && vigil.isBetterWithoutLocks()) {
+      loan.end();
+      loan = null;
+    }
     synchronized (this) {
       vigils.remove(vigil.path(), vigil);
       vigil.dismiss().reversed().forEach(queue::addFirst);

@@ -143,6 +143,14 @@ final class PieceRun implements Speculation {
     return stop() == null || failure() != null;
   }
 
+  /** Whether it ended at another's lock on this node, and at nothing else. */
+  boolean waitsHere() {
+    return ownStop != null
+        && ownStop.failure() == null
+        && refusal == null
+        && theirs().influence().stop() == null;
+  }
+
   /** Unless null, the request is to end with this, and to have no effect. */
   @Nullable Throwable refused() {
     Stop stop = stop();

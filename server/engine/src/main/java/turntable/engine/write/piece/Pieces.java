@@ -21,11 +21,8 @@ public final class Pieces {
   private final Assistant assistant;
   private final Understudy understudy;
 
-  /**
-   * By the lowest id among the tables that a piece writes here. A lane is here only while it has
-   * work.
-   */
-  private final Map<Long, Lane> lanes = new ConcurrentHashMap<>();
+  /** A lane is here only while it has work. */
+  private final Map<Lane.Key, Lane> lanes = new ConcurrentHashMap<>();
 
   public Pieces(Services services, Transactions transactions, Waits waits, Address self) {
     this.shop = new Workshop(services, transactions, waits, self);
@@ -49,9 +46,9 @@ public final class Pieces {
     }
     understudy.noteRealRun();
     Arrival piece = new Arrival(job, request, shop, false);
-    long key = piece.lowestTarget();
+    Lane.Key key = new Lane.Key(piece.lowestTarget(), piece.lowestAtPartner());
     Lane lane = lanes.get(key);
-    if (lane != null && lane.waitsForStorage()) {
+    if (lane != null ? lane.waitsForStorage() : piece.mayFetchUnderLock()) {
       fetchRowsOf(piece);
     }
     piece.forEachPlaces(Places::awaitEarlierThan);

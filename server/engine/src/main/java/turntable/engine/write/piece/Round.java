@@ -24,6 +24,7 @@ final class Round {
   /** Many times the work of a piece whose rows are in memory. */
   static final long STORAGE_NANOS = 1_000_000;
 
+  private final Workshop shop;
   private final Services services;
   private final BatchRuns batch;
   private final Partner partner;
@@ -36,6 +37,7 @@ final class Round {
 
   /** The pieces must have the loan's partner. */
   Round(Workshop shop, Loan loan, List<Arrival> pieces) {
+    this.shop = shop;
     this.services = shop.services();
     this.batch = new BatchRuns(shop, loan, !loan.partner().exists());
     this.partner = loan.partner();
@@ -46,10 +48,10 @@ final class Round {
   List<PieceRun> play() {
     Commits commits = new Commits(services, batch.loan(), batch.serials());
     try {
-      LongSupplier work = EagerThreads.workWatch();
-      long start = System.nanoTime() - work.getAsLong();
-      runAll();
-      waitedNanos = System.nanoTime() - work.getAsLong() - start;
+      if (partner.exists() && !pieces.isEmpty()) {
+        askPartnerFirst();
+      }
+      runTimed(batch);
       int draws = 0;
       do {
         if (++draws > MAX_DRAWS) {
@@ -74,12 +76,37 @@ final class Round {
     return waitedNanos > STORAGE_NANOS * pieces.size();
   }
 
+  /**
+   * Most runs tell the partner the same with or without their locks. This writer's rows, which are
+   * the busier ones, are then not held during any trip.
+   */
+  private void askPartnerFirst() {
+    Loan none = Loan.ofNoLocks(shop);
+    try {
+      runTimed(new BatchRuns(shop, none, false));
+    } finally {
+      none.end();
+    }
+    partner.takeTurn(runs, false, false);
+  }
+
+  private void runTimed(BatchRuns on) {
+    LongSupplier work = EagerThreads.workWatch();
+    long start = System.nanoTime() - work.getAsLong();
+    runAll(on);
+    waitedNanos += System.nanoTime() - work.getAsLong() - start;
+  }
+
   private void runAll() {
+    runAll(batch);
+  }
+
+  private void runAll(BatchRuns on) {
     runs.clear();
-    batch.startOver();
+    on.startOver();
     for (Arrival piece : pieces) {
       if (!piece.reply().isDone()) {
-        runs.add(batch.next(piece, partner.accountOf(piece)));
+        runs.add(on.next(piece, partner.accountOf(piece)));
       }
     }
   }
@@ -89,6 +116,10 @@ final class Round {
    */
   private void settle() {
     for (int turns = 0; ; runAll()) {
+      if (runs.stream().allMatch(PieceRun::waitsHere)) {
+        // Nothing will commit, so the partner need not hear of it.
+        return;
+      }
       PieceRun changed = runs.stream().filter(partner::hasNewsFrom).findFirst().orElse(null);
       if (changed != null && turns >= MAX_TURNS) {
         runs.stream()

@@ -22,8 +22,11 @@ import turntable.sql.memory.Futures;
  * queue, so they all run in one batch when their turn comes. Its monitor guards the members.
  */
 final class Vigil {
-  /** Longer than a transaction that is under way holds a row. */
+  /** With so many round trips, longer than the few transactions that are under way hold a row. */
   private static final Duration BRIEF = Duration.ofMillis(50);
+
+  private static final int BRIEF_TRIPS = 30;
+  private static final Duration LONGEST_BRIEF = Duration.ofMillis(500);
 
   /**
    * While no more than this wait, a piece does not wait long here. It runs statement by statement,
@@ -31,6 +34,8 @@ final class Vigil {
    * clear.
    */
   private static final int FEW = 4;
+
+  private static final int WAITS_WITHOUT_KEEPING = 2;
 
   private final Workshop shop;
   private final List<Need> path;
@@ -139,6 +144,17 @@ final class Vigil {
     return job;
   }
 
+  /**
+   * A piece that kept its row while it asked its partner would make the next one wait, and so on
+   * for ever. So one that is alone first tries as if it had just arrived.
+   */
+  synchronized boolean isBetterWithoutLocks() {
+    return members.size() == 1
+        && first.piece().partner() != null
+        && first.waits() <= WAITS_WITHOUT_KEEPING
+        && path.stream().allMatch(Need.Here.class::isInstance);
+  }
+
   /** Returns the members that are left, in the order in which they came. */
   synchronized List<Arrival> dismiss() {
     over = true;
@@ -151,7 +167,8 @@ final class Vigil {
   /** Waits as the piece's own request, which may be cancelled or run out of time. */
   private void attend(Arrival piece, CompletableFuture<Void> dismissed) {
     long since = System.nanoTime();
-    if (Futures.awaitFor(dismissed, BRIEF.toNanos())) {
+    long brief = BRIEF.toNanos() + BRIEF_TRIPS * shop.services().catalog().roundTripNanos();
+    if (Futures.awaitFor(dismissed, Math.min(brief, LONGEST_BRIEF.toNanos()))) {
       return;
     }
     try {

@@ -40,6 +40,7 @@ public final class Courier {
 
   private final Companions companions;
   private final Understudies understudies;
+  private final Leaders leaders = new Leaders();
 
   public Courier(Links links) {
     this.links = links;
@@ -60,12 +61,12 @@ public final class Courier {
   }
 
   /**
-   * Null unless the tables, which are in rising order, have one writer or two. That of the table
-   * {@code lead} commits.
+   * Null unless the tables, which are in rising order, have one writer or two. That of a {@code
+   * written} one commits.
    *
    * @param confirm whether to ask for a read point even if their routes are known
    */
-  public @Nullable Delivery to(long[] tableIds, long lead, boolean confirm) {
+  public @Nullable Delivery to(long[] tableIds, long[] written, boolean confirm) {
     List<Request.Target> targets = confirm ? null : known(tableIds);
     ReadPoint point = null;
     if (targets == null) {
@@ -91,12 +92,12 @@ public final class Courier {
       writers.put(target.head().id(), writer);
     }
     Fleet fleet = links.catalog().fleet();
-    if (Arrays.stream(tableIds).anyMatch(id -> fleet.homeOf(id) != fleet.homeOf(lead))) {
+    if (Arrays.stream(tableIds).anyMatch(id -> fleet.homeOf(id) != fleet.homeOf(written[0]))) {
       companions.noteApart(tableIds);
     }
-    return new HashSet<>(writers.values()).size() > 2
-        ? null
-        : new Delivery(links, understudies, foretold, writers, lead, targets, point);
+    int nodes = new HashSet<>(writers.values()).size();
+    long lead = nodes == 1 ? written[0] : leaders.among(written);
+    return nodes > 2 ? null : new Delivery(links, understudies, foretold, writers, lead, targets, point);
   }
 
   public boolean isWorthTrying(long shape) {
