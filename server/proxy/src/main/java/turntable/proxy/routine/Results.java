@@ -30,6 +30,9 @@ final class Results {
   /** The fields of its result, if that is a record and they are known. */
   private final @Nullable RowShape fields;
 
+  /** What RETURN gave. It is converted only at the end, where no handler can catch a failure. */
+  private @Nullable Value returned;
+
   Results(RoutineCall call, Frame frame) {
     this.call = call;
     this.frame = frame;
@@ -41,13 +44,20 @@ final class Results {
 
   /** A list, for a function that returns a set. */
   @Nullable Object value() {
+    if (returned != null) {
+      try {
+        convert(returned);
+      } catch (SqlException error) {
+        throw Raising.inContext(error, "the value that function " + call.name() + " returned");
+      }
+    }
     return call.routine().returnsSet()
         ? Collections.unmodifiableList(values)
         : values.isEmpty() ? null : values.getFirst();
   }
 
   boolean isEmpty() {
-    return values.isEmpty();
+    return values.isEmpty() && returned == null;
   }
 
   private void keep(@Nullable Object value) {
@@ -56,6 +66,14 @@ final class Results {
   }
 
   void add(Value value) {
+    if (call.routine().returnsSet()) {
+      convert(value);
+    } else {
+      returned = value;
+    }
+  }
+
+  private void convert(Value value) {
     if (!Value.isRecord(call.result())) {
       keep(value.as(call.result(), frame.environment()));
     } else if (value.value() instanceof RowValue row && fields != null) {

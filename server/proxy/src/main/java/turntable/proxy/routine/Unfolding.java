@@ -14,7 +14,6 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Flow;
 import turntable.proxy.execution.NestedRows;
@@ -141,7 +140,7 @@ public final class Unfolding {
       place = () -> RoutineRunner.placeInSql(call, number);
       var _ = add(all.get(i - 1), i == all.size() ? results : List.of(), Flow.Use.STATEMENT);
     }
-    if (call.routine().returnsSet()) {
+    if (call.routine().returnsSet() && !isVoid()) {
       copy(List.of(steps.found()), List.of(hasRow));
     }
     answer(results);
@@ -164,7 +163,7 @@ public final class Unfolding {
           add(assign.value(), List.of(slots.find(assign.target())), Flow.Use.VALUE);
       case Procedural.Return(var value) when value == null -> answer(frame.outputs());
       case Procedural.Return(var value) -> {
-        require(results.size() == 1);
+        require(isScalar());
         var _ = add(requireNonNull(value), results, Flow.Use.VALUE);
         answer(results);
       }
@@ -203,7 +202,7 @@ public final class Unfolding {
     if (value == null) {
       copy(frame.outputs(), results);
     } else {
-      require(results.size() == 1);
+      require(isScalar());
       var _ = add(value, results, Flow.Use.VALUE);
     }
     Variable yes = unnamed(SqlType.BOOL);
@@ -330,21 +329,29 @@ public final class Unfolding {
     boolean set = call.routine().returnsSet();
     List<Variable> row = set ? results : unlessSet;
     if (isVoid()) {
-      // On the wire, void is an empty text.
+      // On the wire, void is an empty text. A function in SQL returns NULL for it.
       row = List.of(unnamed(SqlType.TEXT));
-      row.getFirst().value = "";
+      row.getFirst().value = code.body() == null ? null : "";
     }
     require(!row.isEmpty());
     List<Integer> columns = query.columns();
     List<Variable> shown = columns == null ? row : columns.stream().map(row::get).toList();
-    String list = columns == null && row.size() > 1 ? "ROW(" + listOf(shown) + ")" : listOf(shown);
-    List<Variable> inputs = set ? Stream.concat(shown.stream(), Stream.of(hasRow)).toList() : shown;
-    var _ =
-        add(
-            select(set ? list + " WHERE $" + inputs.size() : list, inputs),
-            inputs,
-            List.of(),
-            Flow.Use.ANSWER);
+    boolean whole = columns == null && row.size() > 1;
+    String list = whole ? "ROW(" + listOf(shown) + ")" : listOf(shown);
+    List<Variable> inputs = new ArrayList<>(shown);
+    if (set) {
+      inputs.add(hasRow);
+      list += " WHERE $" + inputs.size();
+    } else if (whole && code.body() == null) {
+      // Without a row the record itself is NULL, and not just its fields.
+      inputs.add(steps.found());
+      list = "CASE WHEN $" + inputs.size() + " THEN " + list + " END";
+    }
+    var _ = add(select(list, inputs), inputs, List.of(), Flow.Use.ANSWER);
+  }
+
+  private boolean isScalar() {
+    return call.fields() == null && !isVoid();
   }
 
   private boolean isVoid() {
