@@ -37,6 +37,21 @@ Trips held in the simulation, without the client's, with 3 and with 16 clients:
 
 The third gained nothing at first, because the lock that had just been granted was asked for a lease too.
 
+## Measured
+
+On 32 quiet cores, against 1579d11c. The later build also has the [changes for one busy table](one-busy-table.md) and rehearses a queue, so the gain is not this design's alone.
+
+| A second | Before | After | PostgreSQL |
+| --- | --- | --- | --- |
+| TPC-B with 64 clients, three alternating runs, from second 4 | 2,490, 2,780, 2,410 | 3,170, 3,040, 3,650 | 8,060, 7,730 |
+| From second 13 | 2,490, 2,880, 2,640 | 3,410, 3,320, 3,640 | |
+| An ORM's payment with a round trip of 1 ms, one run | 22.8 | 21.4 | 106, with a standby |
+
+TPC-B is at 0.43, where half is needed. Its eleven messages against PostgreSQL's four leave little to gain but wake-ups.
+
+The payment is at 0.2, where 0.3 is needed, and **did not gain in that run.** On a crowded machine it went from 15.3 to between 16.7 and 18.0. By trips alone it should reach 6/18. Its nodes had not rehearsed,
+so at such a rate their code was mostly cold, and the program that delayed the packets added to every hop. A trace of the packets showed no needless trip.
+
 ## Not built
 
 | Design | Would save | Why not |

@@ -97,7 +97,9 @@ public final class Courier {
     }
     int nodes = new HashSet<>(writers.values()).size();
     long lead = nodes == 1 ? written[0] : leaders.among(written);
-    return nodes > 2 ? null : new Delivery(links, understudies, foretold, writers, lead, targets, point);
+    return nodes > 2
+        ? null
+        : new Delivery(links, understudies, foretold, writers, lead, targets, point);
   }
 
   public boolean isWorthTrying(long shape) {
