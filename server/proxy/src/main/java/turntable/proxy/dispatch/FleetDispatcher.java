@@ -72,6 +72,9 @@ import turntable.sql.schema.Relation;
  * {@code self}.
  */
 public final class FleetDispatcher implements Dispatcher {
+  /** Between machines, a round trip costs a read more than running twice now and then. */
+  private static final long ONE_MACHINE_NANOS = 300_000;
+
   private static final Duration QUESTION_WAIT = Duration.ofSeconds(2);
 
   /** Warming only saves time, so a slow node must not hold a flip up. The loading goes on. */
@@ -121,7 +124,9 @@ public final class FleetDispatcher implements Dispatcher {
   public @Nullable EarlyRead startEarly(Statement statement, Invocation invocation) {
     // The longer the queues, the more early reads are overtaken by writes and must run twice.
     Loop loop = Loop.current();
-    if (loop != null && loop.isBusy()) {
+    if (loop != null
+        && loop.isBusy()
+        && links.catalog().leastRoundTripNanos() < ONE_MACHINE_NANOS) {
       return null;
     }
     ReadPoint guess =
