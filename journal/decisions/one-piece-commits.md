@@ -28,7 +28,7 @@ They must follow the fee row's order, rise across proxies, and have no gap that 
 | --- | --- |
 | Keep a block of values at the writer | Not built. A later `nextval` elsewhere would come before them. |
 | Draw when the piece arrives | Not built. A declined payment would leave a gap, and an interactive payment could get between the draw and the lock (`NO_LATE_DRAW`). |
-| Make the draw a condition of the commit | Not built. It would save two trips, but needs a new log command, and any other user of the sequence would starve the batch. |
+| Make the draw a condition of the commit | [Built later](payments-through-flips.md). It would save two trips, but needs a new log command, and any other user of the sequence would starve the batch. |
 | Run on guessed values, draw the exact count under the locks, and run again if the guess was wrong | Chosen. It costs one commit of the log for a batch. |
 
 The first version left gaps, which the comparison with PostgreSQL found at its twentieth transaction. A stale guess collided with a stored row, the run ended with a false duplicate,
@@ -99,7 +99,7 @@ That would take most of the catalog's work away, and shorten the tail that a new
 It would run any transaction, stored functions too, with no trips between statements. But it passes a row on only at the commit, unless it too runs on pending rows and holds back every effect:
 notices, `currval`, advisory locks and exception blocks that have seen a row which is then rejected. Without that, the row is held for a draw and a commit, about four trips,
 or 250 payments a second at 1 ms. With it, the interpreter runs inside the serial section, and must run twice whenever a guess is wrong. It also needs the session, the plan cache
-and the rights on every engine node. The batch's `Speculation` is the place where such an interpreter would get its rows and values. No prototype was built, so these figures are reasoned.
+and the rights on every engine node. The batch's `Speculation` is the place where such an interpreter would get its rows and values. No prototype was built, so these figures are reasoned. Stored functions were later [turned into pieces](functions-as-pieces.md) instead.
 
 ## The model
 
