@@ -48,3 +48,24 @@ The generators did not end by themselves. Forty-seven statements waited for answ
 5. Do the paced restart and the new rule for pieces remove the long waits between machines?
 
 That takes 120 cores, with catalog members on machines of their own, and 40 for the load.
+
+## The second run: 120 cores
+
+It ran 6e9b3173 with the three changes to payments that followed it. The manual has [its figures](../../docs/scaling.md#the-peak-day-in-three-zones).
+
+**The rate doubled, as predicted.** Reads had a p99 of 55 ms at 30,000/s, and the busiest row filled between 60,000 and 75,000/s, against 25,000 to 35,000 before. Both the machines and the code
+had changed, so this does not show what each gained. At 90,000/s about 83,000 were served, and a generator's machine was 90% busy. The catalog's leader never used over 1.3 cores.
+
+| Found | How | What was done |
+| --- | --- | --- |
+| A read took 11 to 21 ms in its proxy, against 8 in the first run | Its trace had the catalog and the engine in sequence. Busy loops had stopped reading early, which had helped on one machine. | They read early again when the catalog is 0.3 ms or more away. It then took 8.4 ms. The table of rates and the restart are from before that. |
+| A restart still held statements for up to 2.8 s | Nearly all slow traces waited for a new engine node's pool. Sessions failed to move in time 464 times. | See [replacing nodes](../decisions/replacing-nodes.md). |
+| The move's first 20 s moved 48 tables | | Not traced |
+
+In the zone's loss there was a new leader after 1.1 s. The median was 0.7 s for two seconds and then under 0.12 s. Payments waited for 2.9 s, and for 1.8 s again when the zone came back.
+Statements that had been sent to the lost proxies waited up to 28 s for TCP to give up, and the generators cannot tell those from the others. The next run should have HAProxy on each generator's machine.
+
+## The next size
+
+At 250,000/s the busiest row gets about 45 transfers a second that go statement by statement, or 30 with all the rows. Each holds it for about five trips with its client's, so the round trip must stay near 4 ms.
+On these machines that means at most 7,000 statements/s for each proxy: 36 proxies, about 15 engine machines and 24 generators, or 640 cores. The write p99 is then still likely to be that row's queue.

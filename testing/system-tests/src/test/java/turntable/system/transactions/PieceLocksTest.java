@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,9 +71,11 @@ class PieceLocksTest extends TappedCluster {
   @Test
   void longBatchesKeepOneOrderAndSkipNoValueThroughFlips() throws SQLException {
     one.must("CREATE TABLE own (id serial PRIMARY KEY, v int)", "INSERT INTO own VALUES (0, 0)");
-    String pay =
-        "UPDATE own SET v = v + 1 WHERE id = 0 RETURNING v; SELECT 1 / (v + %d - v) FROM own WHERE id = 0;"
-            + " INSERT INTO own (v) SELECT v FROM own WHERE id = 0";
+    IntFunction<String> pay =
+        divisor ->
+            "UPDATE own SET v = v + 1 WHERE id = 0 RETURNING v; SELECT 1 / (v + %d - v) FROM own WHERE id = 0;"
+                    .formatted(divisor)
+                + " INSERT INTO own (v) SELECT v FROM own WHERE id = 0";
     List<CompletableFuture<List<String>>> answers = new ArrayList<>();
     List<Client> crowd = new ArrayList<>();
     for (int i = 0; i < 48; i++) {
@@ -81,10 +84,7 @@ class PieceLocksTest extends TappedCluster {
     crowd.forEach(client ->
         answers.add(
             CompletableFuture.supplyAsync(
-                () ->
-                    IntStream.range(0, 50)
-                        .mapToObj(i -> client.run(pay.formatted(i % 10)))
-                        .toList(),
+                () -> IntStream.range(0, 50).mapToObj(i -> client.run(pay.apply(i % 10))).toList(),
                 Thread::startVirtualThread)));
     for (int flips = 0; !answers.stream().allMatch(CompletableFuture::isDone); flips++) {
       one.must(

@@ -167,12 +167,14 @@ final class Vigil {
   /** Waits as the piece's own request, which may be cancelled or run out of time. */
   private void attend(Arrival piece, CompletableFuture<Void> dismissed) {
     long since = System.nanoTime();
-    long brief = BRIEF.toNanos() + BRIEF_TRIPS * shop.services().catalog().roundTripNanos();
+    boolean timed = piece.job().terms().lockTimeoutMillis() != 0;
+    long brief =
+        BRIEF.toNanos() + (timed ? 0 : BRIEF_TRIPS) * shop.services().catalog().roundTripNanos();
     if (Futures.awaitFor(dismissed, Math.min(brief, LONGEST_BRIEF.toNanos()))) {
       return;
     }
     try {
-      if (!isCrowded() || piece.job().terms().lockTimeoutMillis() != 0) {
+      if (!isCrowded() || timed) {
         if (awaited instanceof Need.Here need) {
           need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), since);
         }
