@@ -36,3 +36,15 @@ message. One thread also searched all the waiters every 10 ms, under the queue's
 
 With default settings on 8 cores, pgbench updated one row 18,200 times a second from 200 clients. At half of that from 3,000 clients, the row
 was then blocked for 1.5 s. The backlog drained at 15,000 to 16,000/s, and waits were normal about 3 s after the block, with no refusal.
+
+## Requests of many statements
+
+Sixty clients each sent a hundred updates in one string to a new cluster on one core. Their places lapsed, they shared the core evenly, and all sixty were refused at the deadline.
+
+| Option | Verdict |
+| --- | --- |
+| Let only a few long requests start | Not built. At their start nothing shows an overload, and a healthy cluster can run hundreds. |
+| Pause the younger ones halfway | Not built. They hold locks meanwhile. |
+| Give up, a few at a time, those whose recent pace cannot meet their deadline | Chosen (`Triage`). It frees their locks, and stops once the rest are on time. |
+
+In `TriageTest`'s model, with room for 45 of 100 requests, at least 25 finish. No gain was shown on real processes: on one core of a crowded machine, even the few that were spared did not finish in their first try.

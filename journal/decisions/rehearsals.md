@@ -36,11 +36,30 @@ That seed then had no refusal, and its longest string took 3.9 s. The limit's ga
 - Nodes from the release archive could not start once the checkout that made it was gone. A cached class gives the library's old place as its code source, or none. Its resource gives the right one.
 - The names of time zones were read once, so a rehearsal would have fixed the JDK's in place of the cluster's. They are read again when rules are installed.
 
-## Still open
+## Compilers on a crowded machine
 
-The statements are a fixed script, and not the cluster's own shapes. Those would need the real tables' definitions and made-up parameters in the scratch cluster. pgbench's shapes are not in the script, and gained as above.
+With 13 nodes on five cores, a rehearsal played under 300 scenes. The threads' times showed why: the optimising compilers had most of the machine. Their low priority does not help,
+since each node is a session of its own, and Linux shares the processors between sessions first. The machine was shared and busy, so only the ratios count.
+
+| | Scenes played | `up`, s | Compilers' time under load, s | Statements served in 56 s, offered up to 4,300/s |
+| --- | --- | --- | --- | --- |
+| The JDK's defaults | 275, 247 | 35, 35 | 148 | 124,000 |
+| Less inlining | 1,015, 872 | 26, 27 | 84 | 164,000 |
+| No optimising compiler | 1,505 | 21 | Not run | Not run |
+
+Less inlining is now used where nodes outnumber the cores. What it costs a warm node was not measured, so larger machines keep the defaults.
+
+## The cluster's own statements
+
+Copying the busy shapes into the scratch cluster would need the real definitions and made-up parameters, and would leave the real caches empty. So proxies repeat real statements on a new engine node
+instead (`Coaching`), as they already did on engine B before a move. That loads the tables too. It reaches a write's queries, but not its locks or its commit, which only the script rehearses. Its gain alone was not measured.
+
+## Still open
 
 Strings that cannot be pieces are not mended. With one `SET LOCAL` before the hundred updates, 49 of sixty failed at the deadline on one shared core. Without it none did, in one run each.
 
 A wholly cold cluster is not at its full speed after four seconds. With the generator on the same four cores, it was offered 2,000 statements a second at once. It served about 700, 1,800 and 2,600 a second in its first three spells of ten seconds,
 and the longest wait, with the generator's queue, was 18.9 s.
+
+On one core of a busy machine, strings of a hundred updates were refused after up to 16.9 s. By reading, a starved proxy's queue for a thread passes for the request's own work once it adds up to 6 s, and puts the deadline off.
+The cure would be to time that queue. The promise check with no faults kept every promise on five cores, with the seeds 830801 to 830805.

@@ -38,4 +38,25 @@ All were on four cores of a crowded machine, with the default 13 nodes.
 | `turntable faults --faults replace:all --count 1 --clients 6`, at aa190ed6 | No connection ended in 25,594 operations. One reader lost its table lock, with no node stopping within 10 s of it; the cause is not known. The workload fills the cores, and its longest stall was 9.7 s, against 2.1 s before. |
 | 150 seeds of `ReplacementSeeds` | 175 engine nodes replaced and 81 stopped, with no promise broken |
 
-So a stall under a second has not been shown, and none has been measured on a quiet machine.
+## Under peak traffic
+
+`testing/benchmarks/stalls.sh` and the logs of a run in three zones showed four causes of stalls.
+
+| Cause | Change |
+| --- | --- |
+| Rehearsing processes had as much of the processors as those that served | They lower their session's priority until their turn. |
+| A zone's proxy, engine nodes and catalog member all went live in the same second | They take over in turn. |
+| After one late answer, all remaining sessions were offered again at once, and failed again | Sessions go slowly at first, wait while offers are slow, and are never all offered together. |
+| A leaving engine node tried only three times to pass its tables on, and a flip could fail each try | Failed tries do not count, for up to ten seconds. |
+
+The peak day ran at 20,000 statements a second on a quiet machine, while 1,000 tables moved back and forth. Its 17 nodes and the generator kept 25 of 32 cores busy. Each figure is one run's longest wait, and no answer was wrong.
+The changes were measured together, and before the slow first sessions, the longer rehearsal and [coaching](rehearsals.md#the-clusters-own-statements) were added.
+
+| The leader's zone is | Before | After |
+| --- | --- | --- |
+| Restarted | 36 s, with 133 statements unserved | 1.6 s, with none refused |
+| Upgraded from the first build to the second | | 2.9 s, with none refused |
+| Frozen, and its proxy killed; then back | 3.2 s; 1.3 s | 3.3 s; 0.9 s |
+| Killed; then back | 2.1 s; 1.1 s | 4.6 s, with one refusal that was not traced; 0.9 s |
+
+The waits of over a second that remained in the restart all fell within the engine nodes' waves.
