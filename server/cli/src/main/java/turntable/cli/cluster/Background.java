@@ -15,8 +15,8 @@ import turntable.net.Deadline;
 final class Background implements AutoCloseable {
   private static final Path SESSION_NICENESS = Path.of("/proc/self/autogroup");
 
-  /** About a sixth of another node's share. */
-  private static final int NICENESS = 8;
+  /** A third of another node's share. With a sixth, a full machine left it hardly warmer. */
+  private static final int NICENESS = 5;
 
   /** The kernel takes ten changes a second from the whole machine. */
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);

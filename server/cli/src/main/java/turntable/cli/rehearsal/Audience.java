@@ -67,15 +67,11 @@ public final class Audience {
             .toList();
   }
 
-  static Duration longest(Duration length) {
-    return length.multipliedBy(2);
-  }
-
   /** Returns the number of scenes played. Any error but a refusal ends it early. */
   public long attend(Duration length) throws SQLException {
     proxies.getFirst().forEach(IntStream.range(0, SCHEMAS).boxed().toList(), _ -> {}, this::setUp);
     Deadline end = Deadline.after(length);
-    Deadline overtime = Deadline.after(longest(length));
+    Deadline overtime = Deadline.after(length.multipliedBy(2));
     long leastScenes = LEAST_SCENES_PER_SECOND * length.toSeconds();
     BooleanSupplier over =
         () ->

@@ -47,7 +47,10 @@ public final class Rehearsal {
   private static final int SECONDS_WHEN_ALL_ARE_COLD = 4;
 
   /** For the scratch cluster to start on a crowded machine. */
-  private static final Duration SET_UP = Duration.ofSeconds(30);
+  private static final int LEAST_SECONDS_ALLOWED = 30;
+
+  /** Making the scratch cluster, the statements, and their overtime. */
+  private static final int TIMES_ALLOWED = 3;
 
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(50);
@@ -126,7 +129,9 @@ public final class Rehearsal {
 
   private String takePart(FileChannel hostFile, Demand demand) throws IOException {
     stage.signUp(part);
-    Deadline deadline = Deadline.after(SET_UP.plus(Audience.longest(Duration.ofSeconds(seconds))));
+    Deadline deadline =
+        Deadline.after(
+            Duration.ofSeconds(Math.max(LEAST_SECONDS_ALLOWED, TIMES_ALLOWED * seconds)));
     while (!deadline.passed()) {
       if (demand.isUrgent()) {
         return "left the rehearsal, since the cluster needs this node";
