@@ -1,5 +1,7 @@
 package turntable.proxy.drift;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -88,7 +90,7 @@ final class Coaching {
     return known.newcomers().stream()
         .filter(
             node -> coming != null && node.name().equals(coming.name()) && !node.equals(present))
-        .filter(node -> known.until().get(node) instanceof Deadline end && !end.passed())
+        .filter(node -> !requireNonNull(known.until().get(node)).passed())
         .findAny()
         .orElse(null);
   }
