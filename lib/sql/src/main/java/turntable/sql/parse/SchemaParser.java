@@ -46,6 +46,9 @@ final class SchemaParser {
 
   static SchemaChange create(Tokens in) {
     boolean orReplace = in.accept("or", "replace");
+    if (in.at("trigger") || in.at("constraint", "trigger")) {
+      return TriggerParser.create(in, orReplace);
+    }
     if (in.at("function") || in.at("procedure")) {
       return RoutineParser.create(in, orReplace);
     }

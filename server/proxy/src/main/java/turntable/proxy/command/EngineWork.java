@@ -13,6 +13,7 @@ import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.proxy.constraint.KeySides;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.execution.RowByRow;
@@ -33,6 +34,7 @@ import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.RoutineForms;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.KeyRules;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Trigger;
 import turntable.sql.syntax.QualifiedName;
@@ -60,7 +62,10 @@ final class EngineWork {
   private final Planning planning;
   private final Entries entries;
   private final Set<RoutineCall> followed = new HashSet<>();
-  private final Set<Long> followedTriggers = new HashSet<>();
+
+  /** Of triggers and foreign keys. */
+  private final Set<Long> followedIds = new HashSet<>();
+
   private final List<Forecast.Gap> gaps = new ArrayList<>();
 
   EngineWork(Session session, Entries entries) {
@@ -97,7 +102,6 @@ final class EngineWork {
     return sent;
   }
 
-  /** Disabled ones count too, since they may be enabled after the move. */
   private Stream<Statement> firedBy(Item relation, List<Trigger.Event> events) {
     // A row that moves between partitions is deleted and inserted.
     boolean moves = relation.partitioning() != null && events.contains(Trigger.Event.UPDATE);
@@ -114,7 +118,7 @@ final class EngineWork {
     List<Statement> sent = new ArrayList<>();
     for (Trigger trigger : relation.triggers()) {
       Item function = entries.byId(trigger.action().functionId());
-      if (function != null && wanted.test(trigger) && followedTriggers.add(trigger.id())) {
+      if (function != null && wanted.test(trigger) && followedIds.add(trigger.id())) {
         gaps.addAll(
             new BodyReader(session, planning)
                 .read(
@@ -130,9 +134,27 @@ final class EngineWork {
   private Stream<Statement> calledBy(CachedPlan plan) {
     return Stream.concat(
         RoutineCall.allIn(plan.bound()).stream().flatMap(call -> inside(call).stream()),
-        Stream.ofNullable(plan.bound().program().fires())
-            .flatMap(
-                fires -> firedBy(requireNonNull(entries.byId(fires.namedId())), fires.events())));
+        Stream.concat(
+            Stream.ofNullable(plan.bound().program().fires())
+                .flatMap(fires ->
+                    firedBy(requireNonNull(entries.byId(fires.namedId())), fires.events())),
+            KeySides.of(plan, entries, session.transaction()).stream()
+                .filter(side -> side.watch().referenced())
+                .flatMap(side -> firedThrough(requireNonNull(entries.byId(side.keyId()))))));
+  }
+
+  /** By the actions of a foreign key, and those that may follow from them. */
+  private Stream<Statement> firedThrough(Item key) {
+    KeyRules rules = key.foreignKey().rules();
+    if (Stream.of(rules.onDelete(), rules.onUpdate())
+            .allMatch(each -> each == KeyRules.Action.NO_ACTION || each == KeyRules.Action.RESTRICT)
+        || !followedIds.add(key.id())) {
+      return Stream.empty();
+    }
+    Item child = requireNonNull(entries.byId(key.foreignKey().child().tableId()));
+    return Stream.concat(
+        firedBy(child, List.of(Trigger.Event.DELETE, Trigger.Event.UPDATE)),
+        entries.foreignKeysTo(child.id()).flatMap(this::firedThrough));
   }
 
   private List<Statement> of(RoutineCode.Meaning meaning) {

@@ -343,10 +343,7 @@ public final class SessionWorkspace implements Workspace {
 
   @Override
   public void requireVersion(int version, String feature) {
-    if (session.services().catalog().version() < version) {
-      throw SqlException.unsupported(
-          feature + " before the cluster's version is raised to " + version);
-    }
+    session.services().dispatcher().requireVersion(version, feature);
   }
 
   @Override

@@ -23,9 +23,11 @@ final class Database implements AutoCloseable {
               + RELATIONS
               + ") GROUP BY 1, 2, 3",
           Choices.TYPES,
+          "SELECT translate(pg_get_triggerdef(oid), ',', ';'), tgenabled, tgparentid = 0 FROM pg_trigger WHERE NOT tgisinternal",
           "SELECT table_name, column_name, is_identity, is_generated, CASE WHEN column_default LIKE 'nextval%' THEN column_default ELSE (column_default IS NULL)::text END"
               + " FROM information_schema.columns WHERE table_schema IN ('public', 's1', 's2', 's3')",
-          "SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE conrelid IN (SELECT c.oid"
+          // In PostgreSQL too, a restore names a trigger's constraint after the trigger.
+          "SELECT conrelid::regclass::text, CASE WHEN contype <> 't' THEN conname END FROM pg_constraint WHERE conrelid IN (SELECT c.oid"
               + RELATIONS
               + " AND NOT relispartition) AND conparentid = 0",
           "SELECT conrelid::regclass::text, confrelid::regclass::text, conparentid = 0, count(*) FROM pg_constraint WHERE contype = 'f' GROUP BY 1, 2, 3",

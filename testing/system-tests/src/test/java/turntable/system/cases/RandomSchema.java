@@ -12,13 +12,15 @@ final class RandomSchema {
     ANYTHING,
     PARTITIONS_KEYS,
     MEANINGS,
-    ROUTINES
+    ROUTINES,
+    TRIGGERS
   }
 
   private final Choices pick;
   private final RandomWrites writes;
   private final RandomMeanings meanings;
   private final RandomRoutines routines;
+  private final RandomTriggers triggers;
   private final Theme theme;
   private int names;
 
@@ -26,6 +28,7 @@ final class RandomSchema {
     this.theme = theme;
     this.meanings = new RandomMeanings(pick);
     this.routines = new RandomRoutines(pick);
+    this.triggers = new RandomTriggers(pick);
     this.pick = pick;
     this.writes = new RandomWrites(pick);
   }
@@ -37,6 +40,7 @@ final class RandomSchema {
           switch (theme) {
             case MEANINGS -> meanings.kinds();
             case ROUTINES -> routines.kinds(destroy);
+            case TRIGGERS -> triggers.kinds(destroy);
             default -> partitionsKeys();
           });
     }

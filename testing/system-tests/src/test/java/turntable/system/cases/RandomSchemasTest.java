@@ -72,6 +72,12 @@ class RandomSchemasTest {
     compare(seed, Theme.ROUTINES, directory);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void triggersFireAndAreKept(long seed, @TempDir Path directory) throws SQLException {
+    compare(seed, Theme.TRIGGERS, directory);
+  }
+
   private static void compare(long seed, Theme theme, Path directory) throws SQLException {
     String name = theme.name().toLowerCase(Locale.ROOT) + seed;
     try (Database oracle = new Database(postgres, "random_" + name);
@@ -138,6 +144,9 @@ class RandomSchemasTest {
     void play(Theme theme) {
       RandomSchema schema = new RandomSchema(pick, theme);
       run("CREATE SCHEMA s1; CREATE SCHEMA s2");
+      if (theme == Theme.TRIGGERS) {
+        run(RandomTriggers.SET_UP);
+      }
       for (int step = 1; step <= STEPS; step++) {
         if (pick.below(inTransaction ? 4 : 10) == 0) {
           beginOrEnd();
@@ -158,6 +167,11 @@ class RandomSchemasTest {
                 .as(this::toString)
                 .isEqualTo(oracle.invalidIndexes());
           }
+        }
+        if (theme == Theme.TRIGGERS) {
+          assertThat(tested.rows(RandomTriggers.TAKE_LOG))
+              .as(this::toString)
+              .isEqualTo(oracle.rows(RandomTriggers.TAKE_LOG));
         }
         if (step == ADDITIONS) {
           lookUp();

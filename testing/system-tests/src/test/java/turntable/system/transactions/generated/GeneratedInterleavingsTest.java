@@ -37,6 +37,15 @@ class GeneratedInterleavingsTest {
   }
 
   @Test
+  void soTheyDoWhenTheirTablesHaveTriggers(@TempDir Path root) throws IOException {
+    play(
+        root,
+        Integer.getInteger("interleavings.count", 96),
+        scripts((seed, themes, upsets) ->
+            Generator.script(seed, themes, upsets, false).withTriggers()));
+  }
+
+  @Test
   void soTheyDoBesideTransactionsInOnePiece(@TempDir Path root) throws IOException {
     play(root, Integer.getInteger("interleavings.count", 96), scripts(Generator::withPieces));
   }

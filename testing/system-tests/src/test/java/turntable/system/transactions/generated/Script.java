@@ -26,6 +26,37 @@ record Script(List<Step> steps) {
         AS 'BEGIN RETURN QUERY EXECUTE query; END'
       """;
 
+  /** A script that starts with this has triggers on all its tables. */
+  private static final Statement WITH_TRIGGERS = new Statement(1, "SELECT 'with triggers'");
+
+  private static final String TRIGGER_LOG =
+      """
+      CREATE TABLE fired (what text);
+      CREATE FUNCTION fn_pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN coalesce(new, old); END';
+      CREATE FUNCTION fn_log() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO fired VALUES (concat(tg_table_name, tg_op, old, new)); RETURN NULL; END'
+      """;
+
+  /** The others have too many rows, or values from sequences. */
+  private static final List<String> LOGGED = List.of("t", "s", "plain", "owner", "pet", "behind");
+
+  Script withTriggers() {
+    return new Script(Stream.concat(Stream.<Step>of(WITH_TRIGGERS), steps.stream()).toList());
+  }
+
+  private Stream<String> ifTriggered(Stream<String> lines) {
+    return steps.contains(WITH_TRIGGERS) ? lines : Stream.empty();
+  }
+
+  private static String triggerOn(String table) {
+    String create =
+        "CREATE TRIGGER %s %s INSERT OR UPDATE OR DELETE ON "
+            + table
+            + " FOR EACH ROW EXECUTE FUNCTION %1$s();";
+    return create.formatted("fn_pass", "BEFORE")
+        + (LOGGED.contains(table) ? create.formatted("fn_log", "AFTER") : "");
+  }
+
   /** Reads what {@link #toString} or a failure printed. */
   static Script parse(List<String> lines) {
     return new Script(lines.stream().filter(Sections::isContent).map(Step::parse).toList());
@@ -56,12 +87,15 @@ record Script(List<Step> steps) {
             statements()
                 .filter(statement -> statement.sent().contains("fn_"))
                 .limit(1)
-                .map(_ -> FUNCTIONS))
+                .map(_ -> FUNCTIONS),
+            ifTriggered(
+                Stream.concat(Stream.of(TRIGGER_LOG), tables().stream().map(Script::triggerOn))))
         .flatMap(each -> each);
   }
 
   Stream<String> finalReads() {
-    return definitions().map(List::getLast);
+    return Stream.concat(
+        definitions().map(List::getLast), ifTriggered(Stream.of("SELECT * FROM fired ORDER BY 1")));
   }
 
   private Stream<List<String>> definitions() {
