@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Applying;
 import turntable.sql.SqlState;
 
 /** Applies a run of whole source transactions in one of this cluster's, with their position. */
@@ -19,19 +20,29 @@ final class Applier {
   private final long oneByOneUntil;
   private final Map<Integer, Output.Relation> relations = new HashMap<>();
   private final Map<Integer, NetChanges> tables = new HashMap<>();
+  private final boolean firesTriggers;
   private long transaction;
+  private @Nullable Applying announced;
 
   /**
    * @param listedAt every table that was published at this position has been copied
    * @param oneByOneUntil up to this position, no change is gathered with another
+   * @param firesTriggers whether none ever is
    */
-  Applier(Source source, Sql target, Progress progress, long listedAt, long oneByOneUntil)
+  Applier(
+      Source source,
+      Sql target,
+      Progress progress,
+      long listedAt,
+      long oneByOneUntil,
+      boolean firesTriggers)
       throws SQLException {
     this.source = source;
     this.target = target;
     this.progress = progress;
     this.listedAt = listedAt;
     this.oneByOneUntil = oneByOneUntil;
+    this.firesTriggers = firesTriggers;
     target.connection().setAutoCommit(false);
   }
 
@@ -45,12 +56,21 @@ final class Applier {
   }
 
   boolean goesOneByOne() {
-    return transaction <= oneByOneUntil;
+    return firesTriggers || transaction <= oneByOneUntil;
+  }
+
+  private void begin(long position) throws SQLException {
+    transaction = position;
+    Applying now = goesOneByOne() ? Applying.ONE_BY_ONE : Applying.GATHERED;
+    if (now != announced) {
+      target.run("SET " + Applying.SETTING + " = '" + now + "'");
+      announced = now;
+    }
   }
 
   void take(Output message) throws SQLException {
     switch (message) {
-      case Output.Begin begin -> transaction = begin.commitPosition();
+      case Output.Begin begin -> begin(begin.commitPosition());
       case Output.Relation relation -> {
         requireCopied(relation.name());
         if (!relation.equals(relations.put(relation.id(), relation))) {
@@ -60,11 +80,10 @@ final class Applier {
       }
       case Output.Change change -> {
         NetChanges table = tableFor(change.relation());
-        if (table != null) {
+        if (table != null && goesOneByOne()) {
+          table.writer.write(change);
+        } else if (table != null) {
           table.add(change);
-          if (goesOneByOne()) {
-            table.flush();
-          }
         }
       }
       case Output.Truncate truncate -> truncate(truncate.relations());

@@ -43,6 +43,7 @@ final class Follower {
   private volatile @Nullable Instant currentAsOf;
   private volatile @Nullable SQLException failure;
   private long oneByOneUntil;
+  private boolean firesTriggers;
 
   Follower(Subscription subscription) {
     this.subscription = subscription;
@@ -81,7 +82,8 @@ final class Follower {
       applied = progress.position();
       long listedAt = copyNewTables(servers, source, target, progress);
       try (Sql replication = servers.replication()) {
-        Applier applier = new Applier(source, target, progress, listedAt, oneByOneUntil);
+        Applier applier =
+            new Applier(source, target, progress, listedAt, oneByOneUntil, firesTriggers);
         PGReplicationStream stream = open(replication);
         requireNoGap(source);
         followOrSlowDown(source, stream, applier, until);
@@ -194,7 +196,10 @@ final class Follower {
     }
   }
 
-  /** Gathered changes can break a unique key where the source's order does not. */
+  /**
+   * Gathered changes can break a unique key where the source's order does not. Nor do triggers take
+   * them.
+   */
   private void followOrSlowDown(
       Source source, PGReplicationStream stream, Applier applier, long until) throws SQLException {
     try {
@@ -204,6 +209,7 @@ final class Follower {
         throw e;
       }
       oneByOneUntil = applier.transaction();
+      firesTriggers = SqlState.TRIGGER_PROTOCOL_VIOLATED.code().equals(e.getSQLState());
       throw new SQLException(e.getMessage(), SqlState.SERIALIZATION_FAILURE.code(), e);
     }
   }

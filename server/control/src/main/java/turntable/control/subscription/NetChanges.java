@@ -32,7 +32,7 @@ final class NetChanges {
       insert(requireNonNull(after));
     } else if (writer.key.isEmpty()) {
       flush();
-      writer.deleteOneOfEqual(new Row(before, before));
+      writer.write(new Output.Change(change.relation(), before, null));
       if (after != null) {
         insert(over(before, after));
       }
@@ -50,7 +50,7 @@ final class NetChanges {
           (earlier, later) -> new Row(earlier.found(), over(earlier.values(), later.values())));
     } else {
       flush();
-      writer.update(List.of(new Row(before, after)), true);
+      writer.write(change);
     }
   }
 
@@ -80,7 +80,7 @@ final class NetChanges {
         updated.values().stream()
             .collect(Collectors.groupingBy(row -> row.values().keySet()))
             .values()) {
-      writer.update(alike, false);
+      writer.update(alike);
     }
     writer.insert(List.copyOf(inserted.values()));
     deleted.clear();

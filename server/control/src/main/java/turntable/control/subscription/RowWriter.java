@@ -1,14 +1,17 @@
 package turntable.control.subscription;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -104,13 +107,12 @@ final class RowWriter {
   }
 
   /** All the rows have values for the same columns. */
-  void update(List<Row> rows, boolean keysChange) throws SQLException {
+  void update(List<Row> rows) throws SQLException {
     List<Integer> given =
         rows.getFirst().values().keySet().stream()
-            .filter(i -> !columns.get(i).generated() && (keysChange || !key.contains(i)))
+            .filter(i -> !columns.get(i).generated() && !key.contains(i))
             .toList();
-    // No statement may set these, so a row in which one has changed is not found.
-    List<Integer> fixed = given.stream().filter(i -> columns.get(i).alwaysIdentity()).toList();
+    List<Integer> fixed = fixedAmong(given);
     List<Integer> set = given.stream().filter(i -> !fixed.contains(i)).toList();
     change(
         set.isEmpty()
@@ -159,27 +161,83 @@ final class RowWriter {
     }
   }
 
-  /** Equal rows cannot be told apart, so all go, and all but one come back. */
-  void deleteOneOfEqual(Row row) throws SQLException {
+  /** Makes one change by a statement of the same kind, as triggers must see it. */
+  void write(Output.Change change) throws SQLException {
+    Map<Integer, @Nullable String> before = change.before();
+    Map<Integer, @Nullable String> after = change.after();
+    if (before == null) {
+      insert(List.of(new Row(requireNonNull(after), after)));
+      return;
+    }
+    Row row = new Row(before, after == null ? Map.of() : after);
+    List<Integer> given =
+        row.values().keySet().stream().filter(i -> !columns.get(i).generated()).toList();
+    List<Integer> fixed = fixedAmong(given);
+    List<Integer> set = given.stream().filter(i -> !fixed.contains(i)).toList();
+    if (key.isEmpty()
+        && !fixed.stream().allMatch(i -> Objects.equals(before.get(i), row.values().get(i)))) {
+      Map<Integer, @Nullable String> whole = new HashMap<>(before);
+      whole.putAll(row.values());
+      write(new Output.Change(change.relation(), before, null));
+      insert(List.of(new Row(whole, whole)));
+      return;
+    }
+    List<Integer> by = key.isEmpty() ? all() : key;
+    String where = " WHERE " + oneRow() + each(fixed, "", i -> " AND " + equation(i));
+    List<@Nullable String> parameters = new ArrayList<>();
+    set.forEach(i -> parameters.add(row.values().get(i)));
+    by.forEach(i -> parameters.add(before.get(i)));
+    fixed.forEach(i -> parameters.add(row.values().get(i)));
+    long changed = 0;
+    if (after == null) {
+      changed = target.run("DELETE FROM " + table.name() + where, parameters.toArray());
+    } else if (!set.isEmpty()) {
+      changed =
+          target.run(
+              "UPDATE " + table.name() + " SET " + each(set, ", ", this::equation) + where,
+              parameters.toArray());
+    }
+    // A trigger may have skipped a row that is there.
+    if (changed == 0) {
+      changed =
+          target
+              .texts(
+                  "SELECT 1 FROM " + table.name() + where,
+                  parameters.subList(set.size(), parameters.size()).toArray())
+              .size();
+    }
+    if (changed != 1) {
+      throw notFound(by, row);
+    }
+  }
+
+  /** A condition that finds a row by its key, or else one of several equal rows. */
+  private String oneRow() throws SQLException {
+    if (!key.isEmpty()) {
+      return each(key, " AND ", this::equation);
+    }
     if (!columns.stream().map(Table.Column::name).toList().containsAll(table.storedColumns())) {
       throw Sql.refusal(
           SqlState.FEATURE_NOT_SUPPORTED,
           "%s has more columns than on the source, and so needs a primary key",
           table.name());
     }
-    String equal =
-        each(
-            all(),
-            " AND ",
-            i -> name(i) + "::text IS NOT DISTINCT FROM " + parameter(i) + "::text");
-    long deleted =
-        target.run(
-            "DELETE FROM " + table.name() + " WHERE " + equal,
-            all().stream().map(row.found()::get).toArray());
-    if (deleted == 0) {
-      throw notFound(all(), row);
-    }
-    insert(Collections.nCopies(Math.toIntExact(deleted - 1), new Row(row.found(), row.found())));
+    return "ctid IN (SELECT ctid FROM %s WHERE %s LIMIT 1)"
+        .formatted(
+            table.name(),
+            each(
+                all(),
+                " AND ",
+                i -> name(i) + "::text IS NOT DISTINCT FROM " + parameter(i) + "::text"));
+  }
+
+  /** No statement may set these, so a row in which one has changed is not found. */
+  private List<Integer> fixedAmong(List<Integer> given) {
+    return given.stream().filter(i -> columns.get(i).alwaysIdentity()).toList();
+  }
+
+  private String equation(int column) {
+    return name(column) + " = " + parameter(column);
   }
 
   private SQLException notFound(List<Integer> by, Row row) {

@@ -334,9 +334,19 @@ public final class SessionWorkspace implements Workspace {
   }
 
   @Override
-  public void fireOnTruncate(Item table, Trigger.Timing timing) {
+  public void fireOnTruncate(Item table, Trigger.Timing timing, List<Item> emptied) {
     transaction.modes().requireWritable("TRUNCATE TABLE");
-    new Firing(session, entries, TriggerFormulas.under(entries)).onTruncate(table, timing);
+    session
+        .nesting()
+        .whileUsing(
+            emptied.stream()
+                .mapToLong(each -> PartitionTree.of(each, entries).table().id())
+                .toArray(),
+            () -> {
+              new Firing(session, entries, TriggerFormulas.under(entries))
+                  .onTruncate(table, timing);
+              return table;
+            });
     // They may have changed definitions.
     entries = transaction.entries();
   }

@@ -129,7 +129,7 @@ final class TrialWorkspace implements Workspace {
   public void truncate(Item table) {}
 
   @Override
-  public void fireOnTruncate(Item table, Trigger.Timing timing) {}
+  public void fireOnTruncate(Item table, Trigger.Timing timing, List<Item> emptied) {}
 
   @Override
   public void requireVersion(int version, String feature) {}

@@ -227,10 +227,11 @@ public final class SchemaChanges {
     if (!triggered.isEmpty()) {
       named.forEach(item -> triggers.lock(item, LockMode.ACCESS_EXCLUSIVE));
     }
-    triggered.forEach(item -> editor.workspace().fireOnTruncate(item, Trigger.Timing.BEFORE));
+    triggered.forEach(
+        item -> editor.workspace().fireOnTruncate(item, Trigger.Timing.BEFORE, named));
     named.stream().filter(item -> item.partition() != null).forEach(new Partitions(editor)::empty);
     empty(tables, truncate, editor);
-    triggered.forEach(item -> editor.workspace().fireOnTruncate(item, Trigger.Timing.AFTER));
+    triggered.forEach(item -> editor.workspace().fireOnTruncate(item, Trigger.Timing.AFTER, named));
   }
 
   private static void empty(List<Item> tables, Truncate truncate, Editor editor) {

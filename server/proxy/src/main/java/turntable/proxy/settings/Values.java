@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.controlapi.Applying;
 import turntable.engineapi.Terms;
 import turntable.sql.type.IntervalStyle;
 import turntable.sql.type.Zones;
@@ -120,6 +121,11 @@ public final class Values {
 
   public boolean isReplica() {
     return get(Settings.REPLICATION_ROLE).equals("replica");
+  }
+
+  /** Null unless this is a subscription that follows its source. */
+  public @Nullable Applying applying() {
+    return isReplica() ? Applying.named(find(Applying.SETTING)) : null;
   }
 
   /** Null for the present. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
+import turntable.controlapi.Applying;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.Transaction;
@@ -98,6 +99,10 @@ public final class TransactionState {
   /** Whether its writes come from another server, which has enforced their foreign keys. */
   public boolean isReplica() {
     return settings.values().isReplica();
+  }
+
+  public @Nullable Applying applying() {
+    return settings.values().applying();
   }
 
   public RelationLocks locks() {

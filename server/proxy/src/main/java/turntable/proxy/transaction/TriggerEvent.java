@@ -29,6 +29,11 @@ public record TriggerEvent(
     public final List<RowValue> newRows = new ArrayList<>();
   }
 
+  /** The trigger may have been renamed since. */
+  public TriggerEvent by(Trigger now) {
+    return new TriggerEvent(relationOid, now, event, oldRow, newRow, tables);
+  }
+
   public long bytes() {
     return bytesOf(oldRow) + bytesOf(newRow);
   }

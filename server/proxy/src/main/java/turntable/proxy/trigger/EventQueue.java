@@ -62,8 +62,8 @@ public final class EventQueue {
     lastKeys.clear();
   }
 
-  void add(TriggerEvent event) {
-    if (!precedesKeys(event.trigger())) {
+  void add(TriggerEvent event, boolean beforeKeys) {
+    if (!beforeKeys && !precedesKeys(event.trigger())) {
       placeKeys();
     }
     hasDeferrable |= event.trigger().isDeferrable();
@@ -84,7 +84,7 @@ public final class EventQueue {
   void end(Series ended, List<TriggerEvent> events) {
     ended.ending.forEach(queue::removeLastOccurrence);
     ended.ending = events;
-    events.forEach(this::add);
+    events.forEach(event -> add(event, false));
   }
 
   /** The next change to a foreign key, if no trigger comes before it. */
@@ -125,9 +125,11 @@ public final class EventQueue {
       series.values().removeIf(each -> each.tables.equals(event.tables()));
     }
     Item relation = session.transaction().entries().byOid(event.relationOid());
-    if (relation != null
-        && relation.triggers().stream().anyMatch(each -> each.id() == event.trigger().id())) {
-      var _ = Firing.call(event, relation, session);
+    if (relation != null) {
+      relation.triggers().stream()
+          .filter(each -> each.id() == event.trigger().id())
+          .findAny()
+          .ifPresent(now -> Firing.call(event.by(now), relation, session));
     }
   }
 }

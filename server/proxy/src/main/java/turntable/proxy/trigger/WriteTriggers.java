@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.metadata.Entries;
+import turntable.controlapi.Applying;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.transaction.TriggerEvent;
@@ -108,12 +108,20 @@ public final class WriteTriggers {
   }
 
   private Stream<TriggerEvent> ofStatement(Timing timing, Event event) {
+    if (firing.session().transaction().applying() != null) {
+      return Stream.empty();
+    }
     return of(named, timing, event, false).stream()
         .map(trigger -> eventOf(trigger, named, event, new Change(null, null)))
         .filter(each -> firing.holds(each, named));
   }
 
   public void beforeStatement() {
+    if (firing.session().transaction().applying() == Applying.GATHERED) {
+      throw new SqlException(
+          SqlState.TRIGGER_PROTOCOL_VIOLATED,
+          "the triggers of \"" + named.name() + "\" need each change by itself");
+    }
     for (Event event : fires.events()) {
       EventQueue.Series series = queue.seriesOf(named, event);
       if (!series.begun) {
@@ -244,7 +252,8 @@ public final class WriteTriggers {
         change,
         (event, holder) -> {
           if (firing.holds(event, holder)) {
-            queue.add(event);
+            // The keys that refer to a moved row act after the triggers of its delete and insert.
+            queue.add(event, moves(change) && losesKey(change));
           }
         });
   }
@@ -284,17 +293,20 @@ public final class WriteTriggers {
    * and this row's AFTER triggers must not see what they do for a later one.
    */
   public boolean goesAlone(Change change) {
-    Entries entries = firing.entries();
-    if (!entries.hasForeignKeys(tree.table().id())) {
+    if (!firing.entries().hasForeignKeys(tree.table().id())) {
       return false;
     }
     List<Trigger> triggers = new ArrayList<>();
     forEachAfter(change, (event, _) -> triggers.add(event.trigger()));
     return triggers.stream().anyMatch(EventQueue::precedesKeys)
-        || (!triggers.isEmpty()
-            && entries
-                .foreignKeysTo(tree.table().id())
-                .anyMatch(key -> loses(change, key.foreignKey().parent())));
+        || (!triggers.isEmpty() && losesKey(change));
+  }
+
+  private boolean losesKey(Change change) {
+    return firing
+        .entries()
+        .foreignKeysTo(tree.table().id())
+        .anyMatch(key -> loses(change, key.foreignKey().parent()));
   }
 
   private boolean loses(Change change, StoredObject.KeyEnd key) {

@@ -60,9 +60,11 @@ final class Database implements AutoCloseable {
     return lines;
   }
 
-  /** A dump does not carry these: a restore makes an index valid if no partition lacks it. */
-  List<String> invalidIndexes() {
-    return rows("SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid");
+  /** A restore makes an index valid if no partition lacks it, and renames triggers' constraints. */
+  List<String> lostInDumps() {
+    return rows(
+        "SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid"
+            + " UNION ALL SELECT concat(conrelid::regclass, '.', conname) FROM pg_constraint WHERE contype = 't'");
   }
 
   List<String> rowsOf(List<String> relations) {

@@ -163,9 +163,7 @@ class RandomSchemasTest {
               "rpvm");
           inTransaction("ROLLBACK TO s");
           if (sql.matches("(CREATE|ALTER|DROP) .*")) {
-            assertThat(tested.invalidIndexes())
-                .as(this::toString)
-                .isEqualTo(oracle.invalidIndexes());
+            assertThat(tested.lostInDumps()).as(this::toString).isEqualTo(oracle.lostInDumps());
           }
         }
         if (theme == Theme.TRIGGERS) {

@@ -127,6 +127,39 @@ class SubscriptionsTest {
   }
 
   @Test
+  void replicaTriggersSeeEachChangeOnceAndInOrder() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE bag (id int, v int)");
+    run(source, "ALTER TABLE bag REPLICA IDENTITY FULL");
+    run(
+        cluster,
+        """
+        CREATE TABLE log (n serial, what text);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO public.log (what) VALUES (concat(tg_name, old, '>', new));
+          RETURN CASE WHEN new.v = 9 THEN NULL ELSE coalesce(new, old) END; END $$;
+        CREATE TRIGGER origin AFTER INSERT OR UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE TRIGGER whole AFTER UPDATE OR DELETE OR TRUNCATE ON t EXECUTE FUNCTION note();
+        CREATE TRIGGER t BEFORE UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE TRIGGER bag AFTER INSERT OR UPDATE OR DELETE ON bag FOR EACH ROW EXECUTE FUNCTION note();
+        ALTER TABLE t ENABLE ALWAYS TRIGGER whole, ENABLE REPLICA TRIGGER t, ENABLE ALWAYS TRIGGER late;
+        ALTER TABLE bag ENABLE REPLICA TRIGGER bag
+        """);
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    run(
+        source,
+        "INSERT INTO t VALUES (1, 1); UPDATE t SET v = 2; INSERT INTO bag VALUES (1, 1), (1, 1); UPDATE t SET v = 9; DELETE FROM t",
+        "UPDATE bag SET v = 2 WHERE ctid = '(0,1)'; DELETE FROM bag WHERE v = 1",
+        "TRUNCATE t; INSERT INTO bag VALUES (5, 5)");
+    await("SELECT count(*) FROM bag WHERE v = 5", "1");
+    assertThat(ask(cluster, "SELECT string_agg(what, ' ' ORDER BY n) FROM log"))
+        .isEqualTo(
+            "t(1,1)>(1,2) bag>(1,1) bag>(1,1) t(1,2)>(1,9) t(1,2)> late>(1,1) bag(1,1)>(1,2) bag(1,1)> whole> bag>(5,5)");
+    assertSame();
+  }
+
+  @Test
   void aChangeThatCannotBeAppliedStopsItUntilTheCauseIsGone() throws Exception {
     onBoth("CREATE TABLE t (id int PRIMARY KEY, v int)");
     subscribe("");

@@ -59,7 +59,8 @@ public interface Workspace {
 
   void truncate(Item table);
 
-  void fireOnTruncate(Item table, Trigger.Timing timing);
+  /** Meanwhile none of the {@code emptied} may be altered or dropped. */
+  void fireOnTruncate(Item table, Trigger.Timing timing, List<Item> emptied);
 
   /** Refuses a feature until the cluster has been raised to this version. */
   void requireVersion(int version, String feature);

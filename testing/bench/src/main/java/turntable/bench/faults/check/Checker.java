@@ -45,6 +45,9 @@ public final class Checker {
     checkAnswers(history, verdict);
     all(history, Event.Orphan.class)
         .forEach(orphan -> verdict.add(Promise.REFERENCES, orphan.toString()));
+    all(history, Event.Firings.class).stream()
+        .filter(seen -> seen.effects() != seen.changes() || seen.writes() != seen.changes())
+        .forEach(seen -> verdict.add(Promise.TRIGGERS, seen.toString()));
     all(history, Event.Mismatch.class)
         .forEach(mismatch -> verdict.add(Promise.SNAPSHOT, mismatch.description()));
     if (all(history, End.class).isEmpty()) {

@@ -14,6 +14,7 @@ public enum Promise {
   REFERENCES("no row is without the parent that its foreign key names"),
   SERIAL("committed serializable transactions have a serial order"),
   NOTIFIED("a listener hears each committed notification once, in order, and no other"),
+  TRIGGERS("functions and triggers commit with their statement, once for each changed row"),
   FENCED("nothing commits through a stale engine or epoch"),
   PROMPT("no statement waits over 10 seconds"),
   SQLSTATE("a fault shows only as 40001, 08007 or a lost connection"),

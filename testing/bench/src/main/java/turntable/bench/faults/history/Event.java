@@ -16,6 +16,7 @@ import java.util.Map;
   @JsonSubTypes.Type(Event.Inventory.class),
   @JsonSubTypes.Type(Event.Mismatch.class),
   @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Firings.class),
   @JsonSubTypes.Type(Event.Trail.class),
   @JsonSubTypes.Type(Event.Serial.class),
   @JsonSubTypes.Type(Event.Orphan.class),
@@ -95,6 +96,11 @@ public sealed interface Event {
       List<String> proxies,
       boolean mutes)
       implements Event {}
+
+  /**
+   * In one snapshot: the changes to some rows, a trigger's effects, and the writes that those name.
+   */
+  record Firings(String trigger, long changes, long effects, long writes) implements Event {}
 
   /** A key as it stood after the run. */
   record Trail(Ledger ledger, Seen state, List<Long> ids) implements Event {}

@@ -134,6 +134,7 @@ public final class Workload implements AutoCloseable {
             launch(
                 settings.flipPause(),
                 random -> session -> List.of(Flips.flip(session, schema, table, random))));
+    launchWallets();
     if (settings.alters()) {
       launch(
           ALTER_PAUSE,
@@ -178,6 +179,20 @@ public final class Workload implements AutoCloseable {
         settings.flipPause(),
         random ->
             session -> List.of(Flips.flip(session, schema, any(Turns.TABLES, random), random)));
+  }
+
+  private void launchWallets() {
+    for (int i = 0; i < 3; i++) {
+      launch(PARCEL_PAUSE, random -> session -> new Wallets(session, keys, random).run());
+    }
+    launch(CLIENT_PAUSE, random -> session -> List.of(new Wallets(session, keys, random).stamp()));
+    launch(
+        REDEFINE_PAUSE,
+        random -> session -> List.of(new Wallets(session, keys, random).switchTrigger()));
+    launch(
+        settings.flipPause(),
+        random ->
+            session -> List.of(Flips.flip(session, schema, any(Wallets.TABLES, random), random)));
   }
 
   /** The other clients soon give up on a login, and try another proxy. */
@@ -236,7 +251,7 @@ public final class Workload implements AutoCloseable {
     try (Session session = connect(settings.proxies().getFirst())) {
       session.execute("CREATE SCHEMA " + schema);
       for (String statement :
-          Stream.of(Mutex.SET_UP, Families.SET_UP, Turns.SET_UP, parcels.setUp())
+          Stream.of(Mutex.SET_UP, Families.SET_UP, Turns.SET_UP, Wallets.SET_UP, parcels.setUp())
               .flatMap(List::stream)
               .toList()) {
         session.execute(statement);
@@ -380,6 +395,7 @@ public final class Workload implements AutoCloseable {
       }
     }
     state.addAll(Families.orphans(session));
+    state.addAll(Wallets.audit(session));
     state.addAll(new SessionCourier(session, seeds).audit(parcels));
     session.begin("REPEATABLE READ");
     for (Ledger ledger : Ledger.values()) {

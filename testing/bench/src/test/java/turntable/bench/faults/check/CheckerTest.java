@@ -147,6 +147,15 @@ class CheckerTest {
   }
 
   @Test
+  void catchesATriggerThatIsSkippedOrRepeatedOrOutlivesItsWrite() {
+    assertThat(broken(new Event.Firings("audit", 2, 2, 2))).isEmpty();
+    assertThat(broken(new Event.Firings("audit", 2, 1, 1))).containsExactly(Promise.TRIGGERS);
+    assertThat(broken(new Event.Firings("audit", 2, 3, 2))).containsExactly(Promise.TRIGGERS);
+    assertThat(broken(new Event.Firings("audit", 2, 3, 3))).containsExactly(Promise.TRIGGERS);
+    assertThat(broken(new Event.Firings("audit", 2, 2, 1))).containsExactly(Promise.TRIGGERS);
+  }
+
+  @Test
   void catchesAWriteAppliedTwice() {
     assertThat(broken(write(1, 0, 1, Outcome.UNKNOWN, 1), trail(1, 1, 1)))
         .containsExactly(Promise.DURABLE);

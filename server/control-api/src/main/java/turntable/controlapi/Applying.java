@@ -1,0 +1,20 @@
+package turntable.controlapi;
+
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** How a subscription writes its source's changes. Triggers need to know. */
+public enum Applying {
+  /** Changes are merged and reordered. So a write that may fire a trigger gets 39P01. */
+  GATHERED,
+
+  /** Each statement stands for one changed row. So it fires no statement trigger. */
+  ONE_BY_ONE;
+
+  /** A custom setting, which proxies of every release accept. */
+  public static final String SETTING = "turntable_subscription.applying";
+
+  public static @Nullable Applying named(@Nullable String name) {
+    return Stream.of(values()).filter(each -> each.name().equals(name)).findAny().orElse(null);
+  }
+}
