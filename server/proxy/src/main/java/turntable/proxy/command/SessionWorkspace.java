@@ -471,7 +471,7 @@ public final class SessionWorkspace implements Workspace {
     Supplier<Long> write = () -> load(insert, List.of(), new Execution.Load(null, true));
     // A refresh reads other tables, and does so at the transaction's snapshot.
     return before.definition() instanceof Definition.View
-        ? session.roles().asOwnerOf(table, entries, write)
+        ? session.roles().confinedToOwnerOf(table, entries, write)
         : onNewestRows(List.of(table), write);
   }
 

@@ -2,6 +2,7 @@ package turntable.proxy.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -21,11 +22,18 @@ public final class CallerSnapshot implements AutoCloseable {
       implements Environment.Forwarding {}
 
   private final TransactionState transaction;
+  private final @Nullable Supplier<QueryView> given;
   private @Nullable QueryView view;
 
   /** It is taken by the first statement that needs it. */
   public CallerSnapshot(TransactionState transaction) {
+    this(transaction, null);
+  }
+
+  /** It is a copy of any {@code given} one, which is asked for only if a table is read. */
+  public CallerSnapshot(TransactionState transaction, @Nullable Supplier<QueryView> given) {
     this.transaction = transaction;
+    this.given = given;
   }
 
   /** A view of the statement's own snapshot, or of the one that it was given. */
@@ -38,7 +46,7 @@ public final class CallerSnapshot implements AutoCloseable {
   }
 
   public boolean isTaken() {
-    return view != null;
+    return view != null || given != null;
   }
 
   /** The same read, on this snapshot. */
@@ -46,6 +54,9 @@ public final class CallerSnapshot implements AutoCloseable {
     ReadPoint point = read.point();
     if (point == null) {
       return read;
+    }
+    if (view == null && given != null) {
+      view = given.get().copy();
     }
     if (view == null) {
       view = viewFor(read, transaction);

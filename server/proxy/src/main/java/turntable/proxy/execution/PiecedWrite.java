@@ -134,6 +134,10 @@ final class PiecedWrite {
     }
   }
 
+  QueryView view() {
+    return run.view();
+  }
+
   boolean hasSent() {
     return sentAny;
   }

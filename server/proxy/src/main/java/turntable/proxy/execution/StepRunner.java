@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.result.HeldResult;
@@ -86,7 +87,9 @@ public final class StepRunner {
               confirmed.entries());
       boolean calls =
           confirmed.plan().steps().stream().anyMatch(step -> step.plan().callsRoutines());
-      return runSteps((calls ? snapshot.applyTo(whole) : whole).runner(), queue, binary);
+      Runner before = (calls ? snapshot.applyTo(whole) : whole).runner();
+      queue.events().beginWrite(before instanceof QueryView view ? view : null);
+      return runSteps(before, queue, binary);
     }
   }
 

@@ -53,7 +53,8 @@ final class TriggeredWrite {
         new WriteTriggers(
             new Firing(session, entries, write.confirmed.plan().pieces().formulas(entries)),
             requireNonNull(write.program.fires()),
-            events);
+            events,
+            write.view());
     this.columns = write.table.definition().columns();
     this.onConflict = write.program.onConflict();
   }

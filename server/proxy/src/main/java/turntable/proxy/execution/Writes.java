@@ -77,6 +77,9 @@ final class Writes {
   /** Runs one write in the transaction, and queues what must follow it. */
   Result stage(Confirmed write, Invocation invocation, AfterWrites.Queue queue) {
     session.nesting().noteInner(write.plan().statement());
+    if (!write.plan().firesTriggers()) {
+      queue.events().beginWrite(null);
+    }
     if (write.plan().callsRoutines()) {
       BiFunction<Confirmed, Invocation, Result> writer =
           (piece, rows) ->
@@ -112,8 +115,13 @@ final class Writes {
     transaction.workForLocks(place);
     AfterWrites.Queue queue = queues.get();
     try {
-      Result result = steps.apply(queue);
-      queue.finishStatement();
+      Result result;
+      try {
+        result = steps.apply(queue);
+        queue.finishStatement();
+      } finally {
+        queue.events().endStatement();
+      }
       if (alone) {
         if (!transaction.checks().waiting().isEmpty()) {
           session.clock().endTimeout();

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.CallerSnapshot;
@@ -93,7 +94,8 @@ public final class RoutineRunner implements Nesting.Routines {
   }
 
   @Override
-  public @Nullable Object @Nullable [] fire(TriggerEvent event, Item relation) {
+  public @Nullable Object @Nullable [] fire(
+      TriggerEvent event, Item relation, @Nullable Supplier<QueryView> rows) {
     Entries entries = session.transaction().entries();
     Item function = entries.byId(event.trigger().action().functionId());
     if (function == null) {
@@ -102,7 +104,7 @@ public final class RoutineRunner implements Nesting.Routines {
     TriggerCall trigger = new TriggerCall(event, entries.asRelation(relation));
     RoutineCall call = trigger.callOf(function);
     try (CallerSnapshot own =
-        call.routine().isVolatile() ? null : new CallerSnapshot(session.transaction())) {
+        call.routine().isVolatile() ? null : new CallerSnapshot(session.transaction(), rows)) {
       return run(
                   call,
                   session.services().plans().codeOf(call),

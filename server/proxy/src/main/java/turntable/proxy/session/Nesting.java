@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.plan.RoutineCall;
@@ -22,8 +23,12 @@ public final class Nesting implements RoutineCall.Runner {
   public interface Routines extends RoutineCall.Runner {
     boolean isInside();
 
-    /** Calls a trigger's function, and returns the row that it does. */
-    @Nullable Object @Nullable [] fire(TriggerEvent event, Item relation);
+    /**
+     * Calls a trigger's function, and returns the row that it does. A stable one reads {@code
+     * rows}, or else the newest.
+     */
+    @Nullable Object @Nullable [] fire(
+        TriggerEvent event, Item relation, @Nullable Supplier<QueryView> rows);
   }
 
   private record OpenWrite(long tableId, Runnable flush, Runnable onChange) {}
@@ -51,13 +56,14 @@ public final class Nesting implements RoutineCall.Runner {
     return requireNonNull(runner).call(call, arguments, caller);
   }
 
-  public @Nullable Object @Nullable [] fire(TriggerEvent event, Item relation, long tableId) {
+  public @Nullable Object @Nullable [] fire(
+      TriggerEvent event, Item relation, long tableId, @Nullable Supplier<QueryView> rows) {
     calls++;
     triggers++;
     triggerDepth++;
     used.add(new long[] {tableId});
     try {
-      return requireNonNull(runner).fire(event, relation);
+      return requireNonNull(runner).fire(event, relation, rows);
     } finally {
       used.removeLast();
       triggerDepth--;

@@ -29,6 +29,8 @@ public final class SessionRoles {
   /** The owner on whose behalf a generated statement is running. */
   private @Nullable Item owner;
 
+  private boolean confined;
+
   SessionRoles(Item authenticated, Settings settings) {
     this.authenticated = authenticated;
     this.settings = settings;
@@ -57,6 +59,23 @@ public final class SessionRoles {
       return asDefinerOf(object, entries, work);
     } finally {
       settings.restore(before);
+    }
+  }
+
+  /** As {@link #asOwnerOf}. Nor may it defer a trigger, which would then run as the caller. */
+  public <T> T confinedToOwnerOf(Item object, Entries entries, Supplier<T> work) {
+    boolean outer = confined;
+    confined = true;
+    try {
+      return asOwnerOf(object, entries, work);
+    } finally {
+      confined = outer;
+    }
+  }
+
+  public void requireFreeToDefer() {
+    if (confined) {
+      throw Rights.denied("cannot fire deferred trigger within security-restricted operation");
     }
   }
 

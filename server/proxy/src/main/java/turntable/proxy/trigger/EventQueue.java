@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.KeyChange;
 import turntable.proxy.transaction.Pending;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.transaction.TriggerEvent;
+import turntable.sql.SqlException;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Trigger;
 import turntable.sql.type.Texts;
@@ -43,9 +45,38 @@ public final class EventQueue {
   private final Map<Kind, Series> series = new HashMap<>(0);
   private boolean hasDeferrable;
   private long bytes;
+  private boolean begun;
+
+  /** The rows from before the statement, which its stable AFTER triggers read. */
+  private @Nullable QueryView rowsBefore;
 
   public EventQueue(Session session) {
     this.session = session;
+  }
+
+  /** The first write of the statement gives its view, if it has one. */
+  public void beginWrite(@Nullable QueryView view) {
+    if (!begun && view != null) {
+      rowsBefore = view.copy();
+    }
+    begun = true;
+  }
+
+  /** It must be called however the statement ends. */
+  public void endStatement() {
+    if (rowsBefore != null) {
+      rowsBefore.close();
+      rowsBefore = null;
+    }
+    begun = false;
+  }
+
+  private QueryView rowsBefore() {
+    if (rowsBefore == null) {
+      throw SqlException.unsupported(
+          "reading a table in a stable AFTER trigger that a foreign key's action fires");
+    }
+    return rowsBefore;
   }
 
   static boolean precedesKeys(Trigger trigger) {
@@ -113,6 +144,7 @@ public final class EventQueue {
     TransactionState transaction = session.transaction();
     boolean deferred = transaction.checks().defers(event.trigger());
     if (deferred) {
+      session.roles().requireFreeToDefer();
       transaction.memory().chargeDeferred(event.bytes());
       transaction.setChecks(transaction.checks().plus(event));
     }
@@ -129,7 +161,8 @@ public final class EventQueue {
       relation.triggers().stream()
           .filter(each -> each.id() == event.trigger().id())
           .findAny()
-          .ifPresent(now -> Firing.call(event.by(now), relation, session));
+          .ifPresent(now ->
+              Firing.call(event.by(now), relation, session, begun ? this::rowsBefore : null));
     }
   }
 }

@@ -4,11 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.TriggerFormulas;
 import turntable.proxy.session.Session;
@@ -63,7 +65,8 @@ public record Firing(Session session, Entries entries, TriggerFormulas formulas)
   }
 
   /** Returns the row that the function does. */
-  static @Nullable Object @Nullable [] call(TriggerEvent event, Item relation, Session session) {
+  static @Nullable Object @Nullable [] call(
+      TriggerEvent event, Item relation, Session session, @Nullable Supplier<QueryView> rows) {
     session.checkCancelled();
     if (event.trigger().action().functionId() == Trigger.SUPPRESS_REDUNDANT_UPDATES) {
       return unlessRedundant(event, relation);
@@ -72,7 +75,7 @@ public record Firing(Session session, Entries entries, TriggerFormulas formulas)
         relation.partition() == null
             ? relation.id()
             : PartitionTree.of(relation, session.transaction().entries()).table().id();
-    return session.nesting().fire(event, relation, tableId);
+    return session.nesting().fire(event, relation, tableId, rows);
   }
 
   private static @Nullable Object @Nullable [] unlessRedundant(TriggerEvent event, Item relation) {
@@ -107,6 +110,6 @@ public record Firing(Session session, Entries entries, TriggerFormulas formulas)
     of(table, timing, Event.TRUNCATE, false)
         .map(trigger -> new TriggerEvent(table.oid(), trigger, Event.TRUNCATE, null, null, null))
         .filter(event -> holds(event, table))
-        .forEachOrdered(event -> call(event, table, session));
+        .forEachOrdered(event -> call(event, table, session, null));
   }
 }

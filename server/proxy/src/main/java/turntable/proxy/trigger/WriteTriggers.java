@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Applying;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -49,6 +50,7 @@ public final class WriteTriggers {
   private final Firing firing;
   private final EventQueue queue;
   private final Program.Fires fires;
+  private final QueryView rowsBefore;
   private final Item named;
   private final PartitionTree tree;
   private final @Nullable ToLongFunction<@Nullable Object[]> router;
@@ -56,7 +58,8 @@ public final class WriteTriggers {
   private final RowShape shape;
   private final Map<Kind, List<Trigger>> found = new HashMap<>();
 
-  public WriteTriggers(Firing firing, Program.Fires fires, EventQueue queue) {
+  public WriteTriggers(Firing firing, Program.Fires fires, EventQueue queue, QueryView rowsBefore) {
+    this.rowsBefore = rowsBefore;
     this.firing = firing;
     this.queue = queue;
     this.fires = fires;
@@ -122,12 +125,13 @@ public final class WriteTriggers {
           SqlState.TRIGGER_PROTOCOL_VIOLATED,
           "the triggers of \"" + named.name() + "\" need each change by itself");
     }
+    queue.beginWrite(rowsBefore);
     for (Event event : fires.events()) {
       EventQueue.Series series = queue.seriesOf(named, event);
       if (!series.begun) {
         series.begun = true;
         ofStatement(Timing.BEFORE, event)
-            .forEachOrdered(each -> Firing.call(each, named, firing.session()));
+            .forEachOrdered(each -> Firing.call(each, named, firing.session(), () -> rowsBefore));
       }
     }
   }
@@ -184,7 +188,8 @@ public final class WriteTriggers {
       if (!firing.holds(event, relation)) {
         continue;
       }
-      @Nullable Object[] returned = Firing.call(event, relation, firing.session());
+      @Nullable Object[] returned =
+          Firing.call(event, relation, firing.session(), () -> rowsBefore);
       if (returned == null) {
         return null;
       }

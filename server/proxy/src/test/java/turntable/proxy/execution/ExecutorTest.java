@@ -279,7 +279,7 @@ class ExecutorTest {
 
     @Override
     public EventQueue events() {
-      throw new UnsupportedOperationException("no table here has triggers");
+      return new EventQueue(session);
     }
 
     @Override
