@@ -90,11 +90,17 @@ final class TriggeredWrite {
       lot.forEach(this::leaveToTriggers);
       return;
     }
-    long locked = write.overtaken();
     Map<@Nullable Object, @Nullable Object[]> newest = write.lock(lot);
-    for (@Nullable Object[] computed : write.asWritten(lot)) {
+    List<@Nullable Object[]> ordered = write.asWritten(lot);
+    UntouchedRows untouched = new UntouchedRows(write);
+    for (int i = 0; i < ordered.size(); i++) {
+      @Nullable Object[] computed = ordered.get(i);
       @Nullable Object[] change = write.current(computed, newest.get(computed[PiecedWrite.ROW_ID]));
-      Passed passed = change == null ? null : pass(change, oldRowOf(change), locked);
+      if (change == null) {
+        continue;
+      }
+      untouched.requireFirstOf(ordered.subList(i, ordered.size()));
+      Passed passed = pass(change, oldRowOf(change));
       if (passed == null) {
         continue;
       }
@@ -152,31 +158,18 @@ final class TriggeredWrite {
     return changed;
   }
 
-  /**
-   * Null if a trigger skips it. {@code locked} is how often the write was overtaken before its
-   * lock.
-   */
-  private @Nullable Passed pass(@Nullable Object[] change, @Nullable Object[] stored, long locked) {
-    requireUntouchedSince(locked, change);
-    long before = write.overtaken();
+  /** Null if a trigger skips it. */
+  private @Nullable Passed pass(@Nullable Object[] change, @Nullable Object[] stored) {
+    UntouchedRows untouched = new UntouchedRows(write);
     Change decided = triggers.before(changeOf(change, stored), onConflict == null);
     if (decided == null) {
       return null;
     }
-    requireUntouchedSince(before, change);
+    untouched.requireFirstOf(Collections.singletonList(change));
     @Nullable Object[] forWriter = withRow(change, decided);
     write.requireChecks(forWriter, this::flush);
     write.noteChanged(change);
     return new Passed(decided, eventOf(change), forWriter);
-  }
-
-  /** The write would otherwise undo what a routine has done to the row. */
-  private void requireUntouchedSince(long overtaken, @Nullable Object[] change) {
-    if (write.overtaken() != overtaken
-        && change[PiecedWrite.ROW_ID] != null
-        && write.lock(Collections.singletonList(change)).isEmpty()) {
-      throw PiecedWrite.changedByRoutine();
-    }
   }
 
   private void hold(Passed passed) {
@@ -232,9 +225,8 @@ final class TriggeredWrite {
     if (upserted.contains(Firing.imageOf(stored, columns))) {
       throw PiecedWrite.affectedTwice("ON CONFLICT DO UPDATE");
     }
-    long locked = write.overtaken();
     for (@Nullable Object[] change : write.onConflict(stored, insert.change().row())) {
-      Passed update = pass(change, stored, locked);
+      Passed update = pass(change, stored);
       if (update != null) {
         var _ = send(write.pieces.update(), List.of(update));
         noteUpserted(update);
