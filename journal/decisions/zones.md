@@ -19,12 +19,25 @@ Counting the leader's own delay to a majority left one such seed in twelve, with
 **One wait is not explained.** In one run, a returning proxy's first write waited 267 ms while its table moved to a returning engine node, and was then sent again. After unrelated changes the seed
 went another way, and forty more had no wait over 128 ms at the return.
 
-**Two drills still fail.** They were left out at first, and are now expected failures. Both stay far within the promised ten seconds, and neither cause was traced.
+## A zone that is half lost
 
-| Drill | Longest stall | Limit |
-| --- | --- | --- |
-| The zone loses only its links to the other members | 3.1 s for its own clients, and 2.1 s for the others | 1.5 s |
-| The zone is slow or lossy, and so is its proxy | 0.8 to 1.8 s for the other zones' clients, eight seconds after the fault began. Probably they wait for locks that the slow proxy's clients hold. | 0.2 s |
+**It loses only its links to the other members.** Its clients waited for as long as the fault lasted, which was 3.1 s in the drill, and the others for up to 2.1 s. The only relays were the members,
+so nothing in the zone could reach the new leader, although it reached every other node.
+
+| Step | Longest stall |
+| --- | --- |
+| Engine nodes relay for a node that hears from no majority | 1.8 s, in three seeds. A node often chose one that still followed the deposed leader, and then waited 0.4 s for it. |
+| A relay says that it is out of touch as soon as a heartbeat fails, and a node that only borrows it leaves at once | 1.2 s, in six seeds |
+
+**It is slow, and so is its proxy.** The other zones' clients still waited 0.8 to 1.8 s after the cluster had adapted. Each such wait lay beside a transaction of the slow proxy.
+
+| Option | Verdict |
+| --- | --- |
+| Move the session, and forward its bytes | Not built. Each of the client's round trips would still cross the slow links while it holds locks. |
+| A limping proxy refuses writes | Not built. A verdict can last five minutes, and a pooled connection would not leave by itself. |
+| It ends its sessions between transactions, if a load balancer can place them elsewhere | Chosen. The longest wait after adapting was 47 ms, in six seeds. Before adapting it was up to 4.6 s. |
+
+That drill had no load balancer, so its clients could only come back to the same proxy. It now has one. Its limits are unchanged.
 
 ## Reading within a zone
 

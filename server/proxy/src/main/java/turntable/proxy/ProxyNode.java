@@ -41,6 +41,7 @@ import turntable.proxy.drift.Rebinding;
 import turntable.proxy.move.Arrivals;
 import turntable.proxy.move.Balance;
 import turntable.proxy.move.Departures;
+import turntable.proxy.move.Dismissal;
 import turntable.proxy.move.Evacuation;
 import turntable.proxy.move.Ports;
 import turntable.proxy.plan.PlanCache;
@@ -186,6 +187,11 @@ public final class ProxyNode implements AutoCloseable {
                   1,
                   TimeUnit.SECONDS);
     }
+  }
+
+  /** Says that a client which connects again reaches a sound proxy, if there is one. */
+  public void standBehindBalancer() {
+    Dismissal.keep(services, evacuation.departures());
   }
 
   public int sessionCount() {

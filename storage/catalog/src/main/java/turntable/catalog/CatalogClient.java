@@ -107,6 +107,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
    * Passes other nodes' requests on. Members do so too, for nodes that are cut off from the leader.
    */
   public void serveAsRelay() {
+    heartbeats.keepInTouch();
     relay = new Relay(link, heartbeats);
   }
 
@@ -247,6 +248,10 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   public void join(Member self, LongSupplier oldestOpenPosition) {
     if (self.role() == Member.Role.PROXY) {
       link.serveSessions();
+    }
+    if (self.role() == Member.Role.ENGINE_A || self.role() == Member.Role.ENGINE_B) {
+      // For nodes that reach this one, and no member of the catalog's majority.
+      relay = new Relay(link, heartbeats);
     }
     heartbeats.join(self, oldestOpenPosition);
   }

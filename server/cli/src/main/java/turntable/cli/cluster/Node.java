@@ -217,6 +217,9 @@ public final class Node implements AutoCloseable {
                             : null),
                     namesakes.predecessor(),
                     namesakes.anyWorks()));
+        if (cluster.endpointHost() != null) {
+          proxy.standBehindBalancer();
+        }
         monitor.add(page -> Metrics.ofProxy(page, proxy));
         duties = new Duties.OfProxy(proxy);
       }

@@ -99,7 +99,7 @@ public final class Heartbeats {
   }
 
   /** Beats often enough for a relay, however large the fleet. */
-  void keepInTouch() {
+  public void keepInTouch() {
     relaying = true;
   }
 
@@ -177,8 +177,8 @@ public final class Heartbeats {
                     relaying ? RELAY_PERIOD : Duration.ofMillis(alive.nextHeartbeatMillis());
                 pulse.nextIn(pause);
                 link.scheduler().schedule(this::beat, pause);
-
               } else {
+                inTouchUntil = link.scheduler().after(Duration.ZERO);
                 link.afterPause(this::beat);
               }
             });

@@ -277,10 +277,14 @@ public final class LeaderLink {
 
     @Override
     public boolean isBlocked() {
-      View seen = view;
-      return probes.isSilent(seen.leader())
-          || seen.members().stream().filter(member -> !probes.isSilent(member)).count()
-              < Protocol.majorityOf(seen.members().size());
+      return probes.isSilent(view.leader()) || lacksMajority();
+    }
+
+    @Override
+    public boolean lacksMajority() {
+      List<Address> members = view.members();
+      return members.stream().filter(member -> !probes.isSilent(member)).count()
+          < Protocol.majorityOf(members.size());
     }
 
     @Override

@@ -66,7 +66,7 @@ final class Probes {
     silentAt.remove(node);
   }
 
-  /** For a node whose port is closed, which needs no patience. */
+  /** For a node whose port is closed, or that says it is of no use. That needs no patience. */
   synchronized void gone(Address node) {
     silentAt.put(node, scheduler.after(Duration.ZERO));
   }

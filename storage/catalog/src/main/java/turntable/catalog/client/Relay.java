@@ -38,7 +38,6 @@ public final class Relay {
     commands = new CommandStream(link);
     logs = new LogPulls(link);
     entries = new EntryPulls(link);
-    heartbeats.keepInTouch();
     link.transport()
         .serve(
             Protocol.REACHES_LEADER,

@@ -1,10 +1,13 @@
 package turntable.catalog.client;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;
 import turntable.net.Address;
@@ -14,7 +17,7 @@ import turntable.net.Transport;
 /**
  * Decides which relay a node's requests go through, if any. Its home is the first of its relays, or
  * the direct way if it has none. When the way in use is blocked, or its relay limps, it takes the
- * first other relay or member that reaches the leader, and it goes home as soon as it can. Only
+ * first other relay, member or engine node that reaches the leader, and it goes home as soon as it can. Only
  * progress depends on it.
  */
 final class RelayChoice {
@@ -33,12 +36,18 @@ final class RelayChoice {
 
   private static final int QUESTIONS_PER_MEMBER = 8;
 
+  private static final int ENGINES_PER_ZONE = 2;
+  private static final int ENGINES_ASKED = 6;
+
   /** The way without a relay. */
   interface Direct {
     List<Address> members();
 
     /** Whether the leader, or too many of the others, have been silent. */
     boolean isBlocked();
+
+    /** Whether half of the members or more have been silent. */
+    boolean lacksMajority();
 
     /** Asks the members where they stand. */
     void probe();
@@ -91,6 +100,9 @@ final class RelayChoice {
       relays.forEach(this::ask);
       if (home == null) {
         direct.members().forEach(this::ask);
+        if (direct.lacksMajority()) {
+          askSomeEngines();
+        }
       } else if (scheduler.passed(relaysSilentAt) || scheduler.passed(membersSparedUntil)) {
         askOneMember();
       }
@@ -106,6 +118,14 @@ final class RelayChoice {
         ask(home);
       }
     }
+  }
+
+  private void askSomeEngines() {
+    Map<String, Integer> asked = new HashMap<>();
+    fleet.engines().stream()
+        .filter(engine -> asked.merge(engine.zone(), 1, Integer::sum) <= ENGINES_PER_ZONE)
+        .limit(ENGINES_ASKED)
+        .forEach(engine -> ask(engine.address()));
   }
 
   /** While the catalog starts, every node of the cluster is here at once. */
@@ -153,6 +173,9 @@ final class RelayChoice {
             if (isBlocked() || isBetter(relay)) {
               choose(relay);
             }
+          } else if (home == null) {
+            // It was only a way round, and may follow a leader that has been deposed.
+            probes.gone(relay);
           }
         });
   }

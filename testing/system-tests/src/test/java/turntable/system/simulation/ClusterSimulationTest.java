@@ -21,14 +21,12 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs fixed seeds. {@code -Dsimulation.first=N -Dsimulation.count=M} runs others, or replays one.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class ClusterSimulationTest {
-  private static final String OPEN_DRILLS = "CUT_FROM_FOLLOWERS ZONE|SLOW_LINKS ZONE_AND_PROXY";
 
   @TempDir Path directory;
 
@@ -145,15 +143,9 @@ class ClusterSimulationTest {
             Drills.class,
             Long.getLong("simulation.first", 0),
             Long.getLong("simulation.drills", 1),
-            "(?!%s)%s(%s)".formatted(OPEN_DRILLS, part, only));
+            "%s(%s)".formatted(part, only));
     assumeTrue(only.equals(".*") || !report.isEmpty());
     assertBriefStalls(report);
-  }
-
-  @Test
-  @ExpectedToFail(value = "half-lost-zone", withExceptions = AssertionError.class)
-  void soDoesAZoneThatIsOnlyHalfLost() throws Exception {
-    assertBriefStalls(simulate(Drills.class, 0, 1, OPEN_DRILLS));
   }
 
   private static void assertBriefStalls(List<String> report) {

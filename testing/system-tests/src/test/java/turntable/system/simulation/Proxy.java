@@ -27,7 +27,9 @@ final class Proxy {
   final Address address;
   final Catalog catalog;
   final Threads.Group process;
+  private final ProxyNode node;
   private final ChannelHandler acceptor;
+  private List<Proxy> balanced = List.of();
 
   /** Kept, or the driver would close one from a real thread when it is collected. */
   private final List<Connection> connections = new ArrayList<>();
@@ -36,7 +38,7 @@ final class Proxy {
     this.process = process;
     address = self.address();
     this.catalog = catalog;
-    ProxyNode node =
+    node =
         new ProxyNode(
             transport,
             new EmbeddedChannel().eventLoop(),
@@ -79,9 +81,17 @@ final class Proxy {
     }
   }
 
+  /** While this proxy limps, its clients' new connections go to another, as with HAProxy. */
+  void standBehindBalancerWith(List<Proxy> all) {
+    balanced = all.stream().filter(other -> !other.address.equals(address)).toList();
+    node.standBehindBalancer();
+  }
+
   Connection connect() throws SQLException {
+    Proxy chosen =
+        !balanced.isEmpty() && catalog.fleet().limpsAt(address) ? balanced.getFirst() : this;
     Connection connection =
-        ScopedValue.where(Pipe.Factory.ACCEPTOR, acceptor)
+        ScopedValue.where(Pipe.Factory.ACCEPTOR, chosen.acceptor)
             .call(() ->
                 ENDPOINT.connect(
                     Map.of("socketFactory", Pipe.Factory.class.getName(), "sslmode", "disable")));
