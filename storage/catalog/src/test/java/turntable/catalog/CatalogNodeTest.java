@@ -14,6 +14,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import turntable.catalog.protocol.Request;
+import turntable.net.Method;
+import turntable.net.Transport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +97,43 @@ class CatalogNodeTest {
     for (Deadline deadline = soon(); !condition.getAsBoolean(); LockSupport.parkNanos(5_000_000)) {
       assertThat(deadline.passed()).isFalse();
     }
+  }
+
+  /** Its first call to each member fails late, as when the command gets no processor to dial. */
+  private record Starved(Transport network, Set<Address> dialled) implements Transport {
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        Address to, Method<Q, R> method, Q request, Deadline deadline) {
+      return request instanceof Request.Describe && dialled.add(to)
+          ? CompletableFuture.supplyAsync(
+              () -> {
+                throw new RpcException(RpcException.Reason.NOT_SENT, "connection timed out");
+              },
+              CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS))
+          : network.call(to, method, request, deadline);
+    }
+
+    @Override
+    public <Q> void send(Address to, Method<Q, ?> method, Q request) {
+      network.send(to, method, request);
+    }
+
+    @Override
+    public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      network.serve(method, handler);
+    }
+  }
+
+  @Test
+  void aMemberIsNotDownBecauseTheAskerWasSlowToConnect() throws IOException {
+    startGroup(3);
+    eventually(() -> await(client.status(soon())).with(Health.UP).size() == 3);
+    Set<Address> dialled = ConcurrentHashMap.newKeySet();
+    CatalogClient starved = group.client(new Starved(group.network(), dialled));
+    assertThat(await(starved.status(soon())).with(Health.DOWN)).isEmpty();
+
+    dialled.remove(leader());
+    assertThat(await(starved.status(soon())).with(Health.DOWN)).isEmpty();
   }
 
   @Test

@@ -22,6 +22,7 @@ import turntable.catalog.state.Limits;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Network;
+import turntable.net.Transport;
 
 /** Real members, on real sockets and files, in this process. */
 final class TestGroup implements AutoCloseable {
@@ -124,7 +125,7 @@ final class TestGroup implements AutoCloseable {
     return network;
   }
 
-  CatalogClient client(Network network) {
+  CatalogClient client(Transport network) {
     CatalogClient client = CatalogClient.connect(network, members);
     closers.push(client::close);
     return client;

@@ -28,6 +28,7 @@ import turntable.net.Method;
 public final class Administration {
   private static final Duration LEAST_MEMBER_WAIT = Duration.ofSeconds(1);
   private static final Duration MOST_MEMBER_WAIT = Duration.ofSeconds(5);
+  private static final Duration SLOW_FAILURE = Duration.ofMillis(500);
 
   private final LeaderLink link;
 
@@ -45,7 +46,8 @@ public final class Administration {
                   .flatMap(each -> each.standing().members().stream())
                   .filter(member -> !known.contains(member))
                   .toList();
-          return describe(more, deadline)
+          // If all were silent, the likeliest cause is that this process was still starting.
+          return describe(first.isEmpty() ? known : more, deadline)
               .thenApply(second ->
                   summarize(Stream.concat(first.stream(), second.stream()).toList(), known));
         });
@@ -61,14 +63,22 @@ public final class Administration {
       List<Address> members, Request request, Deadline deadline) {
     List<CompletableFuture<Optional<Reply>>> replies =
         members.stream()
-            .map(member ->
-                link.transport()
-                    .call(
-                        member, Protocol.ASK, request, link.atMost(deadline, memberWait(deadline)))
-                    .handle((reply, _) -> Optional.ofNullable(reply)))
+            .map(member -> ask(member, request, link.atMost(deadline, memberWait(deadline))))
             .toList();
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> replies.stream().flatMap(reply -> reply.join().stream()).toList());
+  }
+
+  /** A closed port fails at once. A slow failure may be a dial that this process had no time for. */
+  private CompletableFuture<Optional<Reply>> ask(Address member, Request request, Deadline end) {
+    Deadline slow = link.scheduler().after(SLOW_FAILURE);
+    return link.transport()
+        .call(member, Protocol.ASK, request, end)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(_ ->
+            link.scheduler().passed(slow) && !link.scheduler().passed(end)
+                ? ask(member, request, end)
+                : completedFuture(Optional.empty()));
   }
 
   /**
