@@ -44,3 +44,12 @@ That drill had no load balancer, so its clients could only come back to the same
 Any node can read any table at a confirmed position, so freshness is never at stake. The cost is in caches: reading every table in every zone would hold each three times, and
 a node that is not the writer must first fetch the newest commits. It would not shorten a read either, since the read point crosses zones meanwhile. So only what is copied anyway
 stays within a zone: files, hot tables and relays. The saving in traffic was not measured.
+
+## On real links
+
+Fifteen processes in three zones, with packet filters between them. Readers on every proxy compared each answer with the writes acknowledged before it.
+With the leader's zone cut from the other two members, both ways or one, the longest wait was 1.1 to 1.5 s on each proxy, and no read was stale.
+Four kinds of overload, with waits of up to 5 s on one proxy alone, ended no session.
+
+At first a slow proxy also ended sessions that listened for notifications or had a cursor `WITH HOLD`. A new session would miss the notifications
+sent in between, and cannot get the cursor's rows back, so these now stay.

@@ -98,6 +98,8 @@ public final class Dismissal {
     Session session = resident.session();
     if (limpsAlone()
         && session.temporary().name() == null
+        && resident.named().cursors().isEmpty()
+        && session.channels().listenedTo().isEmpty()
         && session.transaction().advisoryOwnerId() == 0) {
       resident
           .connection()

@@ -69,7 +69,9 @@ public final class Administration {
         .thenApply(_ -> replies.stream().flatMap(reply -> reply.join().stream()).toList());
   }
 
-  /** A closed port fails at once. A slow failure may be a dial that this process had no time for. */
+  /**
+   * A closed port fails at once. A slow failure may be a dial that this process had no time for.
+   */
   private CompletableFuture<Optional<Reply>> ask(Address member, Request request, Deadline end) {
     Deadline slow = link.scheduler().after(SLOW_FAILURE);
     return link.transport()

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Fleet;
-import turntable.catalog.api.Member;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;
 import turntable.net.Address;
@@ -17,8 +16,8 @@ import turntable.net.Transport;
 /**
  * Decides which relay a node's requests go through, if any. Its home is the first of its relays, or
  * the direct way if it has none. When the way in use is blocked, or its relay limps, it takes the
- * first other relay, member or engine node that reaches the leader, and it goes home as soon as it can. Only
- * progress depends on it.
+ * first other relay, member or engine node that reaches the leader, and it goes home as soon as it
+ * can. Only progress depends on it.
  */
 final class RelayChoice {
   /** A relay's nodes all ask at once when the leader fails, so each must ask seldom. */

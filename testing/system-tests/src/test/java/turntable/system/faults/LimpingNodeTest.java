@@ -1,6 +1,8 @@
 package turntable.system.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -8,6 +10,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +21,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import turntable.cli.cluster.ClusterDescription;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.FreePorts;
+import turntable.cli.cluster.LocalSize;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -88,6 +98,68 @@ final class LimpingNodeTest {
       incrementAll(sql, 2);
       assertThat(statements).hasValue(0);
     }
+  }
+
+  @Test
+  void aSlowProxyEndsOnlySessionsThatLoseNothing(@TempDir Path root) throws Exception {
+    createBehindBalancer(root);
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(
+            root, (name, network) -> name.equals("proxy-1") ? new SlowLink(network) : network)) {
+      Map<String, Connection> kept = new LinkedHashMap<>();
+      for (String state :
+          List.of(
+              "SELECT pg_advisory_lock(1)",
+              "CREATE TEMP TABLE mine (n int)",
+              "LISTEN news",
+              "DECLARE rest CURSOR WITH HOLD FOR SELECT 1",
+              "BEGIN")) {
+        Connection connection = cluster.connect("proxy-1");
+        connection.createStatement().execute(state);
+        kept.put(state, connection);
+      }
+      kept.put("on the sound proxy", cluster.connect("proxy-2"));
+      Statement plain = cluster.connect("proxy-1").createStatement();
+
+      slow.set(true);
+      Deadline deadline = Deadline.after(Duration.ofSeconds(60));
+      assertThatExceptionOfType(SQLException.class)
+          .isThrownBy(() -> {
+            while (!deadline.passed()) {
+              number(plain, "SELECT 1");
+              Thread.sleep(100);
+            }
+          })
+          .extracting(SQLException::getSQLState)
+          .isEqualTo("57P01");
+      assertThat(kept)
+          .allSatisfy((state, connection) ->
+              assertThatCode(() -> number(connection.createStatement(), "SELECT 1"))
+                  .as(state)
+                  .doesNotThrowAnyException());
+      for (Connection connection : kept.values()) {
+        connection.close();
+      }
+    }
+  }
+
+  private static void createBehindBalancer(Path root) throws Exception {
+    ClusterDescription local =
+        CommandLine.populateCommand(new LocalSize(), "--memory", "3000")
+            .describe(FreePorts.block());
+    new ClusterDirectory(root)
+        .create(
+            new ClusterDescription(
+                local.format(),
+                local.database(),
+                local.administrator(),
+                "127.0.0.1",
+                // The sound proxy stands in for the balancer.
+                local.node("proxy-2").sqlPort(),
+                local.consolePort(),
+                null,
+                null,
+                local.nodes()));
   }
 
   private static void incrementAll(Statement sql, int expected) throws SQLException {

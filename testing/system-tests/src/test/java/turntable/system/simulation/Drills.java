@@ -99,7 +99,8 @@ public final class Drills {
   private static void drill(World world, Cluster cluster, Fault fault, Victim which) {
     world.runFor(SETTLING.plusMillis(world.random.nextInt(100)));
     if (which == Victim.ZONE_AND_PROXY) {
-      cluster.proxies.forEach(proxy -> proxy.process.start(() -> proxy.standBehindBalancerWith(cluster.proxies)));
+      cluster.proxies.forEach(
+          proxy -> proxy.process.start(() -> proxy.standBehindBalancerWith(cluster.proxies)));
     }
     Predicate<Box> leads = box -> box.role == Role.CATALOG && cluster.members.get(box).leads();
     Predicate<Box> follows = box -> box.role == Role.CATALOG && !leads.test(box);
