@@ -70,7 +70,7 @@ On 32 cores, with nothing moving and the holder's moves turned off, three runs g
 | Cores of the proxies, engine A and the catalog | 4.2, 3.6, 1.9 | 5.1, 3.8, 1.9 | 5.2, 5.0, 2.0 |
 | Served of 50,000/s | 51,392 | 43,462 | 43,108 |
 
-At 50,000/s the generator's six threads were full, and the waits were its own.
+At 50,000/s the generator's six threads were full, and the waits were its own. [A later comparison](../runs/awake-loops.md) with the release was less good.
 
 ## Near saturation
 
