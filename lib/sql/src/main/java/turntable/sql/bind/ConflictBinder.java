@@ -18,6 +18,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Modification;
@@ -120,9 +121,10 @@ final class ConflictBinder {
           target
               .namedKeys()
               .filter(
-                  key -> key.name().equals(name) && (key.computed() == null || key.reach() != null))
+                  key -> key.name().equals(name) && (key.computed() == null || key.reach() != null || EqualNulls.holdFor(key)))
               .findFirst();
-      if (named.isPresent()) {
+      if (named.isPresent() && EqualNulls.holdFor(named.get())) { return List.of(~table.uniqueKeys().indexOf(named.get())); }
+if (named.isPresent()) {
         List<Integer> columns = named.get().columnIds();
         List<Integer> arbiter = new ArrayList<>();
         if (named.get().reach() == null
@@ -202,7 +204,7 @@ final class ConflictBinder {
         StoredTree where = index.where();
         Set<Integer> itsIds = new HashSet<>();
         Set<Expr> itsExpressions = new HashSet<>();
-        for (Definition.IndexPart part : index.parts()) {
+        for (Definition.IndexPart part : index.parts().stream().map(EqualNulls::asDeclared).toList()) {
           if (part.expression() == null) {
             itsIds.add(part.columnId());
           } else {

@@ -285,10 +285,9 @@ final class TableParser {
     } else {
       boolean primary = in.accept("primary");
       in.expect(primary ? "key" : "unique");
-      nullsDistinct(in);
-      constraint =
+      boolean nullsEqual = !primary && nullsEqual(in); constraint =
           new KeyConstraint(
-              name, primary, indexOptions(in, IndexShape.ofColumns(columns.apply(in))));
+              name, primary, indexOptions(in, IndexShape.ofColumns(columns.apply(in)).withNullsEqual(nullsEqual), false));
     }
     in.accept("not", "deferrable");
     in.accept("initially", "immediate");
@@ -299,19 +298,14 @@ final class TableParser {
     return constraint;
   }
 
-  private static void nullsDistinct(Tokens in) {
-    if (!in.accept("nulls", "distinct")) {
-      in.refuse("NULLS NOT DISTINCT", "nulls");
-    }
-  }
+  private static boolean nullsEqual(Tokens in) { return !in.accept("nulls", "distinct") && in.accept("nulls", "not", "distinct"); }
 
   /** Reads the clauses that say how to lay out an index. */
-  static IndexShape indexOptions(Tokens in, IndexShape keys) {
+  static IndexShape indexOptions(Tokens in, IndexShape keys, boolean ofIndex) {
     List<String> included = in.accept("include") ? keyColumns(in) : List.of();
-    nullsDistinct(in);
-    List<Option> storage = storageOptions(in);
+    boolean nullsEqual = ofIndex ? nullsEqual(in) : keys.nullsEqual(); List<Option> storage = storageOptions(in);
     in.accept("using", "index");
     tablespace(in);
-    return new IndexShape(keys.method(), keys.keys(), IndexShape.named(included), storage, null);
+    return new IndexShape(keys.method(), keys.keys(), IndexShape.named(included), storage, null, nullsEqual);
   }
 }

@@ -369,7 +369,7 @@ public sealed interface StoredObject {
       if (!isKept()) {
         return null;
       }
-      IndexShape shape = enforced();
+      IndexShape shape = kind == IndexKind.PLAIN ? enforced() : EqualNulls.asEnforced(enforced());
       List<String> included =
           shape.included().stream()
               .flatMap(part ->
@@ -381,7 +381,7 @@ public sealed interface StoredObject {
       }
       List<Definition.IndexPart> parts = new ArrayList<>();
       for (IndexShape.Key key : shape.keys()) {
-        int id = columnIds.get(parts.size());
+        int id = shape().nullsEqual() ? shape.columnIds().get(parts.size()) : columnIds.get(parts.size());
         parts.add(
             new Definition.IndexPart(
                 id,
@@ -396,11 +396,10 @@ public sealed interface StoredObject {
 
     /**
      * What a table with these entries, given oldest first, has in its definition. A unique key is
-     * among them only to say what it includes.
+     * among them only to say what it includes, or to serve reads where it has {@link EqualNulls}.
      */
     public static List<Definition.Index> declared(Stream<Index> entries, Definition.Table table) {
-      return entries
-          .flatMap(index ->
+      return entries.map(index -> index.tree.olderText() == null && index.shape().nullsEqual() ? index.as(IndexKind.PLAIN) : index).flatMap(index ->
               Stream.ofNullable(index.kept(table))
                   .filter(kept -> index.kind == IndexKind.PLAIN || !kept.included().isEmpty()))
           .distinct()

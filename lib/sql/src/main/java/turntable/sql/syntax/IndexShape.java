@@ -15,13 +15,13 @@ import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression.ColumnId;
 
-/** What follows the table's name in CREATE INDEX. */
+/** What follows the table's name in CREATE INDEX. {@code nullsEqual} is NULLS NOT DISTINCT. */
 public record IndexShape(
     String method,
     List<Key> keys,
     List<Expression> included,
     List<Statement.Option> storage,
-    @Nullable Expression where) {
+    @Nullable Expression where, boolean nullsEqual) {
 
   public static final String BTREE = "btree";
 
@@ -61,8 +61,7 @@ public record IndexShape(
         BTREE,
         named(columns).stream().map(name -> new Key(name, null, null, false, false)).toList(),
         List.of(),
-        List.of(),
-        null);
+        List.of(), null, false);
   }
 
   public static List<Expression> named(List<String> columns) {
@@ -72,10 +71,12 @@ public record IndexShape(
   }
 
   public IndexShape where(@Nullable Expression condition) {
-    return new IndexShape(method, keys, included, storage, condition);
+    return new IndexShape(method, keys, included, storage, condition, nullsEqual);
   }
 
-  /** The same, for just the rows that also meet a condition. */
+  public IndexShape withNullsEqual(boolean equal) { return new IndexShape(method, keys, included, storage, where, equal); }
+
+/** The same, for just the rows that also meet a condition. */
   public IndexShape within(Expression rows) {
     return where(where == null ? rows : new Expression.Junction(true, List.of(rows, where), 0));
   }
@@ -95,7 +96,7 @@ public record IndexShape(
             .toList(),
         included.stream().map(change).toList(),
         storage,
-        where == null ? null : change.apply(where));
+        where == null ? null : change.apply(where), nullsEqual);
   }
 
   /** Those of a stored index's keys, with 0 for an expression. */
@@ -105,7 +106,7 @@ public record IndexShape(
 
   /** What it is besides its storage parameters, which change nothing. */
   public IndexShape withoutStorage() {
-    return new IndexShape(method, keys, included, List.of(), where);
+    return new IndexShape(method, keys, included, List.of(), where, nullsEqual);
   }
 
   /** Of each key and each included column; an expression goes by its function's name. */
@@ -154,7 +155,7 @@ public record IndexShape(
             .map(each -> key.apply(each.value()) + sorting(each, operatorClass))
             .collect(Collectors.joining(", ", "USING " + method + " (", ")"))
         + includeClause(key)
-        + storageClause()
+        + (nullsEqual ? " NULLS NOT DISTINCT" : "") + storageClause()
         + (where == null ? "" : " WHERE " + condition.apply(where));
   }
 

@@ -91,8 +91,7 @@ record ConstraintInfo(
     String names =
         shape.keys().stream()
                 .map(key -> name.apply(key.value()))
-                .collect(Collectors.joining(", ", "(", ")"))
-            + shape.includeClause(name);
+                .collect(Collectors.joining(", ", shape.nullsEqual() ? "NULLS NOT DISTINCT (" : "(", ")")) + shape.includeClause(name);
     return new ConstraintInfo(
         indexRelation.id(),
         table,

@@ -207,7 +207,7 @@ final class RelationCatalogs {
         .key("indrelid", Seek.Key.ID, r -> index(r).tableId())
         .with("indnatts", r -> r.indexedIds().size())
         .with("indnkeyatts", r -> index(r).columnIds().size())
-        .with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
+        .with("indnullsnotdistinct", r -> r.shape().nullsEqual()).with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
         .with("indisprimary", r -> index(r).kind() == IndexKind.PRIMARY_KEY)
         .constant("indimmediate indisready indislive", true)
         .with("indisvalid", r -> index(r).isValid())

@@ -1,5 +1,8 @@
 package turntable.engine.write.apply;
 
+import turntable.sql.type.SqlType;
+import turntable.sql.schema.EqualNulls;
+import java.util.StringJoiner;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -181,12 +184,10 @@ public final class Constraints {
     List<Definition.TableColumn> parts = run.layout().keyParts(key.constraint());
     String names =
         parts.stream().map(Definition.TableColumn::name).collect(Collectors.joining(", "));
-    String values =
-        IntStream.range(0, parts.size())
-            .mapToObj(i ->
-                Types.codec(parts.get(i).type())
-                    .toText(key.values().get(i), run.execution().session()))
-            .collect(Collectors.joining(", "));
+    boolean wrapped = EqualNulls.holdFor(requireNonNull(asNamedNow(run, key)));
+StringJoiner values = new StringJoiner(", ");
+for (int i = 0; i < parts.size(); i++) { SqlType type = parts.get(i).type(); Object value = wrapped ? ((List<?>) key.values().get(i)).getFirst() : key.values().get(i);
+values.add(value == null ? "null" : Types.codec(wrapped ? type.element() : type).toText(value, run.execution().session())); }
     return violation(
             run,
             SqlState.UNIQUE_VIOLATION,

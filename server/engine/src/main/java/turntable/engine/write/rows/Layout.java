@@ -1,5 +1,6 @@
 package turntable.engine.write.rows;
 
+import turntable.sql.schema.EqualNulls;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -94,7 +95,7 @@ public final class Layout {
   public List<Definition.TableColumn> keyParts(int constraint) {
     TableIndex index = computed[constraint];
     List<Definition.TableColumn> parts = new ArrayList<>();
-    for (Definition.IndexPart part : requireNonNull(constraint(constraint)).index().parts()) {
+    for (Definition.IndexPart enforced : requireNonNull(constraint(constraint)).index().parts()) { Definition.IndexPart part = EqualNulls.asDeclared(enforced);
       Definition.TableColumn column =
           definition.columns().stream()
               .filter(each -> each.id() == part.columnId())
@@ -106,7 +107,7 @@ public final class Layout {
               column != null
                   ? column.name()
                   : Definitions.ofKey(requireNonNull(part.expression()).expression(), definition),
-              column != null ? column.type() : requireNonNull(index).keyTypes().get(parts.size()),
+              column != null && enforced.expression() == null ? column.type() : requireNonNull(index).keyTypes().get(parts.size()),
               false,
               null,
               Definition.Identity.NONE,

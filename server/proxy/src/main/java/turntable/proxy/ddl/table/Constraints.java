@@ -20,6 +20,7 @@ import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
@@ -131,7 +132,7 @@ public final class Constraints {
 
   /** A query that has a row if two of the table's rows share a key. */
   String duplicates(Item table, IndexShape shape) {
-    List<String> values = shape.keys().stream().map(key -> editor.sql(key.value(), table)).toList();
+    List<String> values = EqualNulls.asEnforced(shape).keys().stream().map(key -> editor.sql(key.value(), table)).toList();
     List<String> labels = IntStream.range(0, values.size()).mapToObj(i -> "k" + i).toList();
     return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s IS NOT NULL GROUP BY %4$s HAVING count(*) > 1 LIMIT 1"
         .formatted(

@@ -1,5 +1,6 @@
 package turntable.proxy.ddl.table;
 
+import turntable.sql.schema.EqualNulls;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -76,7 +77,7 @@ public final class Indexes {
     return index.asKey(
         key.name(),
         key.columnIds(),
-        index.enforced().computes() || !index.columnIds().equals(key.columnIds())
+        index.enforced().computes() || index.shape().nullsEqual() || !index.columnIds().equals(key.columnIds())
             ? index.kept(definition)
             : null,
         PartitionIndexes.reachOf(item, new PartitionTree(entries, table)));
@@ -311,7 +312,8 @@ public final class Indexes {
       if (type.kind() == TypeKind.RECORD) {
         UsedTypes.storable("expr", type);
       }
-      IndexMethods.checkKey(shape.method(), key, type, editor.entries());
+      EqualNulls.requireFit(shape, type);
+IndexMethods.checkKey(shape.method(), key, type, editor.entries());
     }
     shape.included().forEach(column -> bind(column, false, table));
     if (shape.where() != null) {

@@ -30,6 +30,7 @@ import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition.*;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
@@ -341,7 +342,8 @@ public final class TableDraft {
     List<Integer> ids = new ArrayList<>();
     for (IndexShape.Key part : shape.keys()) {
       TableColumn column = keyColumn(part.value(), kind == IndexKind.UNIQUE ? List.of() : ids);
-      ids.add(put(column.withNotNull(column.notNull() || primary)).id());
+      EqualNulls.requireFit(shape, column.type());
+ids.add(put(column.withNotNull(column.notNull() || primary)).id());
     }
     IndexShape stored = shape.map(part -> ColumnId.own(namedInKey(part).id()));
     StoredObject.Index index =
@@ -358,7 +360,7 @@ public final class TableDraft {
 
     editor.create(Editor.relationName(schema.id(), chosen), Entry.Kind.INDEX, index);
     List<Integer> distinct = ids.stream().distinct().toList();
-    Key key = new Key(chosen, distinct, distinct.equals(ids) ? null : index.kept(definition()));
+    Key key = new Key(chosen, distinct, distinct.equals(ids) && !shape.nullsEqual() ? null : index.kept(definition()));
     if (primary) {
       primaryKey = key;
     } else {
