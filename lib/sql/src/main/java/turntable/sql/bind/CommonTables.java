@@ -143,7 +143,8 @@ final class CommonTables {
                     && query.body() instanceof Query.Combination union
                     && union.kind() == Plan.SetKind.UNION ->
                 recursiveUnion(table, query, union);
-            case Query query -> QueryBinder.bind(query, scope());
+            case Query query when NestedLocks.isHoisted(table.written) -> locked(table, query);
+case Query query -> QueryBinder.bind(query, scope());
             case Modification modification -> returned(table, modification);
           };
       open.removeLast();
@@ -153,7 +154,12 @@ final class CommonTables {
     return table.plan;
   }
 
-  /** Binds a write, and gives the rows that it returns. */
+  private Plan locked(Table table, Query query) {
+ Program<Plan> program = LockBinder.program(query, scope());
+ table.step = program instanceof Program.Write<Plan> lock ? lock : null;
+ return StepBinder.visible(program, outer.binding()); }
+
+/** Binds a write, and gives the rows that it returns. */
   private Plan returned(Table table, Modification modification) {
     if (writes == Writes.NONE || hasWrite || modification instanceof Modification.Merge) {
       throw SqlException.unsupported(

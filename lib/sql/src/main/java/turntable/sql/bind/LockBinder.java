@@ -84,7 +84,10 @@ final class LockBinder {
         : root.binding().write(binder.write(binder.locked.getFirst()));
   }
 
-  List<Locked> locked() {
+  /** The same, as a part of another statement. */
+static Program<Plan> program(Query query, Scope outer) { LockBinder binder = new LockBinder(query, outer); return binder.locked.isEmpty() ? new Program.Read<>(binder.rows()) : binder.write(binder.locked.getFirst()); }
+
+List<Locked> locked() {
     return locked;
   }
 

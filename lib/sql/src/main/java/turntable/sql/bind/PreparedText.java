@@ -59,7 +59,7 @@ public final class PreparedText {
       String text, List<SqlType> declared, Namespace namespace, Environment session) {
     Statement.Plannable tree = (Statement.Plannable) Parser.parseStatement(text);
     Runnable binding =
-        WriteSteps.areNeeded(tree)
+        WriteSteps.areNeeded(tree, namespace, declared)
             ? () -> WriteSteps.bind(tree, namespace, declared)
             : () -> Binder.bindAsWritten(tree, namespace, declared);
     PreparedText prepared = new PreparedText(text, session.timeZone());

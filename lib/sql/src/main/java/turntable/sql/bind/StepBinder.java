@@ -3,6 +3,7 @@ package turntable.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Plan;
@@ -18,6 +21,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
@@ -49,12 +53,12 @@ final class StepBinder {
     Stream.concat(with.tables().stream().map(Query.CommonTable::query), Stream.of(statement))
         .forEach(part -> {
           Relation target =
-              part instanceof Modification write ? WriteTarget.relationOf(write, binding) : null;
-          if (target != null && !target.triggered().isEmpty()) {
+              part instanceof Modification write ? WriteTarget.relationOf(write, binding) : lockedBy(part);
+          if (part instanceof Modification && target != null && !target.triggered().isEmpty()) {
             binding.noteTriggers();
           }
           if (target != null
-              && !written.add(target.id())
+              && (part instanceof Modification ? !written.add(target.id()) : written.contains(target.id()))
               && target.definition() instanceof Definition.Table table
               && table.primaryKey() != null) {
             touched.putIfAbsent(target.id(), firstHidden + touched.size());
@@ -74,7 +78,15 @@ final class StepBinder {
                 : new Program.Read<>(QueryBinder.bind((Query) statement, tables.scope())));
   }
 
-  int hiddenParameters() {
+  /** A lock that follows a write passes over the rows of that, as in PostgreSQL. */
+private @Nullable Relation lockedBy(Statement.Plannable part) {
+ try { return part instanceof Query query && !query.locking().isEmpty() && query.body() instanceof Query.Select select && select.from().size() == 1 && select.from().getFirst() instanceof FromItem.Named table ? binding.slots().find(table.name()) : null; }
+ catch (SqlException _) { return null; // It is a WITH query, or binding will say what is wrong.
+ } }
+
+static boolean locksOnly(Program<Plan> program) { return program instanceof Program.Write<Plan> write && write.command().locksOnly(); }
+
+int hiddenParameters() {
     return touched.size() + common.size();
   }
 
@@ -82,7 +94,7 @@ final class StepBinder {
   List<WriteSteps.Part> parts() {
     add(main);
     common.reversed().stream()
-        .filter(source -> source.program() instanceof Program.Write)
+        .filter(source -> source.program() instanceof Program.Write && !locksOnly(source.program()))
         .forEach(this::add);
     return parts;
   }
@@ -153,7 +165,7 @@ final class StepBinder {
         program instanceof Program.Write<Plan> write
             ? binding.slots().relations().get(write.target())
             : null;
-    int touches = target == null ? -1 : touched.getOrDefault(target.id(), -1);
+    int touches = target == null || locksOnly(program) ? -1 : touched.getOrDefault(target.id(), -1);
     List<Column> output = visible(program, binding).output();
     int feeds =
         source.id() < 0
@@ -180,7 +192,7 @@ final class StepBinder {
     Plan rows = Objects.requireNonNullElse(write.returning(), FromBinder.ONE_ROW);
     Relation target = binding.slots().relations().get(write.target());
     int keys =
-        binding.touchedRows(target) < 0
+        binding.touchedRows(target) < 0 || locksOnly(program)
             ? 0
             : Slots.primaryKey(WriteTarget.definition(target)).size();
     return new Plan.Project(
@@ -195,9 +207,7 @@ final class StepBinder {
         Stream.concat(Stream.of(program), all.stream().map(WriteSteps.Part::program))
             .flatMap(
                 each -> each instanceof Program.Write<Plan> it ? Stream.of(it) : Stream.empty())
-            .findFirst()
-            .orElseThrow();
-    all.forEach(part -> binding.noteFunctionsOf(part.program()));
+            .min(Comparator.comparing(StepBinder::locksOnly)).orElseThrow(() -> SqlException.unsupported("a locking WITH query that nothing reads")); all.forEach(part -> binding.noteFunctionsOf(part.program()));
     return binding.write(
         write.with(write.target(), visible(program, binding), program instanceof Program.Read));
   }

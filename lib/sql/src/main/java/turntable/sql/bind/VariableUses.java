@@ -85,7 +85,7 @@ public final class VariableUses {
     var _ =
         ScopedValue.where(CURRENT, this)
             .call(() ->
-                WriteSteps.areNeeded(tree)
+                WriteSteps.areNeeded(tree, namespace, List.of())
                     ? WriteSteps.bind(tree, namespace, List.of())
                     : Binder.bindAsWritten(tree, namespace, List.of()));
     Set<String> labels =

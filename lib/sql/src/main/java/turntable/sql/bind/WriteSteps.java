@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import turntable.sql.SqlState;
+import turntable.sql.schema.Relation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -33,47 +35,66 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
- * A statement with several writes, as steps that each write one table or only read. They run in
+ * A statement with several writes or with {@link NestedLocks}, as steps that each write one table or only read. They run in
  * order at one read point. The rows that a step returns reach the later ones as a parameter, which
  * follows the statement's own.
  *
  * @param whole the statement as its client sees it. It has every step's tables, but cannot be run.
  */
 public record WriteSteps(BoundStatement whole, List<Step> steps) {
-  /**
-   * One write or query.
+/** A piece can neither lock between its steps, nor let one read past another's changes. */
+public static boolean fitInAPiece(List<Step> steps) { return steps.stream().noneMatch(Step::locksOnly) && !readsBehindWrites(steps); }
+
+/** Whether a query follows a write of one of its tables, and so needs the statement's first snapshot. */
+public static boolean readsBehindWrites(List<Step> steps) { Set<Long> written = new HashSet<>(); for (Step step : steps) { List<Relation> tables = step.statement().relations(); if (step.statement().program() instanceof Program.Write) { written.add(tables.getFirst().id()); } else if (tables.stream().anyMatch(table -> written.contains(table.id()))) { return true; } } return false; }
+
+/**
+ * One write or query.
    *
    * @param feeds the parameter that takes its rows, or -1 for the step whose rows are the client's
    * @param touches for a table that several steps write, the parameter that gathers the keys of the
    *     rows written, which later steps leave alone; else -1. The keys are its last columns.
    * @param width how many of its columns come before those keys
    */
-  public record Step(BoundStatement statement, int feeds, int touches, int width) {}
+  public record Step(BoundStatement statement, int feeds, int touches, int width) { boolean locksOnly() { return StepBinder.locksOnly(statement.program()); } }
 
-  /** A step before its slots are numbered afresh. */
+/** A step before its slots are numbered afresh. */
   record Part(Program<Plan> program, int feeds, int touches, int width) {}
 
   static final SqlType ROWS = SqlType.of(TypeKind.RECORD).asArray();
 
-  /** One write in the WITH of a query needs no steps. */
-  public static boolean areNeeded(Statement.Plannable statement) {
+  public static boolean areNeeded(Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
+ if (hasSeveralWrites(statement)) { return true; }
+ try { if (NestedLocks.in(statement).findAny().isPresent()) { var _ = Binder.bindAsWritten(statement, namespace, declared); } return false; }
+ catch (SqlException error) { return LockingSubquery.isNotEnough(error); } }
+
+/** One write in the WITH of a query needs no steps. */
+private static boolean hasSeveralWrites(Statement.Plannable statement) {
     Query.With with = with(statement);
     return with != null
         && with.tables().stream().filter(table -> table.query() instanceof Modification).count()
             > (statement instanceof Query ? 1 : 0);
   }
 
-  private static Query.@Nullable With with(Statement.Plannable statement) {
+  static Query.@Nullable With with(Statement.Plannable statement) {
     return statement instanceof Modification write ? write.with() : ((Query) statement).with();
   }
 
   public static WriteSteps bind(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
-    List<Part> parts = new ArrayList<>();
+    try { if (hasSeveralWrites(statement)) { return bindParts(statement, statement, namespace, declared); } }
+catch (SqlException error) { if (!LockingSubquery.isNotEnough(error)) { throw error; } }
+if (statement instanceof Query query && !query.locking().isEmpty()) { throw SqlException.unsupported("FOR UPDATE on a query that has a write or another locking query in it"); }
+// This raises the statement's own errors, and types its parameters in the order that they were written.
+Statement.Plannable unlocked = NestedLocks.removed(statement);
+List<SqlType> types = (hasSeveralWrites(unlocked) ? bindParts(unlocked, statement, namespace, declared).whole : Binder.bindAsWritten(unlocked, namespace, declared)).parameters();
+try { return bindParts(NestedLocks.hoisted(statement), statement, namespace, types); }
+catch (SqlException error) { throw Set.of(SqlState.UNDEFINED_COLUMN, SqlState.UNDEFINED_TABLE, SqlState.DATATYPE_MISMATCH).contains(error.state()) ? SqlException.unsupported("a locking subquery that takes a column or a type from the statement around it") : error; } }
+
+private static WriteSteps bindParts(Statement.Plannable statement, Statement.Plannable written, Namespace namespace, List<SqlType> declared) { List<Part> parts = new ArrayList<>();
     int[] hidden = {0};
     BoundStatement whole =
-        Binding.run(
-            statement,
+        Binding.run(written,
             namespace,
             declared,
             root -> {
@@ -95,8 +116,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
                     part.touches(),
                     part.width()))
             .toList();
-    requireOneSnapshot(steps);
-    return new WriteSteps(whole, steps);
+    requireOneSnapshot(steps); if (steps.stream().anyMatch(step -> RowSteps.areNeeded(step.statement()))) { throw SqlException.unsupported("a locking subquery with several locked tables, OFFSET, WITH TIES or a stored function"); } return new WriteSteps(whole, steps);
   }
 
   /** Columns {@code from} up to {@code to} of a step's rows, as a parameter holds them. */
@@ -192,22 +212,19 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
   }
 
   /**
-   * In PostgreSQL no part of a statement sees another's changes, whereas a step would see earlier
+   * In PostgreSQL no part of a statement sees another's changes, whereas a step that writes would see earlier
    * ones.
    */
-  private static void requireOneSnapshot(List<Step> steps) {
+  private static void requireOneSnapshot(List<Step> steps) { Set<Long> marked = new HashSet<>();
     Set<Long> written = new HashSet<>();
     for (Step step : steps) {
       BoundStatement statement = step.statement();
       Program.Write<Plan> write = statement.program() instanceof Program.Write<Plan> it ? it : null;
-      for (int slot = 0; slot < statement.sources().size(); slot++) {
-        boolean blind =
-            write != null
-                && statement.sources().get(slot).role() != Source.Role.TABLE
-                && write.onConflict() == null
+      for (int slot = 0; write != null && slot < statement.sources().size(); slot++) { boolean blind = statement.sources().get(slot).role() != Source.Role.TABLE
+                && (write.onConflict() == null || write.onConflict().update() == null)
                 && write.subqueryLock() == null
                 && write.command() != Program.Command.MERGE
-                && (write.command() == Program.Command.INSERT || step.touches() >= 0);
+                && (write.command() == Program.Command.INSERT || step.touches() >= 0 || (step.locksOnly() && marked.contains(statement.relations().getFirst().id())));
         if (!blind && written.contains(statement.relations().get(slot).id())) {
           throw SqlException.unsupported(
               "reading table \""
@@ -215,8 +232,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
                   + "\" after another part of the statement has written it");
         }
       }
-      if (write != null) {
-        written.add(statement.relations().getFirst().id());
+      if (write != null && !step.locksOnly()) { written.add(statement.relations().getFirst().id()); if (step.touches() >= 0) { marked.add(statement.relations().getFirst().id()); }
       }
     }
   }

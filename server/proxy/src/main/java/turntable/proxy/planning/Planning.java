@@ -164,7 +164,7 @@ public final class Planning {
   }
 
   private boolean locksWhatItFinds(Statement.Plannable tree, List<SqlType> declared) {
-    boolean steps = WriteSteps.areNeeded(tree);
+    boolean steps = WriteSteps.areNeeded(tree, session.names(transaction.entries(), List.of()), declared);
     if (tree instanceof Query query
         && query.locking().isEmpty()
         && !steps
@@ -490,7 +490,7 @@ public final class Planning {
     PlanCache.Key key = key(recipe);
     if (parsed != null
         && recipe.form() instanceof StatementText.Plain(String text)
-        && WriteSteps.areNeeded(parsed)) {
+        && WriteSteps.areNeeded(parsed, names, recipe.declared())) {
       CachedPlan steps =
           CachedPlan.ofSteps(text, WriteSteps.bind(parsed, names, recipe.declared()), names);
       return key == null ? steps : cache.add(key, steps);
