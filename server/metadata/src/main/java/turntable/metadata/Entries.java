@@ -356,7 +356,11 @@ public final class Entries {
     return foreignKeys(tableId).filter(key -> key.foreignKey().child().tableId() == tableId);
   }
 
-  public Stream<Item> foreignKeysTo(long tableId) {
+  /** Those that a table or a partition has for itself. */
+public Stream<Item> foreignKeysOf(Item member) {
+ return foreignKeysFrom(member.partition() == null ? member.id() : PartitionTree.of(member, this).table().id()).filter(key -> key.foreignKey().holderId() == member.id()); }
+
+public Stream<Item> foreignKeysTo(long tableId) {
     return foreignKeys(tableId).filter(key -> key.foreignKey().parent().tableId() == tableId);
   }
 

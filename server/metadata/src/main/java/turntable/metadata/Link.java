@@ -32,13 +32,15 @@ public record Link(Item item, End child, End parent) {
   }
 
   public static Link of(Item item, Entries entries) {
-    return new Link(
-        item,
-        End.of(item.foreignKey().child(), entries),
+    End child = End.of(item.foreignKey().child(), entries);
+// Statements reach the children through the key's partition, if it has one.
+return new Link(item, new End(child.table(), entries.sqlName(holder(item, entries)), child.columns()),
         End.of(item.foreignKey().parent(), entries));
   }
 
-  /** For errors, which name a row's partition. */
+  private static Item holder(Item key, Entries entries) { return requireNonNull(entries.byId(key.foreignKey().holderId())); }
+
+/** For errors, which name a row's partition. */
   public Link fromPartition(Item partition) {
     return new Link(item, new End(partition, child.sqlName(), child.columns()), parent);
   }
@@ -85,7 +87,7 @@ public record Link(Item item, End child, End parent) {
    */
   public SqlException stillReferenced(
       @Nullable String values, Item holder, String name, Entries entries) {
-    String table = '"' + child.table().name() + '"';
+    String table = '"' + holder(item, entries).name() + '"';
     return violation(
             "update or delete on table \""
                 + holder.name()

@@ -1,5 +1,6 @@
 package turntable.sql.schema;
 
+import turntable.net.codec.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -22,9 +23,13 @@ import turntable.sql.type.Types;
  *
  * @param from the values of a list, or the lower end of a range; empty for the default partition
  * @param to the upper end of a range
+ * @param checks its own. Its bound implies them, so they are only shown.
  */
-public record Partition(long parentId, List<Datum> from, List<Datum> to) {
-  /** How a table or a partition is divided. */
+public record Partition(long parentId, List<Datum> from, List<Datum> to, @Since(9) List<Definition.Check> checks) { public Partition(long parentId, List<Datum> from, List<Datum> to) { this(parentId, from, to, List.of()); }
+
+public Partition withChecks(List<Definition.Check> changed) { return new Partition(parentId, from, to, changed); }
+
+/** How a table or a partition is divided. */
   public record Key(boolean range, List<Integer> columnIds) {}
 
   /** In their order. */

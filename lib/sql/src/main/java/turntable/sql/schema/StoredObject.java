@@ -452,6 +452,7 @@ public sealed interface StoredObject {
    * @param valid whether the rows that were there before it have been checked
    * @param indexIds the parent's unique index that it rests on. One from before that was recorded
    *     rests on each that it may have meant.
+   * @param partitionId set if it holds only for the rows of this partition of the child
    */
   record ForeignKey(
       String name,
@@ -460,22 +461,27 @@ public sealed interface StoredObject {
       KeyRules rules,
       List<Integer> clearedIds,
       boolean valid,
-      @Since(8) List<Long> indexIds)
-      implements StoredObject {
+      @Since(8) List<Long> indexIds, @Since(9) @Nullable Long partitionId) implements StoredObject {
+/** The table, or the one partition, whose constraint it is. */
+public long holderId() { return Objects.requireNonNullElse(partitionId, child.tableId()); }
+
+public boolean holdsFor(long partition) { return partitionId == null || partitionId == partition; }
+
+
     public ForeignKey withName(String changed) {
-      return new ForeignKey(changed, child, parent, rules, clearedIds, valid, indexIds);
+      return new ForeignKey(changed, child, parent, rules, clearedIds, valid, indexIds, partitionId);
     }
 
     public ForeignKey with(KeyRules changed) {
-      return new ForeignKey(name, child, parent, changed, clearedIds, valid, indexIds);
+      return new ForeignKey(name, child, parent, changed, clearedIds, valid, indexIds, partitionId);
     }
 
     public ForeignKey restingOn(List<Long> indexes) {
-      return new ForeignKey(name, child, parent, rules, clearedIds, valid, indexes);
+      return new ForeignKey(name, child, parent, rules, clearedIds, valid, indexes, partitionId);
     }
 
     public ForeignKey validated() {
-      return new ForeignKey(name, child, parent, rules, clearedIds, true, indexIds);
+      return new ForeignKey(name, child, parent, rules, clearedIds, true, indexIds, partitionId);
     }
   }
 

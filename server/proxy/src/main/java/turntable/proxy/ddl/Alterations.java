@@ -25,6 +25,7 @@ import turntable.proxy.ddl.table.Constraints;
 import turntable.proxy.ddl.table.ForeignKeys;
 import turntable.proxy.ddl.table.Indexes;
 import turntable.proxy.ddl.table.MaterializedViews;
+import turntable.proxy.ddl.table.PartitionConstraints;
 import turntable.proxy.ddl.table.PartitionIndexes;
 import turntable.proxy.ddl.table.PartitionUpkeep;
 import turntable.proxy.ddl.table.Partitions;
@@ -271,8 +272,8 @@ final class Alterations {
           apply(PartitionTree.of(partition, editor.entries()).table(), alteration, false);
       case AddConstraint(SchemaChange.KeyConstraint key) ->
           new PartitionIndexes(editor).addKey(partition, key, only);
-      case DropConstraint drop -> {
-        return new PartitionIndexes(editor).dropKey(partition, drop);
+      case AddConstraint(SchemaChange.ForeignKeyConstraint key) -> new PartitionConstraints(editor).add(partition, key);
+case DropConstraint drop -> { return new PartitionConstraints(editor).drop(partition, drop.name()) || new PartitionIndexes(editor).dropKey(partition, drop);
       }
       case SetDefault set when !Editor.column(partition, set.column()).generated() -> {
         Definition.TableColumn column = Editor.column(partition, set.column());

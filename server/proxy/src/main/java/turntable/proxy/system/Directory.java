@@ -153,7 +153,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
     Item item = entries.byId(oid);
     return relation(
         item != null && item.kind() == Entry.Kind.CONSTRAINT
-            ? item.foreignKey().child().tableId()
+            ? item.foreignKey().holderId()
             : PartIds.holderOf(oid, this));
   }
 
@@ -203,7 +203,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         requireNonNull(partition.view()).columns(),
         stored.primaryKey(),
         stored.uniqueKeys(),
-        stored.checks(),
+        Stream.concat(stored.checks().stream(), requireNonNull(partition.partition()).checks().stream()).toList(),
         stored.nextColumnId());
   }
 

@@ -28,7 +28,7 @@ final class ForeignKeyCatalogs {
     }
     return Stream.concat(
         entries
-            .foreignKeysFrom(table.id())
+            .foreignKeysOf(member)
             .map(key -> describe(key.id(), table, key.name(), Link.of(key, entries), null)),
         new KeyCopies(entries)
             .of(member).stream()

@@ -266,7 +266,7 @@ final class RelationCatalogs {
 
   private static boolean isInherited(ConstraintInfo constraint, Directory directory) {
     return constraint.kind() == 'c'
-        ? isPartition(constraint.table())
+        ? isPartition(constraint.table()) && requireNonNull(requireNonNull(constraint.table().item()).partition()).checks().stream().noneMatch(own -> own.name().equals(constraint.name()))
         : parentOf(constraint, directory) != 0;
   }
 
@@ -344,11 +344,9 @@ final class RelationCatalogs {
    * Clients look for foreign keys only on tables with triggers, by which PostgreSQL enforces them.
    */
   private static boolean hasTriggers(RelationInfo relation, Directory directory) {
-    return relation.item() instanceof Item item
-        && (!item.triggers().isEmpty()
-            || directory
-                .entries()
-                .hasForeignKeys(PartitionTree.of(item, directory.entries()).table().id()));
+    if (!(relation.item() instanceof Item item)) { return false; }
+long table = PartitionTree.of(item, directory.entries()).table().id();
+return !item.triggers().isEmpty() || directory.entries().foreignKeys(table).map(Item::foreignKey).anyMatch(key -> key.parent().tableId() == table || key.holdsFor(item.id()));
   }
 
   private static boolean hasIndex(RelationInfo relation, Directory directory) {

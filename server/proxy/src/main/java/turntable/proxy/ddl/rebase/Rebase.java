@@ -252,7 +252,7 @@ public final class Rebase {
         all.merge(ForeignKey::rules),
         all.merge(ForeignKey::clearedIds),
         all.merge(ForeignKey::valid),
-        all.merge(ForeignKey::indexIds));
+        all.merge(ForeignKey::indexIds), all.merge(ForeignKey::partitionId));
   }
 
   private static Role mergeRole(Versions<Role> all) {

@@ -198,7 +198,7 @@ final class DropSet {
     Item item = whole.item();
     belong(Indexes.of(item, editor).stream());
     belong(StoredSequences.ownedBy(item, editor).stream());
-    belong(entries.foreignKeysFrom(item.id()));
+    belong(entries.foreignKeysOf(item));
     if (item.partitioning() != null) {
       belong(PartitionTree.of(item, entries).children(item).stream());
     }

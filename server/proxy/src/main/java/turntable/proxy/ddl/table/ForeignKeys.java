@@ -57,9 +57,9 @@ public final class ForeignKeys {
   }
 
   /** With {@code empty}, the table has no rows to check. */
-  Item add(Item table, ForeignKeyConstraint written, boolean empty) {
-    Item parent = editor.table(written.parent());
-    if (!empty && written.notValid() && table.partitioning() != null) {
+  Item add(Item holder, ForeignKeyConstraint written, boolean empty) { Item table = holder.partition() == null ? holder : PartitionTree.of(holder, editor.entries()).table(); Item parent = editor.table(written.parent());
+if (holder.partition() != null && (holder.partitioning() != null || parent.partitioning() != null || written.notValid())) { throw SqlException.unsupported("a foreign key of one partition that is divided, refers to a partitioned table or is NOT VALID"); }
+if (!empty && written.notValid() && table.partitioning() != null) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE,
               "cannot add NOT VALID foreign key on partitioned table \"%s\" referencing relation \"%s\""
@@ -73,7 +73,7 @@ public final class ForeignKeys {
           SqlState.INVALID_TABLE_DEFINITION,
           "constraints on " + kind + " tables may reference only " + kind + " tables");
     }
-    String name = name(table, written);
+    String name = holder.partition() == null ? name(table, written) : new PartitionConstraints(editor).freeName(holder, written.name(), written.columns(), "fkey");
     KeyEnd from = new KeyEnd(table.id(), ids(table, written.columns()), true);
     List<Integer> cleared = ids(table, written.cleared()).stream().distinct().toList();
     if (!from.columnIds().containsAll(cleared)) {
@@ -98,7 +98,7 @@ public final class ForeignKeys {
             written.rules(),
             cleared,
             empty || !written.notValid(),
-            List.of(index.id()));
+            List.of(index.id()), holder.partition() == null ? null : holder.id());
     redefineTables(key, LockMode.SHARE_ROW_EXCLUSIVE);
     long id = editor.workspace().newId();
     Item item =
@@ -215,7 +215,7 @@ public final class ForeignKeys {
       requireComparable(link.child().columns().get(i), link.parent().columns().get(i), item.name());
     }
     if (rows) {
-      requireParents(link, link.child().table());
+      requireParents(link, editor.get(link.key().holderId()));
     }
   }
 
@@ -223,7 +223,7 @@ public final class ForeignKeys {
    * The rows of a new partition are checked now, even under a key that is deferred or turned off.
    */
   void requireParents(Item table, Item partition) {
-    for (Item key : editor.entries().foreignKeysFrom(table.id()).toList()) {
+    for (Item key : editor.entries().foreignKeysOf(table).toList()) {
       Link link = Link.of(key, editor.entries());
       editor.workspace().lock(link.parent().table(), LockMode.SHARE_ROW_EXCLUSIVE, false);
       requireParents(link, partition);
@@ -331,8 +331,7 @@ public final class ForeignKeys {
   public Optional<Item> find(Item table, String name) {
     return editor
         .entries()
-        .foreignKeysFrom(table.id())
-        .filter(key -> key.name().equals(name))
+        .foreignKeysOf(table).filter(key -> key.name().equals(name))
         .findFirst();
   }
 
@@ -376,7 +375,7 @@ public final class ForeignKeys {
               key.rules(),
               key.clearedIds(),
               key.valid(),
-              key.indexIds()));
+              key.indexIds(), key.partitionId()));
     }
   }
 
@@ -396,7 +395,8 @@ public final class ForeignKeys {
         if (!seen.add(child)) {
           continue;
         }
-        if (!cascade) {
+        if (cascade && key.foreignKey().partitionId() != null) { throw SqlException.unsupported("TRUNCATE that cascades to one partition"); }
+if (!cascade) {
           throw new SqlException(
                   SqlState.FEATURE_NOT_SUPPORTED,
                   "cannot truncate a table referenced in a foreign key constraint")
@@ -435,8 +435,10 @@ public final class ForeignKeys {
   /**
    * Gives a detached table its partition's key. Its rows keep that, or their checks are waiting.
    */
-  void copy(Item key, Item partition, Item table) {
-    Link link = Link.of(key, editor.entries());
+  void copy(Item key, Item partition, Item table) { Item copy = copy(Link.of(key, editor.entries()), table); editor.workspace().passChecks(key, partition, copy); }
+
+/** The same key for a table or a partition that has just taken over its rows. */
+Item copy(Link link, Item table) { Item key = link.item();
     Function<List<Definition.TableColumn>, List<String>> names =
         columns -> columns.stream().map(Definition.TableColumn::name).toList();
     Item parent = link.parent().table();
@@ -452,11 +454,6 @@ public final class ForeignKeys {
                 link.key().clearedIds().isEmpty() ? List.of() : names.apply(link.cleared()),
                 !link.key().valid()),
             link.key().valid() && !editor.workspace().hasChecksOn(parent));
-    editor
-        .workspace()
-        .passChecks(
-            key,
-            partition,
-            editor.replace(copy, copy.foreignKey().restingOn(link.key().indexIds())));
+    return editor.replace(copy, copy.foreignKey().restingOn(link.key().indexIds()));
   }
 }

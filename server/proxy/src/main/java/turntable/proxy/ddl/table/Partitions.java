@@ -10,8 +10,10 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
+import turntable.metadata.Link;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.NewAccess;
@@ -172,18 +174,15 @@ final class Partitions {
             .toList();
     UnaryOperator<Integer> storedId =
         id -> id == 0 ? 0 : Editor.column(tree.table(), table.table().column(id).name()).id();
-    Successions successions = new Successions(editor, table);
+    Partition withChecks = bound.withChecks(PartitionConstraints.ownChecks(table, tree.table().table(), bound.from().isEmpty() ? Partition.truth(true) : tree.condition(parent, bound)));
+List<Link> keys = takeOwnKeys(table);
+Successions successions = new Successions(editor, table);
     List<Item> indexes = tree.statedIndexes(table);
     tree.indexes(table).forEach(editor::drop);
     Item rows =
-        editor.replace(
-            table,
-            Editor.relationName(table.parent(), "pg_attached_" + table.id()),
+        editor.replace(editor.get(table.id()), Editor.relationName(table.parent(), "pg_attached_" + table.id()),
             table.object());
-    add(
-        table.entry().name(),
-        parent,
-        bound,
+    add(table.entry().name(), parent, withChecks,
         table
             .rel()
             .withOptions(StatisticsTargets.renumbered(table, storedId::apply))
@@ -216,11 +215,20 @@ final class Partitions {
             editor.get(tree.table().id()),
             "TABLE " + editor.entries().sqlName(rows));
     new ForeignKeys(editor).requireParents(tree.table(), editor.relation(attach.partition()));
-    editor.drop(editor.get(rows.id()));
+    keys.forEach(key -> new ForeignKeys(editor).copy(key, editor.relation(attach.partition())));
+editor.drop(editor.get(rows.id()));
     noteRegrouped(tree.table());
   }
 
-  private void requireAlike(Item table, PartitionTree tree) {
+  /** Drops the foreign keys of a table or a partition, which its successor is to get. */
+private List<Link> takeOwnKeys(Item member) {
+ List<Link> keys = editor.entries().foreignKeysOf(member).map(key -> Link.of(key, editor.entries())).toList();
+ for (Link key : keys) {
+  if (editor.workspace().hasChecksOn(key.child().table()) || editor.workspace().hasChecksOn(key.parent().table()) || !key.key().child().enforced() || !key.key().parent().enforced()) { throw SqlException.unsupported("attaching or detaching a table whose own foreign key is turned off or has checks waiting"); }
+  new ForeignKeys(editor).drop(key.item()); }
+ return keys; }
+
+private void requireAlike(Item table, PartitionTree tree) {
     Definition.Table own = table.table();
     Definition.Table wanted = tree.table().table();
     Function<Definition.Table, Set<List<Object>>> types =
@@ -261,11 +269,10 @@ final class Partitions {
                             : ""))
                 .toList();
     if (!layout.apply(own).equals(layout.apply(wanted))
-        || checks.size() > checks(wanted, tree.table()).size()
-        || editor.entries().hasForeignKeys(table.id())
+        || (table.partitioning() != null && (checks.size() > checks(wanted, tree.table()).size() || editor.entries().hasForeignKeys(table.id()))) || editor.entries().foreignKeysTo(table.id()).findAny().isPresent()
         || !StoredSequences.ownedBy(table, editor).isEmpty()) {
       throw SqlException.unsupported(
-          "attaching a table whose columns are in another order, or that has constraints or sequences of its own,");
+          "attaching a table whose columns are in another order, that a foreign key refers to, or that has sequences of its own,");
     }
     if (!new Successions(editor, table).arePossibleUnder(wanted)) {
       throw SqlException.unsupported(
@@ -312,7 +319,8 @@ final class Partitions {
                 && Indexes.index(index).isValid()
                 && tree.twin(index, partition).isEmpty())
         .forEach(index -> new PartitionIndexes(editor).mirror(index, partition, null));
-    List<Item> indexes = Indexes.of(partition, editor);
+    List<Link> keys = takeOwnKeys(partition);
+List<Item> indexes = Indexes.of(partition, editor);
     indexes.forEach(editor::drop);
     Successions successions = new Successions(editor, partition);
     editor.drop(partition);
@@ -333,7 +341,7 @@ final class Partitions {
                             .toList(),
                         null,
                         List.of(),
-                        stored.checks().stream().filter(Definition.Check::isConstraint).toList(),
+                        Stream.concat(stored.checks().stream().filter(Definition.Check::isConstraint), bound.checks().stream()).toList(),
                         stored.nextColumnId())));
     successions.passRoutines(table);
 
@@ -366,8 +374,7 @@ final class Partitions {
                 + tree.sql(tree.condition(partition)));
     editor
         .entries()
-        .foreignKeysFrom(tree.table().id())
-        .forEach(key -> new ForeignKeys(editor).copy(key, partition, editor.get(table.id())));
+        .foreignKeysOf(tree.table()).forEach(key -> new ForeignKeys(editor).copy(key, partition, editor.get(table.id()))); keys.forEach(key -> new ForeignKeys(editor).copy(key, editor.get(table.id())));
     deleteRows(tree, partition);
   }
 

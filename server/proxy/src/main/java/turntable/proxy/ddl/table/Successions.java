@@ -57,7 +57,7 @@ final class Successions {
           PartitionUpkeep.view(
               PartitionTree.of(parent, editor.entries()),
               parent,
-              new Partition(parent.id(), bound.from(), bound.to()),
+              new Partition(parent.id(), bound.from(), bound.to(), bound.checks()),
               Editor.columns(partition));
       editor.replace(partition, partition.rel().with(view));
     }

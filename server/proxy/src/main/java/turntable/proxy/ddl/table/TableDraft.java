@@ -403,7 +403,7 @@ ids.add(put(column.withNotNull(column.notNull() || primary)).id());
                 Stream.concat(Stream.ofNullable(primaryKey), uniqueKeys.stream()).map(Key::name),
                 checks.stream().map(Check::name))
             .anyMatch(constraint::equals)
-        || editor.entries().foreignKeysFrom(id).anyMatch(key -> key.name().equals(constraint))
+        || editor.entries().foreignKeysFrom(id).anyMatch(key -> key.name().equals(constraint) && key.foreignKey().partitionId() == null)
         || Stream.ofNullable(editor.entries().byId(id))
             .anyMatch(table -> StoredTriggers.ofConstraint(table, constraint).isPresent());
   }
