@@ -24,6 +24,7 @@ import turntable.sql.SqlState;
 import turntable.sql.bind.SequenceCalls;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.EventTrigger;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
@@ -359,6 +360,9 @@ public final class Entries {
   /** Those that a table or a partition has for itself. */
 public Stream<Item> foreignKeysOf(Item member) {
  return foreignKeysFrom(member.partition() == null ? member.id() : PartitionTree.of(member, this).table().id()).filter(key -> key.foreignKey().holderId() == member.id()); }
+
+/** Those of this database, by name. */
+public List<EventTrigger> eventTriggers() { Item holder = DatabaseRights.holder(this); return holder == null ? List.of() : ((StoredObject.Schema) holder.object()).eventTriggers(); }
 
 public Stream<Item> foreignKeysTo(long tableId) {
     return foreignKeys(tableId).filter(key -> key.foreignKey().parent().tableId() == tableId);

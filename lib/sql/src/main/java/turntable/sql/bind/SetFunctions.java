@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import turntable.sql.function.EventFunctions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -113,7 +114,7 @@ final class SetFunctions {
         binding);
   }
 
-  static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
+  static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) { if (name.equals(EventFunctions.COMMANDS) && arguments.isEmpty()) { return scan(name, List.of(CallBinder.scalar(binding, EventFunctions.ROWS, List.of())), binding); }
     return scan(Functions.table(name, Coercions.types(arguments)), arguments, binding);
   }
 

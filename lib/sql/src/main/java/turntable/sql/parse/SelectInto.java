@@ -38,7 +38,7 @@ final class SelectInto {
     if (!rest.atStatementEnd()) {
       throw rest.unexpected();
     }
-    return new SchemaChange.CreateTableAs(header, List.of(), query, true);
+    return new SchemaChange.CreateTableAs(header, List.of(), query, true, true);
   }
 
   private static int tokensBeforeInto(Tokens in) {

@@ -70,7 +70,7 @@ final class TableParser {
       in.refuse("CREATE TABLE AS EXECUTE", "execute");
       Sourced<Query> query = in.sourced(QueryParser::query);
       return new CreateTableAs(
-          header, names, query, in.accept("with", "data") || !in.accept("with", "no", "data"));
+          header, names, query, in.accept("with", "data") || !in.accept("with", "no", "data"), false);
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     List<Constraint> constraints = new ArrayList<>();

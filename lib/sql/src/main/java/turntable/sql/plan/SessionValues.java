@@ -10,6 +10,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.function.EventFunctions;
 import turntable.sql.function.Functions;
 import turntable.sql.function.PutOffError;
 import turntable.sql.function.ScalarFunction;
@@ -27,7 +28,7 @@ import turntable.sql.type.TypeKind;
  */
 public record SessionValues(BoundStatement statement, List<Expr> calls, List<Expr> guarded) {
   private static final Set<String> STEADY =
-      Set.of(
+      Set.of( EventFunctions.ROWS, "current_query",
           "version",
           "current_database",
           "current_catalog",

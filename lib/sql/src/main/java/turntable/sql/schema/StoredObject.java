@@ -21,26 +21,27 @@ public sealed interface StoredObject {
       Access access,
       @Nullable String comment,
       @Since(9) List<Extension> extensions,
-      @Since(9) List<Access.Default> defaults)
+      @Since(9) List<Access.Default> defaults, @Since(9) List<EventTrigger> eventTriggers)
       implements StoredObject {
     public Schema(Access access, @Nullable String comment) {
-      this(access, comment, List.of(), List.of());
-    }
+      this(access, comment, List.of(), List.of(), List.of()); }
+
+public Schema withEventTriggers(List<EventTrigger> changed) { return new Schema(access, comment, extensions, defaults, changed); }
 
     public Schema with(Access changed) {
-      return new Schema(changed, comment, extensions, defaults);
+      return new Schema(changed, comment, extensions, defaults, eventTriggers);
     }
 
     public Schema withComment(@Nullable String changed) {
-      return new Schema(access, changed, extensions, defaults);
+      return new Schema(access, changed, extensions, defaults, eventTriggers);
     }
 
     public Schema withExtensions(List<Extension> changed) {
-      return new Schema(access, comment, changed, defaults);
+      return new Schema(access, comment, changed, defaults, eventTriggers);
     }
 
     public Schema withDefaults(List<Access.Default> changed) {
-      return new Schema(access, comment, extensions, changed);
+      return new Schema(access, comment, extensions, changed, eventTriggers);
     }
 
     public static Schema standardPublic(long owner) {

@@ -60,7 +60,7 @@ record RoutineChanges(Editor editor) {
       case RoutineChange.Drop drop -> {
         Drops.dropAll(
             drop.targets().stream()
-                .flatMap(target -> toDrop(target, drop.ifExists()))
+                .flatMap(target -> toDrop(target, drop.ifExists(), drop.cascade()))
                 .distinct()
                 .toList(),
             drop.cascade(),
@@ -76,7 +76,7 @@ record RoutineChanges(Editor editor) {
     return item;
   }
 
-  private Stream<Item> toDrop(RoutineChange.Target target, boolean ifExists) {
+  private Stream<Item> toDrop(RoutineChange.Target target, boolean ifExists, boolean cascade) {
     try {
       Item item = new RoutineTargets(editor).get(target);
       if (!editor.rights().actsAs(editor.get(item.parent()).access().owner())) {
@@ -92,7 +92,8 @@ record RoutineChanges(Editor editor) {
                     + owner.extension().name()
                     + " requires it");
           });
-      return Stream.of(item);
+      if (!cascade && editor.entries().eventTriggers().stream().anyMatch(each -> each.functionId() == item.id())) { throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop function " + item.name() + "() because other objects depend on it"); }
+return Stream.of(item);
     } catch (SqlException error) {
       editor.skip(
           ifExists

@@ -17,6 +17,7 @@ import turntable.proxy.spi.SessionSequences;
 import turntable.sql.bind.Assignments;
 import turntable.sql.bind.Binder;
 import turntable.sql.function.AdvisoryFunctions;
+import turntable.sql.function.EventFunctions;
 import turntable.sql.function.NotifyFunctions;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
@@ -111,7 +112,8 @@ public final class StatementContext implements Environment, RowShape.Finder {
     if (type == RoutineCall.Runner.class) {
       return type.cast(session.nesting());
     }
-    if (type == RowShape.Finder.class) {
+    if (type == EventFunctions.Source.class) { return type.cast(session.event()); }
+if (type == RowShape.Finder.class) {
       return type.cast(this);
     }
     if (type == SessionSequences.class) {

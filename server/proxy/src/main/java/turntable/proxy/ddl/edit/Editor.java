@@ -1,5 +1,6 @@
 package turntable.proxy.ddl.edit;
 
+import turntable.sql.schema.EventTrigger;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
@@ -445,6 +446,8 @@ public final class Editor {
     workspace.stage(new EntryChange.Drop(item.id(), item.entry().definedAt()));
     if (item.kind() == Entry.Kind.ROUTINE) {
       new RoutineSlots(this).closeGap(item);
+List<EventTrigger> rest = entries().eventTriggers().stream().filter(each -> each.functionId() != item.id()).toList();
+if (rest.size() < entries().eventTriggers().size()) { Item database = requireNonNull(DatabaseRights.holder(entries())); replace(database, ((StoredObject.Schema) database.object()).withEventTriggers(rest)); }
     }
   }
 

@@ -1,5 +1,6 @@
 package turntable.proxy.ddl.edit;
 
+import turntable.sql.schema.EventTrigger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -109,7 +110,7 @@ public final class RoleUse {
   private static Stream<Long> namedIn(StoredObject object) {
     return object instanceof StoredObject.Schema schema
         ? Stream.concat(
-            schema.extensions().stream().map(Extension::owner),
+            Stream.concat(schema.extensions().stream().map(Extension::owner), schema.eventTriggers().stream().map(EventTrigger::owner)),
             schema.defaults().stream()
                 .flatMap(each ->
                     Stream.concat(

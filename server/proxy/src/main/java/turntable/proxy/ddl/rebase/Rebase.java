@@ -231,7 +231,7 @@ public final class Rebase {
             all.merge(Schema::access),
             all.merge(Schema::comment),
             all.merge(Schema::extensions),
-            all.merge(Schema::defaults));
+            all.merge(Schema::defaults), all.merge(Schema::eventTriggers));
       }
       case Rel rel -> {
         Versions<Rel> all = new Versions<>((Rel) base, rel, (Rel) theirs);
