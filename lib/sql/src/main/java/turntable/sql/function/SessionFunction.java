@@ -20,7 +20,7 @@ public enum SessionFunction {
   SESSION_USER("session_user(): name"),
   CURRENT_SETTING("current_setting(text; bool): text"),
   SET_CONFIG("set_config(text, text, bool): text"),
-  BACKEND_PID("pg_backend_pid(): int4"),
+  EXPORT_SNAPSHOT("pg_export_snapshot(): text"), BACKEND_PID("pg_backend_pid(): int4"),
   TRIGGER_DEPTH("pg_trigger_depth(): int4"),
   CANCEL_BACKEND("pg_cancel_backend(int4): bool"),
   TERMINATE_BACKEND("pg_terminate_backend(int4): bool"),

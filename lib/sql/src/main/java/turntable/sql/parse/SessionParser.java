@@ -112,8 +112,7 @@ final class SessionParser {
       return new SetTransaction(modes(in), true);
     }
     if (in.accept("transaction")) {
-      in.refuse("SET TRANSACTION SNAPSHOT", "snapshot");
-      return new SetTransaction(modes(in), false);
+      return in.accept("snapshot") ? new Statement.SetSnapshot(in.string()) : new SetTransaction(modes(in), false);
     }
     if (in.accept("constraints")) {
       List<QualifiedName> names = in.accept("all") ? List.of() : in.list(Tokens::qualifiedName);

@@ -64,7 +64,9 @@ public sealed interface Statement
   record RollbackToSavepoint(String name) implements TransactionControl {}
 
   /** {@code session} is set for SET SESSION CHARACTERISTICS. */
-  record SetTransaction(TransactionModes modes, boolean session) implements TransactionControl {}
+  record SetSnapshot(String name) implements TransactionControl {}
+
+record SetTransaction(TransactionModes modes, boolean session) implements TransactionControl {}
 
   sealed interface SessionCommand extends Statement {}
 

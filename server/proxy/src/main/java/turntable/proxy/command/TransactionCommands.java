@@ -1,5 +1,6 @@
 package turntable.proxy.command;
 
+import turntable.proxy.session.ExportedSnapshots;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.SessionSettings;
 import turntable.proxy.settings.Settings;
@@ -48,7 +49,8 @@ final class TransactionCommands {
         transaction.savepoints().rollbackTo(name);
         yield "ROLLBACK";
       }
-      case Statement.SetTransaction set -> {
+      case Statement.SetSnapshot(String name) -> { new ExportedSnapshots(session).adopt(name); yield "SET"; }
+case Statement.SetTransaction set -> {
         if (set.session()) {
           setModes(
               set.modes(),

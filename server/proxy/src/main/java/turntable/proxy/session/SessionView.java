@@ -217,4 +217,6 @@ public final class SessionView implements SessionInfo {
     Item now = entries().byId(role.id());
     return now != null ? now : role.asDroppedRole();
   }
+
+@Override public String exportSnapshot() { return new ExportedSnapshots(session).export(); }
 }

@@ -46,6 +46,8 @@ public interface SessionInfo {
 
   int processId();
 
+String exportSnapshot();
+
   String database();
 
   /** The name of the database that the cluster started with. */

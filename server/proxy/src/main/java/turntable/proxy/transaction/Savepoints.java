@@ -53,7 +53,7 @@ public final class Savepoints {
     this.memory = memory;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return savepoints.isEmpty();
   }
 

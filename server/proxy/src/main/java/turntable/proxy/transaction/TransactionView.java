@@ -1,5 +1,6 @@
 package turntable.proxy.transaction;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -102,7 +103,10 @@ public final class TransactionView {
     }
   }
 
-  public boolean hasSnapshot() {
+  /** Under REPEATABLE READ. */
+public long snapshotPosition() { pinNow(); return requireNonNull(snapshot).position(); }
+
+public boolean hasSnapshot() {
     return snapshot != null;
   }
 
