@@ -358,13 +358,19 @@ public final class Entries {
   }
 
   /** Those that a table or a partition has for itself. */
-public Stream<Item> foreignKeysOf(Item member) {
- return foreignKeysFrom(member.partition() == null ? member.id() : PartitionTree.of(member, this).table().id()).filter(key -> key.foreignKey().holderId() == member.id()); }
+  public Stream<Item> foreignKeysOf(Item member) {
+    return foreignKeysFrom(
+            member.partition() == null ? member.id() : PartitionTree.of(member, this).table().id())
+        .filter(key -> key.foreignKey().holderId() == member.id());
+  }
 
-/** Those of this database, by name. */
-public List<EventTrigger> eventTriggers() { Item holder = DatabaseRights.holder(this); return holder == null ? List.of() : ((StoredObject.Schema) holder.object()).eventTriggers(); }
+  /** Those of this database, by name. */
+  public List<EventTrigger> eventTriggers() {
+    Item holder = DatabaseRights.holder(this);
+    return holder == null ? List.of() : ((StoredObject.Schema) holder.object()).eventTriggers();
+  }
 
-public Stream<Item> foreignKeysTo(long tableId) {
+  public Stream<Item> foreignKeysTo(long tableId) {
     return foreignKeys(tableId).filter(key -> key.foreignKey().parent().tableId() == tableId);
   }
 

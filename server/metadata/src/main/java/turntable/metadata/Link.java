@@ -33,14 +33,18 @@ public record Link(Item item, End child, End parent) {
 
   public static Link of(Item item, Entries entries) {
     End child = End.of(item.foreignKey().child(), entries);
-// Statements reach the children through the key's partition, if it has one.
-return new Link(item, new End(child.table(), entries.sqlName(holder(item, entries)), child.columns()),
+    // Statements reach the children through the key's partition, if it has one.
+    return new Link(
+        item,
+        new End(child.table(), entries.sqlName(holder(item, entries)), child.columns()),
         End.of(item.foreignKey().parent(), entries));
   }
 
-  private static Item holder(Item key, Entries entries) { return requireNonNull(entries.byId(key.foreignKey().holderId())); }
+  private static Item holder(Item key, Entries entries) {
+    return requireNonNull(entries.byId(key.foreignKey().holderId()));
+  }
 
-/** For errors, which name a row's partition. */
+  /** For errors, which name a row's partition. */
   public Link fromPartition(Item partition) {
     return new Link(item, new End(partition, child.sqlName(), child.columns()), parent);
   }

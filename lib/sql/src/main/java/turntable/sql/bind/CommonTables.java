@@ -144,7 +144,7 @@ final class CommonTables {
                     && union.kind() == Plan.SetKind.UNION ->
                 recursiveUnion(table, query, union);
             case Query query when NestedLocks.isHoisted(table.written) -> locked(table, query);
-case Query query -> QueryBinder.bind(query, scope());
+            case Query query -> QueryBinder.bind(query, scope());
             case Modification modification -> returned(table, modification);
           };
       open.removeLast();
@@ -155,11 +155,12 @@ case Query query -> QueryBinder.bind(query, scope());
   }
 
   private Plan locked(Table table, Query query) {
- Program<Plan> program = LockBinder.program(query, scope());
- table.step = program instanceof Program.Write<Plan> lock ? lock : null;
- return StepBinder.visible(program, outer.binding()); }
+    Program<Plan> program = LockBinder.program(query, scope());
+    table.step = program instanceof Program.Write<Plan> lock ? lock : null;
+    return StepBinder.visible(program, outer.binding());
+  }
 
-/** Binds a write, and gives the rows that it returns. */
+  /** Binds a write, and gives the rows that it returns. */
   private Plan returned(Table table, Modification modification) {
     if (writes == Writes.NONE || hasWrite || modification instanceof Modification.Merge) {
       throw SqlException.unsupported(

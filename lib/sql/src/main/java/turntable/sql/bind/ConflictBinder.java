@@ -120,11 +120,14 @@ final class ConflictBinder {
       Optional<Definition.Key> named =
           target
               .namedKeys()
-              .filter(
-                  key -> key.name().equals(name) && (key.computed() == null || key.reach() != null || EqualNulls.holdFor(key)))
+              .filter(key ->
+                  key.name().equals(name)
+                      && (key.computed() == null || key.reach() != null || EqualNulls.holdFor(key)))
               .findFirst();
-      if (named.isPresent() && EqualNulls.holdFor(named.get())) { return List.of(~table.uniqueKeys().indexOf(named.get())); }
-if (named.isPresent()) {
+      if (named.isPresent() && EqualNulls.holdFor(named.get())) {
+        return List.of(~table.uniqueKeys().indexOf(named.get()));
+      }
+      if (named.isPresent()) {
         List<Integer> columns = named.get().columnIds();
         List<Integer> arbiter = new ArrayList<>();
         if (named.get().reach() == null
@@ -204,7 +207,8 @@ if (named.isPresent()) {
         StoredTree where = index.where();
         Set<Integer> itsIds = new HashSet<>();
         Set<Expr> itsExpressions = new HashSet<>();
-        for (Definition.IndexPart part : index.parts().stream().map(EqualNulls::asDeclared).toList()) {
+        for (Definition.IndexPart part :
+            index.parts().stream().map(EqualNulls::asDeclared).toList()) {
           if (part.expression() == null) {
             itsIds.add(part.columnId());
           } else {

@@ -85,9 +85,14 @@ final class LockBinder {
   }
 
   /** The same, as a part of another statement. */
-static Program<Plan> program(Query query, Scope outer) { LockBinder binder = new LockBinder(query, outer); return binder.locked.isEmpty() ? new Program.Read<>(binder.rows()) : binder.write(binder.locked.getFirst()); }
+  static Program<Plan> program(Query query, Scope outer) {
+    LockBinder binder = new LockBinder(query, outer);
+    return binder.locked.isEmpty()
+        ? new Program.Read<>(binder.rows())
+        : binder.write(binder.locked.getFirst());
+  }
 
-List<Locked> locked() {
+  List<Locked> locked() {
     return locked;
   }
 

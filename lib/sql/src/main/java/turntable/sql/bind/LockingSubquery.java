@@ -26,7 +26,8 @@ import turntable.sql.syntax.Query;
  * The locking subquery by which an UPDATE or DELETE picks its rows, as a worker on a queue does:
  * {@code WHERE id IN (SELECT id FROM jobs LIMIT 1 FOR UPDATE SKIP LOCKED)}. The subquery reads the
  * target's own slot. That is exact only if the statement changes just the rows that the subquery
- * locks, so the two must be joined by the primary key and nothing else. Any other is one of the {@link NestedLocks}.
+ * locks, so the two must be joined by the primary key and nothing else. Any other is one of the
+ * {@link NestedLocks}.
  */
 final class LockingSubquery {
   private final Query query;
@@ -102,7 +103,8 @@ final class LockingSubquery {
                 : null;
     Query.With with = statement.with();
     if (with != null
-        && with.tables().size() == 1 && !NestedLocks.isHoisted(with.tables().getFirst())
+        && with.tables().size() == 1
+        && !NestedLocks.isHoisted(with.tables().getFirst())
         && with.tables().getFirst().query() instanceof Query common
         && readsWhole(query, from, with.tables().getFirst().name())) {
       query = common;
@@ -130,10 +132,13 @@ final class LockingSubquery {
   }
 
   static SqlException unsupported() {
-    return SqlException.unsupported("FOR UPDATE inside this kind of statement"); }
+    return SqlException.unsupported("FOR UPDATE inside this kind of statement");
+  }
 
-/** Whether binding failed because a locking query needs a step of its own. */
-static boolean isNotEnough(SqlException error) { return error.getMessage().equals(unsupported().getMessage()); }
+  /** Whether binding failed because a locking query needs a step of its own. */
+  static boolean isNotEnough(SqlException error) {
+    return error.getMessage().equals(unsupported().getMessage());
+  }
 
   /** Binds the subquery's body. */
   Plan bind(Scope scope) {

@@ -47,9 +47,13 @@ public record RowExpression(
   }
 
   /** Whether one stored condition on a table's row provably implies another. */
-public static boolean implies(Expression given, StoredTree wanted, Definition.Table table) { return wanted.routines().findAny().isEmpty() && Implication.holds(overPlaces(StoredTree.of(given), true, table), overPlaces(wanted, true, table)); }
+  public static boolean implies(Expression given, StoredTree wanted, Definition.Table table) {
+    return wanted.routines().findAny().isEmpty()
+        && Implication.holds(
+            overPlaces(StoredTree.of(given), true, table), overPlaces(wanted, true, table));
+  }
 
-/** Why a stored index's expressions cannot be bound, or null if they can. */
+  /** Why a stored index's expressions cannot be bound, or null if they can. */
   public static @Nullable SqlException refusalOf(Definition.Index index, Definition.Table table) {
     try {
       index.parts().stream()

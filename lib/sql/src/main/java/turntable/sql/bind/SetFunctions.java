@@ -1,6 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.function.EventFunctions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.EventFunctions;
 import turntable.sql.function.Functions;
 import turntable.sql.function.TableFunction;
 import turntable.sql.plan.Column;
@@ -114,7 +114,11 @@ final class SetFunctions {
         binding);
   }
 
-  static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) { if (name.equals(EventFunctions.COMMANDS) && arguments.isEmpty()) { return scan(name, List.of(CallBinder.scalar(binding, EventFunctions.ROWS, List.of())), binding); }
+  static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
+    if (name.equals(EventFunctions.COMMANDS) && arguments.isEmpty()) {
+      return scan(
+          name, List.of(CallBinder.scalar(binding, EventFunctions.ROWS, List.of())), binding);
+    }
     return scan(Functions.table(name, Coercions.types(arguments)), arguments, binding);
   }
 

@@ -53,12 +53,16 @@ final class StepBinder {
     Stream.concat(with.tables().stream().map(Query.CommonTable::query), Stream.of(statement))
         .forEach(part -> {
           Relation target =
-              part instanceof Modification write ? WriteTarget.relationOf(write, binding) : lockedBy(part);
+              part instanceof Modification write
+                  ? WriteTarget.relationOf(write, binding)
+                  : lockedBy(part);
           if (part instanceof Modification && target != null && !target.triggered().isEmpty()) {
             binding.noteTriggers();
           }
           if (target != null
-              && (part instanceof Modification ? !written.add(target.id()) : written.contains(target.id()))
+              && (part instanceof Modification
+                  ? !written.add(target.id())
+                  : written.contains(target.id()))
               && target.definition() instanceof Definition.Table table
               && table.primaryKey() != null) {
             touched.putIfAbsent(target.id(), firstHidden + touched.size());
@@ -79,14 +83,25 @@ final class StepBinder {
   }
 
   /** A lock that follows a write passes over the rows of that, as in PostgreSQL. */
-private @Nullable Relation lockedBy(Statement.Plannable part) {
- try { return part instanceof Query query && !query.locking().isEmpty() && query.body() instanceof Query.Select select && select.from().size() == 1 && select.from().getFirst() instanceof FromItem.Named table ? binding.slots().find(table.name()) : null; }
- catch (SqlException _) { return null; // It is a WITH query, or binding will say what is wrong.
- } }
+  private @Nullable Relation lockedBy(Statement.Plannable part) {
+    try {
+      return part instanceof Query query
+              && !query.locking().isEmpty()
+              && query.body() instanceof Query.Select select
+              && select.from().size() == 1
+              && select.from().getFirst() instanceof FromItem.Named table
+          ? binding.slots().find(table.name())
+          : null;
+    } catch (SqlException _) {
+      return null; // It is a WITH query, or binding will say what is wrong.
+    }
+  }
 
-static boolean locksOnly(Program<Plan> program) { return program instanceof Program.Write<Plan> write && write.command().locksOnly(); }
+  static boolean locksOnly(Program<Plan> program) {
+    return program instanceof Program.Write<Plan> write && write.command().locksOnly();
+  }
 
-int hiddenParameters() {
+  int hiddenParameters() {
     return touched.size() + common.size();
   }
 
@@ -207,7 +222,9 @@ int hiddenParameters() {
         Stream.concat(Stream.of(program), all.stream().map(WriteSteps.Part::program))
             .flatMap(
                 each -> each instanceof Program.Write<Plan> it ? Stream.of(it) : Stream.empty())
-            .min(Comparator.comparing(StepBinder::locksOnly)).orElseThrow(() -> SqlException.unsupported("a locking WITH query that nothing reads")); all.forEach(part -> binding.noteFunctionsOf(part.program()));
+            .min(Comparator.comparing(StepBinder::locksOnly))
+            .orElseThrow(() -> SqlException.unsupported("a locking WITH query that nothing reads"));
+    all.forEach(part -> binding.noteFunctionsOf(part.program()));
     return binding.write(
         write.with(write.target(), visible(program, binding), program instanceof Program.Read));
   }

@@ -1,7 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.SqlState;
-import turntable.sql.schema.Relation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
@@ -27,6 +26,7 @@ import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
@@ -35,41 +35,71 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
- * A statement with several writes or with {@link NestedLocks}, as steps that each write one table or only read. They run in
- * order at one read point. The rows that a step returns reach the later ones as a parameter, which
- * follows the statement's own.
+ * A statement with several writes or with {@link NestedLocks}, as steps that each write one table
+ * or only read. They run in order at one read point. The rows that a step returns reach the later
+ * ones as a parameter, which follows the statement's own.
  *
  * @param whole the statement as its client sees it. It has every step's tables, but cannot be run.
  */
 public record WriteSteps(BoundStatement whole, List<Step> steps) {
-/** A piece can neither lock between its steps, nor let one read past another's changes. */
-public static boolean fitInAPiece(List<Step> steps) { return steps.stream().noneMatch(Step::locksOnly) && !readsBehindWrites(steps); }
+  /** A piece can neither lock between its steps, nor let one read past another's changes. */
+  public static boolean fitInAPiece(List<Step> steps) {
+    return steps.stream().noneMatch(Step::locksOnly) && !readsBehindWrites(steps);
+  }
 
-/** Whether a query follows a write of one of its tables, and so needs the statement's first snapshot. */
-public static boolean readsBehindWrites(List<Step> steps) { Set<Long> written = new HashSet<>(); for (Step step : steps) { List<Relation> tables = step.statement().relations(); if (step.statement().program() instanceof Program.Write) { written.add(tables.getFirst().id()); } else if (tables.stream().anyMatch(table -> written.contains(table.id()))) { return true; } } return false; }
+  /**
+   * Whether a query follows a write of one of its tables, and so needs the statement's first
+   * snapshot.
+   */
+  public static boolean readsBehindWrites(List<Step> steps) {
+    Set<Long> written = new HashSet<>();
+    for (Step step : steps) {
+      List<Relation> tables = step.statement().relations();
+      if (step.statement().program() instanceof Program.Write) {
+        written.add(tables.getFirst().id());
+      } else if (tables.stream().anyMatch(table -> written.contains(table.id()))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/**
- * One write or query.
+  /**
+   * One write or query.
    *
    * @param feeds the parameter that takes its rows, or -1 for the step whose rows are the client's
    * @param touches for a table that several steps write, the parameter that gathers the keys of the
    *     rows written, which later steps leave alone; else -1. The keys are its last columns.
    * @param width how many of its columns come before those keys
    */
-  public record Step(BoundStatement statement, int feeds, int touches, int width) { boolean locksOnly() { return StepBinder.locksOnly(statement.program()); } }
+  public record Step(BoundStatement statement, int feeds, int touches, int width) {
+    boolean locksOnly() {
+      return StepBinder.locksOnly(statement.program());
+    }
+  }
 
-/** A step before its slots are numbered afresh. */
+  /** A step before its slots are numbered afresh. */
   record Part(Program<Plan> program, int feeds, int touches, int width) {}
 
   static final SqlType ROWS = SqlType.of(TypeKind.RECORD).asArray();
 
-  public static boolean areNeeded(Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
- if (hasSeveralWrites(statement)) { return true; }
- try { if (NestedLocks.in(statement).findAny().isPresent()) { var _ = Binder.bindAsWritten(statement, namespace, declared); } return false; }
- catch (SqlException error) { return LockingSubquery.isNotEnough(error); } }
+  public static boolean areNeeded(
+      Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
+    if (hasSeveralWrites(statement)) {
+      return true;
+    }
+    try {
+      if (NestedLocks.in(statement).findAny().isPresent()) {
+        var _ = Binder.bindAsWritten(statement, namespace, declared);
+      }
+      return false;
+    } catch (SqlException error) {
+      return LockingSubquery.isNotEnough(error);
+    }
+  }
 
-/** One write in the WITH of a query needs no steps. */
-private static boolean hasSeveralWrites(Statement.Plannable statement) {
+  /** One write in the WITH of a query needs no steps. */
+  private static boolean hasSeveralWrites(Statement.Plannable statement) {
     Query.With with = with(statement);
     return with != null
         && with.tables().stream().filter(table -> table.query() instanceof Modification).count()
@@ -82,19 +112,48 @@ private static boolean hasSeveralWrites(Statement.Plannable statement) {
 
   public static WriteSteps bind(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
-    try { if (hasSeveralWrites(statement)) { return bindParts(statement, statement, namespace, declared); } }
-catch (SqlException error) { if (!LockingSubquery.isNotEnough(error)) { throw error; } }
-if (statement instanceof Query query && !query.locking().isEmpty()) { throw SqlException.unsupported("FOR UPDATE on a query that has a write or another locking query in it"); }
-// This raises the statement's own errors, and types its parameters in the order that they were written.
-Statement.Plannable unlocked = NestedLocks.removed(statement);
-List<SqlType> types = (hasSeveralWrites(unlocked) ? bindParts(unlocked, statement, namespace, declared).whole : Binder.bindAsWritten(unlocked, namespace, declared)).parameters();
-try { return bindParts(NestedLocks.hoisted(statement), statement, namespace, types); }
-catch (SqlException error) { throw Set.of(SqlState.UNDEFINED_COLUMN, SqlState.UNDEFINED_TABLE, SqlState.DATATYPE_MISMATCH).contains(error.state()) ? SqlException.unsupported("a locking subquery that takes a column or a type from the statement around it") : error; } }
+    try {
+      if (hasSeveralWrites(statement)) {
+        return bindParts(statement, statement, namespace, declared);
+      }
+    } catch (SqlException error) {
+      if (!LockingSubquery.isNotEnough(error)) {
+        throw error;
+      }
+    }
+    if (statement instanceof Query query && !query.locking().isEmpty()) {
+      throw SqlException.unsupported(
+          "FOR UPDATE on a query that has a write or another locking query in it");
+    }
+    // This raises the statement's own errors, and types its parameters in the order that they were
+    // written.
+    Statement.Plannable unlocked = NestedLocks.removed(statement);
+    List<SqlType> types =
+        (hasSeveralWrites(unlocked)
+                ? bindParts(unlocked, statement, namespace, declared).whole
+                : Binder.bindAsWritten(unlocked, namespace, declared))
+            .parameters();
+    try {
+      return bindParts(NestedLocks.hoisted(statement), statement, namespace, types);
+    } catch (SqlException error) {
+      throw Set.of(SqlState.UNDEFINED_COLUMN, SqlState.UNDEFINED_TABLE, SqlState.DATATYPE_MISMATCH)
+              .contains(error.state())
+          ? SqlException.unsupported(
+              "a locking subquery that takes a column or a type from the statement around it")
+          : error;
+    }
+  }
 
-private static WriteSteps bindParts(Statement.Plannable statement, Statement.Plannable written, Namespace namespace, List<SqlType> declared) { List<Part> parts = new ArrayList<>();
+  private static WriteSteps bindParts(
+      Statement.Plannable statement,
+      Statement.Plannable written,
+      Namespace namespace,
+      List<SqlType> declared) {
+    List<Part> parts = new ArrayList<>();
     int[] hidden = {0};
     BoundStatement whole =
-        Binding.run(written,
+        Binding.run(
+            written,
             namespace,
             declared,
             root -> {
@@ -116,7 +175,12 @@ private static WriteSteps bindParts(Statement.Plannable statement, Statement.Pla
                     part.touches(),
                     part.width()))
             .toList();
-    requireOneSnapshot(steps); if (steps.stream().anyMatch(step -> RowSteps.areNeeded(step.statement()))) { throw SqlException.unsupported("a locking subquery with several locked tables, OFFSET, WITH TIES or a stored function"); } return new WriteSteps(whole, steps);
+    requireOneSnapshot(steps);
+    if (steps.stream().anyMatch(step -> RowSteps.areNeeded(step.statement()))) {
+      throw SqlException.unsupported(
+          "a locking subquery with several locked tables, OFFSET, WITH TIES or a stored function");
+    }
+    return new WriteSteps(whole, steps);
   }
 
   /** Columns {@code from} up to {@code to} of a step's rows, as a parameter holds them. */
@@ -212,19 +276,25 @@ private static WriteSteps bindParts(Statement.Plannable statement, Statement.Pla
   }
 
   /**
-   * In PostgreSQL no part of a statement sees another's changes, whereas a step that writes would see earlier
-   * ones.
+   * In PostgreSQL no part of a statement sees another's changes, whereas a step that writes would
+   * see earlier ones.
    */
-  private static void requireOneSnapshot(List<Step> steps) { Set<Long> marked = new HashSet<>();
+  private static void requireOneSnapshot(List<Step> steps) {
+    Set<Long> marked = new HashSet<>();
     Set<Long> written = new HashSet<>();
     for (Step step : steps) {
       BoundStatement statement = step.statement();
       Program.Write<Plan> write = statement.program() instanceof Program.Write<Plan> it ? it : null;
-      for (int slot = 0; write != null && slot < statement.sources().size(); slot++) { boolean blind = statement.sources().get(slot).role() != Source.Role.TABLE
+      for (int slot = 0; write != null && slot < statement.sources().size(); slot++) {
+        boolean blind =
+            statement.sources().get(slot).role() != Source.Role.TABLE
                 && (write.onConflict() == null || write.onConflict().update() == null)
                 && write.subqueryLock() == null
                 && write.command() != Program.Command.MERGE
-                && (write.command() == Program.Command.INSERT || step.touches() >= 0 || (step.locksOnly() && marked.contains(statement.relations().getFirst().id())));
+                && (write.command() == Program.Command.INSERT
+                    || step.touches() >= 0
+                    || (step.locksOnly()
+                        && marked.contains(statement.relations().getFirst().id())));
         if (!blind && written.contains(statement.relations().get(slot).id())) {
           throw SqlException.unsupported(
               "reading table \""
@@ -232,7 +302,11 @@ private static WriteSteps bindParts(Statement.Plannable statement, Statement.Pla
                   + "\" after another part of the statement has written it");
         }
       }
-      if (write != null && !step.locksOnly()) { written.add(statement.relations().getFirst().id()); if (step.touches() >= 0) { marked.add(statement.relations().getFirst().id()); }
+      if (write != null && !step.locksOnly()) {
+        written.add(statement.relations().getFirst().id());
+        if (step.touches() >= 0) {
+          marked.add(statement.relations().getFirst().id());
+        }
       }
     }
   }

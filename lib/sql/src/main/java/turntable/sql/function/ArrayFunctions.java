@@ -73,8 +73,9 @@ final class ArrayFunctions {
     r.nullAware("array_fill(anyelement, int4[]; int4[]): anyarray", ArrayFunctions::fill);
     r.add("trim_array(anyarray, int4): anyarray", ArrayFunctions::trim);
     // See EqualNulls.
-r.nullAware("pg_key_part(anynonarray): anyarray", a -> Collections.singletonList(a.nullable(0)));
-r.showing("array_to_string(anyarray, text; text): text", ArrayFunctions::join);
+    r.nullAware(
+        "pg_key_part(anynonarray): anyarray", a -> Collections.singletonList(a.nullable(0)));
+    r.showing("array_to_string(anyarray, text; text): text", ArrayFunctions::join);
     r.add("width_bucket(anycompatible, anycompatiblearray): int4", ArrayFunctions::bucket);
     r.table("unnest(anyarray): anyelement", a -> SqlArrays.flatten(a.array(0)).iterator());
     registerBounds(r);

@@ -80,7 +80,8 @@ final class Library {
     Variadics.register(registry);
     EnumFunctions.register(registry);
     InetFunctions.register(registry);
-    BitFunctions.register(registry); EventFunctions.register(registry);
+    BitFunctions.register(registry);
+    EventFunctions.register(registry);
     CryptoFunctions.register(registry);
     UuidFunctions.register(registry);
     Trigrams.register(registry);

@@ -197,7 +197,8 @@ final class SchemaParser {
     String method = in.accept("using") ? in.name() : IndexShape.BTREE;
     List<IndexShape.Key> keys = in.parenthesizedList(SchemaParser::indexKey);
     IndexShape laidOut =
-        TableParser.indexOptions(in, new IndexShape(method, keys, List.of(), List.of(), null, false), true);
+        TableParser.indexOptions(
+            in, new IndexShape(method, keys, List.of(), List.of(), null, false), true);
     return laidOut.where(QueryParser.clause(in, "where"));
   }
 

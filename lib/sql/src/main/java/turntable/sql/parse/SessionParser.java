@@ -112,7 +112,9 @@ final class SessionParser {
       return new SetTransaction(modes(in), true);
     }
     if (in.accept("transaction")) {
-      return in.accept("snapshot") ? new Statement.SetSnapshot(in.string()) : new SetTransaction(modes(in), false);
+      return in.accept("snapshot")
+          ? new Statement.SetSnapshot(in.string())
+          : new SetTransaction(modes(in), false);
     }
     if (in.accept("constraints")) {
       List<QualifiedName> names = in.accept("all") ? List.of() : in.list(Tokens::qualifiedName);

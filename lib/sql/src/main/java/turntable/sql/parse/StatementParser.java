@@ -47,8 +47,10 @@ final class StatementParser {
     if (word.equals("alter") && in.accept("default", "privileges")) {
       return AccessParser.defaults(in);
     }
-    if (DEFINING.contains(word) && in.accept("event", "trigger")) { return EventTriggerParser.parse(in, word); }
-boolean role = ROLE_WORDS.contains(in.peek().symbol()) && !in.peek(1).is("mapping");
+    if (DEFINING.contains(word) && in.accept("event", "trigger")) {
+      return EventTriggerParser.parse(in, word);
+    }
+    boolean role = ROLE_WORDS.contains(in.peek().symbol()) && !in.peek(1).is("mapping");
     return switch (word) {
       case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->
           SessionParser.transactionControl(in, word);

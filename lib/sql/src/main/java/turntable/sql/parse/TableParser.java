@@ -70,7 +70,11 @@ final class TableParser {
       in.refuse("CREATE TABLE AS EXECUTE", "execute");
       Sourced<Query> query = in.sourced(QueryParser::query);
       return new CreateTableAs(
-          header, names, query, in.accept("with", "data") || !in.accept("with", "no", "data"), false);
+          header,
+          names,
+          query,
+          in.accept("with", "data") || !in.accept("with", "no", "data"),
+          false);
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     List<Constraint> constraints = new ArrayList<>();
@@ -285,9 +289,13 @@ final class TableParser {
     } else {
       boolean primary = in.accept("primary");
       in.expect(primary ? "key" : "unique");
-      boolean nullsEqual = !primary && nullsEqual(in); constraint =
+      boolean nullsEqual = !primary && nullsEqual(in);
+      constraint =
           new KeyConstraint(
-              name, primary, indexOptions(in, IndexShape.ofColumns(columns.apply(in)).withNullsEqual(nullsEqual), false));
+              name,
+              primary,
+              indexOptions(
+                  in, IndexShape.ofColumns(columns.apply(in)).withNullsEqual(nullsEqual), false));
     }
     in.accept("not", "deferrable");
     in.accept("initially", "immediate");
@@ -298,14 +306,18 @@ final class TableParser {
     return constraint;
   }
 
-  private static boolean nullsEqual(Tokens in) { return !in.accept("nulls", "distinct") && in.accept("nulls", "not", "distinct"); }
+  private static boolean nullsEqual(Tokens in) {
+    return !in.accept("nulls", "distinct") && in.accept("nulls", "not", "distinct");
+  }
 
   /** Reads the clauses that say how to lay out an index. */
   static IndexShape indexOptions(Tokens in, IndexShape keys, boolean ofIndex) {
     List<String> included = in.accept("include") ? keyColumns(in) : List.of();
-    boolean nullsEqual = ofIndex ? nullsEqual(in) : keys.nullsEqual(); List<Option> storage = storageOptions(in);
+    boolean nullsEqual = ofIndex ? nullsEqual(in) : keys.nullsEqual();
+    List<Option> storage = storageOptions(in);
     in.accept("using", "index");
     tablespace(in);
-    return new IndexShape(keys.method(), keys.keys(), IndexShape.named(included), storage, null, nullsEqual);
+    return new IndexShape(
+        keys.method(), keys.keys(), IndexShape.named(included), storage, null, nullsEqual);
   }
 }

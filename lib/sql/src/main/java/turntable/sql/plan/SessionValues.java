@@ -28,7 +28,9 @@ import turntable.sql.type.TypeKind;
  */
 public record SessionValues(BoundStatement statement, List<Expr> calls, List<Expr> guarded) {
   private static final Set<String> STEADY =
-      Set.of( EventFunctions.ROWS, "current_query",
+      Set.of(
+          EventFunctions.ROWS,
+          "current_query",
           "version",
           "current_database",
           "current_catalog",

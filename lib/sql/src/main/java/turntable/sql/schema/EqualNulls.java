@@ -1,13 +1,14 @@
 package turntable.sql.schema;
 
+import java.util.List;
+import turntable.sql.SqlException;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.SqlType;
-import turntable.sql.SqlException;
-import java.util.List;
+
 /**
- * A key with NULLS NOT DISTINCT is enforced as one on expressions. Each puts a part into an array, which is never NULL, and
- * in which NULLs are equal.
+ * A key with NULLS NOT DISTINCT is enforced as one on expressions. Each puts a part into an array,
+ * which is never NULL, and in which NULLs are equal.
  */
 public final class EqualNulls {
   public static final String WRAPPER = "pg_key_part";
@@ -16,7 +17,13 @@ public final class EqualNulls {
 
   public static IndexShape asEnforced(IndexShape shape) {
     return shape.nullsEqual()
-        ? new IndexShape(shape.method(), shape.map(key -> Expression.FunctionCall.of(WRAPPER, List.of(key), 0)).keys(), List.of(), shape.storage(), shape.where(), false)
+        ? new IndexShape(
+            shape.method(),
+            shape.map(key -> Expression.FunctionCall.of(WRAPPER, List.of(key), 0)).keys(),
+            List.of(),
+            shape.storage(),
+            shape.where(),
+            false)
         : shape;
   }
 
@@ -26,9 +33,14 @@ public final class EqualNulls {
   }
 
   public static Definition.IndexPart asDeclared(Definition.IndexPart part) {
-    if (part.expression() != null && part.expression().olderText() == null && part.expression().expression() instanceof Expression.FunctionCall call && call.name().name().equals(WRAPPER)) {
+    if (part.expression() != null
+        && part.expression().olderText() == null
+        && part.expression().expression() instanceof Expression.FunctionCall call
+        && call.name().name().equals(WRAPPER)) {
       Expression value = call.arguments().getFirst();
-      return value instanceof Expression.ColumnId id ? new Definition.IndexPart(id.column(), null, false, false) : new Definition.IndexPart(0, StoredTree.of(value), false, false);
+      return value instanceof Expression.ColumnId id
+          ? new Definition.IndexPart(id.column(), null, false, false)
+          : new Definition.IndexPart(0, StoredTree.of(value), false, false);
     }
     return part;
   }

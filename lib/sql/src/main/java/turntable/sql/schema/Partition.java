@@ -1,6 +1,5 @@
 package turntable.sql.schema;
 
-import turntable.net.codec.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -9,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.net.codec.Since;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ColumnId;
@@ -25,11 +25,17 @@ import turntable.sql.type.Types;
  * @param to the upper end of a range
  * @param checks its own. Its bound implies them, so they are only shown.
  */
-public record Partition(long parentId, List<Datum> from, List<Datum> to, @Since(9) List<Definition.Check> checks) { public Partition(long parentId, List<Datum> from, List<Datum> to) { this(parentId, from, to, List.of()); }
+public record Partition(
+    long parentId, List<Datum> from, List<Datum> to, @Since(9) List<Definition.Check> checks) {
+  public Partition(long parentId, List<Datum> from, List<Datum> to) {
+    this(parentId, from, to, List.of());
+  }
 
-public Partition withChecks(List<Definition.Check> changed) { return new Partition(parentId, from, to, changed); }
+  public Partition withChecks(List<Definition.Check> changed) {
+    return new Partition(parentId, from, to, changed);
+  }
 
-/** How a table or a partition is divided. */
+  /** How a table or a partition is divided. */
   public record Key(boolean range, List<Integer> columnIds) {}
 
   /** In their order. */

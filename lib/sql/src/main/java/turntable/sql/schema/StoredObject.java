@@ -21,12 +21,16 @@ public sealed interface StoredObject {
       Access access,
       @Nullable String comment,
       @Since(9) List<Extension> extensions,
-      @Since(9) List<Access.Default> defaults, @Since(9) List<EventTrigger> eventTriggers)
+      @Since(9) List<Access.Default> defaults,
+      @Since(9) List<EventTrigger> eventTriggers)
       implements StoredObject {
     public Schema(Access access, @Nullable String comment) {
-      this(access, comment, List.of(), List.of(), List.of()); }
+      this(access, comment, List.of(), List.of(), List.of());
+    }
 
-public Schema withEventTriggers(List<EventTrigger> changed) { return new Schema(access, comment, extensions, defaults, changed); }
+    public Schema withEventTriggers(List<EventTrigger> changed) {
+      return new Schema(access, comment, extensions, defaults, changed);
+    }
 
     public Schema with(Access changed) {
       return new Schema(changed, comment, extensions, defaults, eventTriggers);
@@ -382,7 +386,10 @@ public Schema withEventTriggers(List<EventTrigger> changed) { return new Schema(
       }
       List<Definition.IndexPart> parts = new ArrayList<>();
       for (IndexShape.Key key : shape.keys()) {
-        int id = shape().nullsEqual() ? shape.columnIds().get(parts.size()) : columnIds.get(parts.size());
+        int id =
+            shape().nullsEqual()
+                ? shape.columnIds().get(parts.size())
+                : columnIds.get(parts.size());
         parts.add(
             new Definition.IndexPart(
                 id,
@@ -400,7 +407,12 @@ public Schema withEventTriggers(List<EventTrigger> changed) { return new Schema(
      * among them only to say what it includes, or to serve reads where it has {@link EqualNulls}.
      */
     public static List<Definition.Index> declared(Stream<Index> entries, Definition.Table table) {
-      return entries.map(index -> index.tree.olderText() == null && index.shape().nullsEqual() ? index.as(IndexKind.PLAIN) : index).flatMap(index ->
+      return entries
+          .map(index ->
+              index.tree.olderText() == null && index.shape().nullsEqual()
+                  ? index.as(IndexKind.PLAIN)
+                  : index)
+          .flatMap(index ->
               Stream.ofNullable(index.kept(table))
                   .filter(kept -> index.kind == IndexKind.PLAIN || !kept.included().isEmpty()))
           .distinct()
@@ -462,15 +474,21 @@ public Schema withEventTriggers(List<EventTrigger> changed) { return new Schema(
       KeyRules rules,
       List<Integer> clearedIds,
       boolean valid,
-      @Since(8) List<Long> indexIds, @Since(9) @Nullable Long partitionId) implements StoredObject {
-/** The table, or the one partition, whose constraint it is. */
-public long holderId() { return Objects.requireNonNullElse(partitionId, child.tableId()); }
+      @Since(8) List<Long> indexIds,
+      @Since(9) @Nullable Long partitionId)
+      implements StoredObject {
+    /** The table, or the one partition, whose constraint it is. */
+    public long holderId() {
+      return Objects.requireNonNullElse(partitionId, child.tableId());
+    }
 
-public boolean holdsFor(long partition) { return partitionId == null || partitionId == partition; }
-
+    public boolean holdsFor(long partition) {
+      return partitionId == null || partitionId == partition;
+    }
 
     public ForeignKey withName(String changed) {
-      return new ForeignKey(changed, child, parent, rules, clearedIds, valid, indexIds, partitionId);
+      return new ForeignKey(
+          changed, child, parent, rules, clearedIds, valid, indexIds, partitionId);
     }
 
     public ForeignKey with(KeyRules changed) {

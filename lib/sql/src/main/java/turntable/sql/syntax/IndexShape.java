@@ -21,7 +21,8 @@ public record IndexShape(
     List<Key> keys,
     List<Expression> included,
     List<Statement.Option> storage,
-    @Nullable Expression where, boolean nullsEqual) {
+    @Nullable Expression where,
+    boolean nullsEqual) {
 
   public static final String BTREE = "btree";
 
@@ -61,7 +62,9 @@ public record IndexShape(
         BTREE,
         named(columns).stream().map(name -> new Key(name, null, null, false, false)).toList(),
         List.of(),
-        List.of(), null, false);
+        List.of(),
+        null,
+        false);
   }
 
   public static List<Expression> named(List<String> columns) {
@@ -74,9 +77,11 @@ public record IndexShape(
     return new IndexShape(method, keys, included, storage, condition, nullsEqual);
   }
 
-  public IndexShape withNullsEqual(boolean equal) { return new IndexShape(method, keys, included, storage, where, equal); }
+  public IndexShape withNullsEqual(boolean equal) {
+    return new IndexShape(method, keys, included, storage, where, equal);
+  }
 
-/** The same, for just the rows that also meet a condition. */
+  /** The same, for just the rows that also meet a condition. */
   public IndexShape within(Expression rows) {
     return where(where == null ? rows : new Expression.Junction(true, List.of(rows, where), 0));
   }
@@ -96,7 +101,8 @@ public record IndexShape(
             .toList(),
         included.stream().map(change).toList(),
         storage,
-        where == null ? null : change.apply(where), nullsEqual);
+        where == null ? null : change.apply(where),
+        nullsEqual);
   }
 
   /** Those of a stored index's keys, with 0 for an expression. */
@@ -155,7 +161,8 @@ public record IndexShape(
             .map(each -> key.apply(each.value()) + sorting(each, operatorClass))
             .collect(Collectors.joining(", ", "USING " + method + " (", ")"))
         + includeClause(key)
-        + (nullsEqual ? " NULLS NOT DISTINCT" : "") + storageClause()
+        + (nullsEqual ? " NULLS NOT DISTINCT" : "")
+        + storageClause()
         + (where == null ? "" : " WHERE " + condition.apply(where));
   }
 

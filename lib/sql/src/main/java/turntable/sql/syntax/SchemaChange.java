@@ -145,7 +145,11 @@ public sealed interface SchemaChange extends Statement {
 
   /** CREATE TABLE AS, or SELECT INTO. */
   record CreateTableAs(
-      TableHeader header, List<String> columns, Sourced<Query> query, boolean withData, boolean selectInto)
+      TableHeader header,
+      List<String> columns,
+      Sourced<Query> query,
+      boolean withData,
+      boolean selectInto)
       implements SchemaChange {}
 
   record CreateView(
@@ -192,14 +196,17 @@ public sealed interface SchemaChange extends Statement {
 
   sealed interface OfEventTriggers extends SchemaChange {}
 
-record CreateEventTrigger(String name, List<String> tags, RoutineChange.Target function) implements OfEventTriggers {}
+  record CreateEventTrigger(String name, List<String> tags, RoutineChange.Target function)
+      implements OfEventTriggers {}
 
-/** What is null stays as it is. */
-record AlterEventTrigger(String name, @Nullable String newName, @Nullable String owner, @Nullable String enabled) implements OfEventTriggers {}
+  /** What is null stays as it is. */
+  record AlterEventTrigger(
+      String name, @Nullable String newName, @Nullable String owner, @Nullable String enabled)
+      implements OfEventTriggers {}
 
-record DropEventTriggers(List<String> names, boolean ifExists) implements OfEventTriggers {}
+  record DropEventTriggers(List<String> names, boolean ifExists) implements OfEventTriggers {}
 
-record OfRoutines(RoutineChange change) implements SchemaChange {}
+  record OfRoutines(RoutineChange change) implements SchemaChange {}
 
   record OfTriggers(TriggerChange change) implements SchemaChange {}
 

@@ -66,7 +66,7 @@ public sealed interface Statement
   /** {@code session} is set for SET SESSION CHARACTERISTICS. */
   record SetSnapshot(String name) implements TransactionControl {}
 
-record SetTransaction(TransactionModes modes, boolean session) implements TransactionControl {}
+  record SetTransaction(TransactionModes modes, boolean session) implements TransactionControl {}
 
   sealed interface SessionCommand extends Statement {}
 

@@ -356,14 +356,20 @@ public final class Statements {
         transaction.staged().noteTruncated(truncate.tables());
         yield done;
       }
-      case SchemaChange change -> new EventTriggers(session).around(change, call, placed -> define(change, types, placed)); case AccessChange change -> new EventTriggers(session).around(change, call, placed -> schema.change(change, placed)); }; }
+      case SchemaChange change ->
+          new EventTriggers(session).around(change, call, placed -> define(change, types, placed));
+      case AccessChange change ->
+          new EventTriggers(session).around(change, call, placed -> schema.change(change, placed));
+    };
+  }
 
-private Answer define(SchemaChange tree, List<SqlType> types, Call call) { return switch (tree) { case SchemaChange.CreateIndex create ->
+  private Answer define(SchemaChange tree, List<SqlType> types, Call call) {
+    return switch (tree) {
+      case SchemaChange.CreateIndex create ->
           new IndexCommand(context, schema, call).create(create);
       case SchemaChange.Drop drop when drop.concurrently() ->
           new IndexCommand(context, schema, call).dropConcurrently(drop);
       case SchemaChange change -> schema.change(change, types, call);
-      
     };
   }
 

@@ -49,8 +49,11 @@ final class TransactionCommands {
         transaction.savepoints().rollbackTo(name);
         yield "ROLLBACK";
       }
-      case Statement.SetSnapshot(String name) -> { new ExportedSnapshots(session).adopt(name); yield "SET"; }
-case Statement.SetTransaction set -> {
+      case Statement.SetSnapshot(String name) -> {
+        new ExportedSnapshots(session).adopt(name);
+        yield "SET";
+      }
+      case Statement.SetTransaction set -> {
         if (set.session()) {
           setModes(
               set.modes(),

@@ -49,7 +49,9 @@ public final class KeySides {
             : ChangedColumns.mayGain(write, table, columns)
                 || followsRows(key, write, entries, transaction)) {
           PartitionBounds partitions =
-              (deferred || key.foreignKey().partitionId() != null) && table.isPartitioned() ? treeOf(end, entries).allBounds() : null;
+              (deferred || key.foreignKey().partitionId() != null) && table.isPartitioned()
+                  ? treeOf(end, entries).allBounds()
+                  : null;
           sides.add(
               new Side(
                   key.id(),
@@ -71,9 +73,9 @@ public final class KeySides {
       return transaction.checks().awaits(key);
     }
     if (key.foreignKey().partitionId() != null && !write.command().locksOnly()) {
-return true; // A row may move into the key's partition.
-}
-if (write.command() != Program.Command.UPDATE
+      return true; // A row may move into the key's partition.
+    }
+    if (write.command() != Program.Command.UPDATE
         || (key.foreignKey().valid() && !transaction.checks().defersAny(key, false))) {
       return false;
     }

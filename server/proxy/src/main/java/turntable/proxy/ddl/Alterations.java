@@ -272,8 +272,11 @@ final class Alterations {
           apply(PartitionTree.of(partition, editor.entries()).table(), alteration, false);
       case AddConstraint(SchemaChange.KeyConstraint key) ->
           new PartitionIndexes(editor).addKey(partition, key, only);
-      case AddConstraint(SchemaChange.ForeignKeyConstraint key) -> new PartitionConstraints(editor).add(partition, key);
-case DropConstraint drop -> { return new PartitionConstraints(editor).drop(partition, drop.name()) || new PartitionIndexes(editor).dropKey(partition, drop);
+      case AddConstraint(SchemaChange.ForeignKeyConstraint key) ->
+          new PartitionConstraints(editor).add(partition, key);
+      case DropConstraint drop -> {
+        return new PartitionConstraints(editor).drop(partition, drop.name())
+            || new PartitionIndexes(editor).dropKey(partition, drop);
       }
       case SetDefault set when !Editor.column(partition, set.column()).generated() -> {
         Definition.TableColumn column = Editor.column(partition, set.column());

@@ -92,8 +92,14 @@ record RoutineChanges(Editor editor) {
                     + owner.extension().name()
                     + " requires it");
           });
-      if (!cascade && editor.entries().eventTriggers().stream().anyMatch(each -> each.functionId() == item.id())) { throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop function " + item.name() + "() because other objects depend on it"); }
-return Stream.of(item);
+      if (!cascade
+          && editor.entries().eventTriggers().stream()
+              .anyMatch(each -> each.functionId() == item.id())) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop function " + item.name() + "() because other objects depend on it");
+      }
+      return Stream.of(item);
     } catch (SqlException error) {
       editor.skip(
           ifExists

@@ -86,7 +86,7 @@ public final class SchemaChanges {
       case SchemaChange.OfExtensions extensions -> new Extensions(editor).apply(extensions);
       case SchemaChange.OfTriggers(var triggers) -> new TriggerChanges(editor).apply(triggers);
       case SchemaChange.OfEventTriggers triggers -> new EventTriggerChanges(editor).apply(triggers);
-case SchemaChange.CreateComposite create -> {
+      case SchemaChange.CreateComposite create -> {
         new UserTypes(editor).create(create);
         yield "CREATE TYPE";
       }

@@ -85,14 +85,19 @@ public final class StepRunner {
               session.transaction().work(),
               confirmed.point(),
               confirmed.entries());
-      boolean calls = WriteSteps.readsBehindWrites(confirmed.plan().steps().stream().map(CachedPlan.Step::step).toList()) || confirmed.plan().steps().stream().anyMatch(step -> step.plan().callsRoutines());
+      boolean calls =
+          WriteSteps.readsBehindWrites(
+                  confirmed.plan().steps().stream().map(CachedPlan.Step::step).toList())
+              || confirmed.plan().steps().stream().anyMatch(step -> step.plan().callsRoutines());
       Runner before = (calls ? snapshot.applyTo(whole) : whole).runner();
       queue.events().beginWrite(before instanceof QueryView view ? view : null);
       return runSteps(before, queue, binary);
     }
   }
 
-  /** Queries and stable functions read through {@code before}, so that they see no step's changes. */
+  /**
+   * Queries and stable functions read through {@code before}, so that they see no step's changes.
+   */
   private Result runSteps(Runner before, AfterWrites.Queue queue, List<Boolean> binary) {
     Result answer = null;
     for (CachedPlan.Step step : confirmed.plan().steps()) {

@@ -201,8 +201,10 @@ final class Blueprint {
     if (plan.steps().isEmpty()) {
       return addStep(plan, own, call.binary(), null, true, null);
     }
-    if (!WriteSteps.fitInAPiece(plan.steps().stream().map(CachedPlan.Step::step).toList())) { return false; }
-List<@Nullable Object> all = StepRunner.withNoRowsPassed(plan, own);
+    if (!WriteSteps.fitInAPiece(plan.steps().stream().map(CachedPlan.Step::step).toList())) {
+      return false;
+    }
+    List<@Nullable Object> all = StepRunner.withNoRowsPassed(plan, own);
     for (int i = 0; i < plan.steps().size(); i++) {
       CachedPlan part = plan.steps().get(i).plan();
       WriteSteps.Step step = plan.steps().get(i).step();

@@ -50,7 +50,8 @@ final class KeyChecks {
   private static Piece.@Nullable KeyCheck ofChild(
       StoredObject.ForeignKey key, KeyWatch watch, Entries entries) {
     Item parent = requireNonNull(entries.byId(key.parent().tableId()));
-    if (!key.valid() || key.partitionId() != null
+    if (!key.valid()
+        || key.partitionId() != null
         || (key.rules().full() && watch.columns().size() > 1)
         || parent.kind() != Entry.Kind.TABLE) {
       return null;

@@ -164,7 +164,8 @@ public final class Planning {
   }
 
   private boolean locksWhatItFinds(Statement.Plannable tree, List<SqlType> declared) {
-    boolean steps = WriteSteps.areNeeded(tree, session.names(transaction.entries(), List.of()), declared);
+    boolean steps =
+        WriteSteps.areNeeded(tree, session.names(transaction.entries(), List.of()), declared);
     if (tree instanceof Query query
         && query.locking().isEmpty()
         && !steps

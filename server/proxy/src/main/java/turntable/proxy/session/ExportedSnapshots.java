@@ -1,58 +1,80 @@
 package turntable.proxy.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import turntable.sql.SqlException;
-import java.util.HexFormat;
-import turntable.sql.SqlState;
-import java.util.regex.Pattern;
-import turntable.proxy.transaction.TransactionState;
-import java.util.regex.Matcher;
+
 import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import turntable.net.Secrets;
+import turntable.proxy.transaction.TransactionState;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /**
- * pg_export_snapshot and SET TRANSACTION SNAPSHOT. A snapshot's name is its log position, so any proxy can import it. A made-up
- * position would show deleted rows, so the name ends with a signature that holds only while its transaction is open.
+ * pg_export_snapshot and SET TRANSACTION SNAPSHOT. A snapshot's name is its log position, so any
+ * proxy can import it. A made-up position would show deleted rows, so the name ends with a
+ * signature that holds only while its transaction is open.
  */
 public record ExportedSnapshots(Session session) {
-  private static final Pattern NAME = Pattern.compile("(\\p{XDigit}{16})-(\\p{XDigit}{8})-\\p{XDigit}+");
+  private static final Pattern NAME =
+      Pattern.compile("(\\p{XDigit}{16})-(\\p{XDigit}{8})-\\p{XDigit}+");
   private static final int SIGNATURE_BYTES = 16;
 
   String export() {
     TransactionState transaction = session.transaction();
     if (!transaction.savepoints().isEmpty()) {
-      throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "cannot export a snapshot from a subtransaction");
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "cannot export a snapshot from a subtransaction");
     }
     if (!transaction.modes().repeatable() || transaction.past().isWanted()) {
-      throw SqlException.unsupported("exporting a snapshot under READ COMMITTED, or one of the past,");
+      throw SqlException.unsupported(
+          "exporting a snapshot under READ COMMITTED, or one of the past,");
     }
-    return name(transaction.view().snapshotPosition(), session.processId(), transaction.startTime());
+    return name(
+        transaction.view().snapshotPosition(), session.processId(), transaction.startTime());
   }
 
   public void adopt(String name) {
     TransactionState transaction = session.transaction();
     if (transaction.modes().areFixed()) {
-      throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION SNAPSHOT must be called before any query");
     }
     if (!transaction.modes().isolation().equals("repeatable read")) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "a snapshot-importing transaction must have isolation level REPEATABLE READ");
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a snapshot-importing transaction must have isolation level REPEATABLE READ");
     }
     Matcher parts = NAME.matcher(name);
-    if (!parts.matches() || !isOpen(name, HexFormat.fromHexDigitsToLong(parts.group(1)), HexFormat.fromHexDigits(parts.group(2)))) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"" + name + '"');
+    if (!parts.matches()
+        || !isOpen(
+            name,
+            HexFormat.fromHexDigitsToLong(parts.group(1)),
+            HexFormat.fromHexDigits(parts.group(2)))) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"" + name + '"');
     }
     transaction.past().readAt(HexFormat.fromHexDigitsToLong(parts.group(1)));
     transaction.modes().noteQueried();
   }
 
   private boolean isOpen(String name, long position, int exporter) {
-    return session.services().sessions().everywhere().stream().anyMatch(each -> each.processId() == exporter
-        && MessageDigest.isEqual(name.getBytes(UTF_8), name(position, exporter, each.transactionStart()).getBytes(UTF_8)));
+    return session.services().sessions().everywhere().stream()
+        .anyMatch(each ->
+            each.processId() == exporter
+                && MessageDigest.isEqual(
+                    name.getBytes(UTF_8),
+                    name(position, exporter, each.transactionStart()).getBytes(UTF_8)));
   }
 
   private String name(long position, int exporter, long startTime) {
     String plain = "%016X-%08X-".formatted(position, exporter);
-    byte[] signature = Secrets.derive(session.services().settings().secret().getBytes(UTF_8), "snapshot " + plain + startTime + " " + session.transaction().entries().database());
+    byte[] signature =
+        Secrets.derive(
+            session.services().settings().secret().getBytes(UTF_8),
+            "snapshot " + plain + startTime + " " + session.transaction().entries().database());
     return plain + HexFormat.of().withUpperCase().formatHex(signature, 0, SIGNATURE_BYTES);
   }
 }

@@ -75,7 +75,8 @@ public final class Session implements AdvisoryLocks.Holder {
   // Other threads read these, to cancel the session or to describe it.
   private volatile @Nullable Cancellation running;
   private volatile @Nullable Cancellation cursorRunning;
-  private volatile String query = ""; private final CurrentEvent event = new CurrentEvent();
+  private volatile String query = "";
+  private final CurrentEvent event = new CurrentEvent();
   private volatile long statementTime;
   private volatile long stateTime;
   private volatile State state = State.ACTIVE;
@@ -227,11 +228,14 @@ public final class Session implements AdvisoryLocks.Holder {
     }
   }
 
-  public CurrentEvent event() { return event; }
+  public CurrentEvent event() {
+    return event;
+  }
 
-/** Notes the arrival of a message that starts work on a statement. */
+  /** Notes the arrival of a message that starts work on a statement. */
   public void arrive(String text) {
-    query = text.length() > MAX_KEPT_QUERY_LENGTH ? shown(text) : text; event.noteQuery(text.length() > MAX_KEPT_QUERY_LENGTH ? null : text);
+    query = text.length() > MAX_KEPT_QUERY_LENGTH ? shown(text) : text;
+    event.noteQuery(text.length() > MAX_KEPT_QUERY_LENGTH ? null : text);
     statementTime = now();
     transaction.touch(statementTime);
     boolean wasIdle = state == State.IDLE;

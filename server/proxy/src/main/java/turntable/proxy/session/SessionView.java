@@ -218,5 +218,8 @@ public final class SessionView implements SessionInfo {
     return now != null ? now : role.asDroppedRole();
   }
 
-@Override public String exportSnapshot() { return new ExportedSnapshots(session).export(); }
+  @Override
+  public String exportSnapshot() {
+    return new ExportedSnapshots(session).export();
+  }
 }

@@ -112,8 +112,10 @@ public final class StatementContext implements Environment, RowShape.Finder {
     if (type == RoutineCall.Runner.class) {
       return type.cast(session.nesting());
     }
-    if (type == EventFunctions.Source.class) { return type.cast(session.event()); }
-if (type == RowShape.Finder.class) {
+    if (type == EventFunctions.Source.class) {
+      return type.cast(session.event());
+    }
+    if (type == RowShape.Finder.class) {
       return type.cast(this);
     }
     if (type == SessionSequences.class) {

@@ -46,7 +46,7 @@ public interface SessionInfo {
 
   int processId();
 
-String exportSnapshot();
+  String exportSnapshot();
 
   String database();
 

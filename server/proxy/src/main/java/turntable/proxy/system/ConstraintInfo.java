@@ -91,7 +91,10 @@ record ConstraintInfo(
     String names =
         shape.keys().stream()
                 .map(key -> name.apply(key.value()))
-                .collect(Collectors.joining(", ", shape.nullsEqual() ? "NULLS NOT DISTINCT (" : "(", ")")) + shape.includeClause(name);
+                .collect(
+                    Collectors.joining(
+                        ", ", shape.nullsEqual() ? "NULLS NOT DISTINCT (" : "(", ")"))
+            + shape.includeClause(name);
     return new ConstraintInfo(
         indexRelation.id(),
         table,

@@ -203,7 +203,9 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         requireNonNull(partition.view()).columns(),
         stored.primaryKey(),
         stored.uniqueKeys(),
-        Stream.concat(stored.checks().stream(), requireNonNull(partition.partition()).checks().stream()).toList(),
+        Stream.concat(
+                stored.checks().stream(), requireNonNull(partition.partition()).checks().stream())
+            .toList(),
         stored.nextColumnId());
   }
 

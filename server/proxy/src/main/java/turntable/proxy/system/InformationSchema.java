@@ -133,7 +133,13 @@ final class InformationSchema {
             .with("is_deferrable", ConstraintInfo::deferrable)
             .with("initially_deferred", ConstraintInfo::initiallyDeferred)
             .constant("enforced", true)
-            .with("nulls_distinct", (c, directory) -> c.kind() == 'u' ? Boolean.valueOf(!requireNonNull(directory.relation(c.id())).shape().nullsEqual()) : null));
+            .with(
+                "nulls_distinct",
+                (c, directory) ->
+                    c.kind() == 'u'
+                        ? Boolean.valueOf(
+                            !requireNonNull(directory.relation(c.id())).shape().nullsEqual())
+                        : null));
     add.accept(
         "check_constraints",
         ofConstraints(

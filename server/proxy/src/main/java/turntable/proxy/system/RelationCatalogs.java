@@ -207,7 +207,8 @@ final class RelationCatalogs {
         .key("indrelid", Seek.Key.ID, r -> index(r).tableId())
         .with("indnatts", r -> r.indexedIds().size())
         .with("indnkeyatts", r -> index(r).columnIds().size())
-        .with("indnullsnotdistinct", r -> r.shape().nullsEqual()).with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
+        .with("indnullsnotdistinct", r -> r.shape().nullsEqual())
+        .with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
         .with("indisprimary", r -> index(r).kind() == IndexKind.PRIMARY_KEY)
         .constant("indimmediate indisready indislive", true)
         .with("indisvalid", r -> index(r).isValid())
@@ -266,7 +267,11 @@ final class RelationCatalogs {
 
   private static boolean isInherited(ConstraintInfo constraint, Directory directory) {
     return constraint.kind() == 'c'
-        ? isPartition(constraint.table()) && requireNonNull(requireNonNull(constraint.table().item()).partition()).checks().stream().noneMatch(own -> own.name().equals(constraint.name()))
+        ? isPartition(constraint.table())
+            && requireNonNull(requireNonNull(constraint.table().item()).partition())
+                .checks()
+                .stream()
+                .noneMatch(own -> own.name().equals(constraint.name()))
         : parentOf(constraint, directory) != 0;
   }
 
@@ -344,9 +349,16 @@ final class RelationCatalogs {
    * Clients look for foreign keys only on tables with triggers, by which PostgreSQL enforces them.
    */
   private static boolean hasTriggers(RelationInfo relation, Directory directory) {
-    if (!(relation.item() instanceof Item item)) { return false; }
-long table = PartitionTree.of(item, directory.entries()).table().id();
-return !item.triggers().isEmpty() || directory.entries().foreignKeys(table).map(Item::foreignKey).anyMatch(key -> key.parent().tableId() == table || key.holdsFor(item.id()));
+    if (!(relation.item() instanceof Item item)) {
+      return false;
+    }
+    long table = PartitionTree.of(item, directory.entries()).table().id();
+    return !item.triggers().isEmpty()
+        || directory
+            .entries()
+            .foreignKeys(table)
+            .map(Item::foreignKey)
+            .anyMatch(key -> key.parent().tableId() == table || key.holdsFor(item.id()));
   }
 
   private static boolean hasIndex(RelationInfo relation, Directory directory) {

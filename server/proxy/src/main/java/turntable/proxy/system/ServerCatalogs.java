@@ -1,6 +1,5 @@
 package turntable.proxy.system;
 
-import turntable.sql.schema.EventTrigger;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -13,6 +12,7 @@ import turntable.proxy.settings.Kind;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.SessionInfo;
+import turntable.sql.schema.EventTrigger;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.Types;
 
@@ -49,9 +49,17 @@ final class ServerCatalogs {
         "pg_authid",
         roleColumns(new Contents<>(Contents.FEW, ServerCatalogs::rolesWithSecrets))
             .with("rolpassword", r -> r.role().verifier()));
-    add.accept("pg_event_trigger", new Contents<>(Contents.FEW, seek -> seek.directory().entries().eventTriggers().stream()).with("oid", EventTrigger::id).with("evtname", EventTrigger::name).constant("evtevent", EventTrigger.EVENT)
-.with("evtowner", EventTrigger::owner).with("evtfoid", EventTrigger::functionId).with("evtenabled", t -> t.enabled().charAt(0)).with("evttags", t -> t.tags().isEmpty() ? null : t.tags()));
-add.accept("pg_default_acl", DefaultAcl.contents());
+    add.accept(
+        "pg_event_trigger",
+        new Contents<>(Contents.FEW, seek -> seek.directory().entries().eventTriggers().stream())
+            .with("oid", EventTrigger::id)
+            .with("evtname", EventTrigger::name)
+            .constant("evtevent", EventTrigger.EVENT)
+            .with("evtowner", EventTrigger::owner)
+            .with("evtfoid", EventTrigger::functionId)
+            .with("evtenabled", t -> t.enabled().charAt(0))
+            .with("evttags", t -> t.tags().isEmpty() ? null : t.tags()));
+    add.accept("pg_default_acl", DefaultAcl.contents());
     add.accept(
         "pg_user",
         new Contents<>(Contents.FEW, seek -> roles(seek).filter(r -> r.role().login()))

@@ -47,7 +47,8 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
         session.set(a.text(0), a.isNull(1) ? null : a.text(1), !a.isNull(2) && a.bool(2));
         yield session.setting(a.text(0));
       }
-      case EXPORT_SNAPSHOT -> session.exportSnapshot(); case BACKEND_PID -> Long.valueOf(session.processId());
+      case EXPORT_SNAPSHOT -> session.exportSnapshot();
+      case BACKEND_PID -> Long.valueOf(session.processId());
       case CANCEL_BACKEND -> session.signal(a.int4(0), false);
       case TERMINATE_BACKEND -> session.signal(a.int4(0), true);
       case RESET_STATISTICS -> {

@@ -176,7 +176,11 @@ public final class PastReading {
     }
   }
 
-  public void requireAbsent(String action) { if (entered != null && entered.time() == null) { throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot " + action + " under an imported snapshot"); }
+  public void requireAbsent(String action) {
+    if (entered != null && entered.time() == null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot " + action + " under an imported snapshot");
+    }
     if (isWanted()) {
       throw new SqlException(
               SqlState.READ_ONLY_SQL_TRANSACTION, "cannot " + action + " while reading the past")

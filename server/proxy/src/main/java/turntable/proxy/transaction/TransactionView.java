@@ -1,6 +1,7 @@
 package turntable.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -104,9 +105,12 @@ public final class TransactionView {
   }
 
   /** Under REPEATABLE READ. */
-public long snapshotPosition() { pinNow(); return requireNonNull(snapshot).position(); }
+  public long snapshotPosition() {
+    pinNow();
+    return requireNonNull(snapshot).position();
+  }
 
-public boolean hasSnapshot() {
+  public boolean hasSnapshot() {
     return snapshot != null;
   }
 

@@ -128,7 +128,9 @@ final class RandomSchema {
                 "ALTER TABLE %s ADD CONSTRAINT k"
                     + ++names
                     + " "
-                    + pick.one("UNIQUE (id, %s)", "UNIQUE (%s)", "PRIMARY KEY (%s)")),
+                    + pick.one(
+                        "UNIQUE (id, %s)",
+                        "UNIQUE (%s)", "UNIQUE NULLS NOT DISTINCT (%s)", "PRIMARY KEY (%s)")),
         () ->
             "CREATE %s INDEX i%d ON %s%s (id)"
                 .formatted(
@@ -140,6 +142,10 @@ final class RandomSchema {
             "ALTER INDEX %s ATTACH PARTITION %s"
                 .formatted(pick.relation("I"), pick.relation("iI", "relname LIKE 'i%'")),
         () -> table() + " PARTITION BY RANGE (id)",
+        () ->
+            "ALTER TABLE %s ADD CONSTRAINT k%d FOREIGN KEY (id) REFERENCES %s%s"
+                .formatted(
+                    pick.relation("r", "relispartition"), ++names, pick.table("r"), keyRules()),
         () ->
             "CREATE TABLE %s PARTITION OF %s FOR VALUES FROM %s"
                 .formatted(fresh("p"), pick.relation("p"), range()),

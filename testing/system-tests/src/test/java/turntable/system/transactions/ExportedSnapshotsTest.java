@@ -1,13 +1,11 @@
 package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.ToleratesPauses;
-import turntable.system.transactions.Client;
 
 /** What the workers of a parallel dump rely on. */
 @ToleratesPauses
@@ -20,7 +18,10 @@ class ExportedSnapshotsTest {
         Client worker = new Client(EmbeddedCluster.shared().connect(), "importing")) {
       leader.must("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1), (2)", BEGIN);
       String name = leader.must("SELECT pg_export_snapshot()");
-      worker.must("DELETE FROM exported.t WHERE id = 1", "ALTER TABLE exported.t SET ENGINE b", "INSERT INTO exported.t VALUES (10)");
+      worker.must(
+          "DELETE FROM exported.t WHERE id = 1",
+          "ALTER TABLE exported.t SET ENGINE b",
+          "INSERT INTO exported.t VALUES (10)");
 
       worker.must(BEGIN, adopt(name), "LOCK exported.t IN ACCESS SHARE MODE NOWAIT");
       assertThat(worker.must("SELECT sum(id) FROM exported.t")).isEqualTo("3");
@@ -41,5 +42,7 @@ class ExportedSnapshotsTest {
     }
   }
 
-  private static String adopt(String name) { return "SET TRANSACTION SNAPSHOT '" + name + "'"; }
+  private static String adopt(String name) {
+    return "SET TRANSACTION SNAPSHOT '" + name + "'";
+  }
 }

@@ -1,13 +1,11 @@
 package turntable.engine.write.apply;
 
-import turntable.sql.type.SqlType;
-import turntable.sql.schema.EqualNulls;
-import java.util.StringJoiner;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +25,8 @@ import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.EqualNulls;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 import turntable.table.format.KeyLimit;
 
@@ -185,9 +185,16 @@ public final class Constraints {
     String names =
         parts.stream().map(Definition.TableColumn::name).collect(Collectors.joining(", "));
     boolean wrapped = EqualNulls.holdFor(requireNonNull(asNamedNow(run, key)));
-StringJoiner values = new StringJoiner(", ");
-for (int i = 0; i < parts.size(); i++) { SqlType type = parts.get(i).type(); Object value = wrapped ? ((List<?>) key.values().get(i)).getFirst() : key.values().get(i);
-values.add(value == null ? "null" : Types.codec(wrapped ? type.element() : type).toText(value, run.execution().session())); }
+    StringJoiner values = new StringJoiner(", ");
+    for (int i = 0; i < parts.size(); i++) {
+      SqlType type = parts.get(i).type();
+      Object value = wrapped ? ((List<?>) key.values().get(i)).getFirst() : key.values().get(i);
+      values.add(
+          value == null
+              ? "null"
+              : Types.codec(wrapped ? type.element() : type)
+                  .toText(value, run.execution().session()));
+    }
     return violation(
             run,
             SqlState.UNIQUE_VIOLATION,

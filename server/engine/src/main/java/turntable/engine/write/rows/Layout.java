@@ -1,6 +1,5 @@
 package turntable.engine.write.rows;
 
-import turntable.sql.schema.EqualNulls;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import turntable.kernel.vector.Batches;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.EqualNulls;
 import turntable.sql.show.Definitions;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
@@ -95,7 +95,8 @@ public final class Layout {
   public List<Definition.TableColumn> keyParts(int constraint) {
     TableIndex index = computed[constraint];
     List<Definition.TableColumn> parts = new ArrayList<>();
-    for (Definition.IndexPart enforced : requireNonNull(constraint(constraint)).index().parts()) { Definition.IndexPart part = EqualNulls.asDeclared(enforced);
+    for (Definition.IndexPart enforced : requireNonNull(constraint(constraint)).index().parts()) {
+      Definition.IndexPart part = EqualNulls.asDeclared(enforced);
       Definition.TableColumn column =
           definition.columns().stream()
               .filter(each -> each.id() == part.columnId())
@@ -107,7 +108,9 @@ public final class Layout {
               column != null
                   ? column.name()
                   : Definitions.ofKey(requireNonNull(part.expression()).expression(), definition),
-              column != null && enforced.expression() == null ? column.type() : requireNonNull(index).keyTypes().get(parts.size()),
+              column != null && enforced.expression() == null
+                  ? column.type()
+                  : requireNonNull(index).keyTypes().get(parts.size()),
               false,
               null,
               Definition.Identity.NONE,

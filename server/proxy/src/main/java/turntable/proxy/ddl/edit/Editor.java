@@ -1,6 +1,5 @@
 package turntable.proxy.ddl.edit;
 
-import turntable.sql.schema.EventTrigger;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
@@ -25,6 +24,7 @@ import turntable.sql.bind.Resolver;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.EventTrigger;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.show.Definitions;
@@ -446,8 +446,14 @@ public final class Editor {
     workspace.stage(new EntryChange.Drop(item.id(), item.entry().definedAt()));
     if (item.kind() == Entry.Kind.ROUTINE) {
       new RoutineSlots(this).closeGap(item);
-List<EventTrigger> rest = entries().eventTriggers().stream().filter(each -> each.functionId() != item.id()).toList();
-if (rest.size() < entries().eventTriggers().size()) { Item database = requireNonNull(DatabaseRights.holder(entries())); replace(database, ((StoredObject.Schema) database.object()).withEventTriggers(rest)); }
+      List<EventTrigger> rest =
+          entries().eventTriggers().stream()
+              .filter(each -> each.functionId() != item.id())
+              .toList();
+      if (rest.size() < entries().eventTriggers().size()) {
+        Item database = requireNonNull(DatabaseRights.holder(entries()));
+        replace(database, ((StoredObject.Schema) database.object()).withEventTriggers(rest));
+      }
     }
   }
 

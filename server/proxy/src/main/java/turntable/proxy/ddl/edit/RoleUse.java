@@ -1,6 +1,5 @@
 package turntable.proxy.ddl.edit;
 
-import turntable.sql.schema.EventTrigger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.EventTrigger;
 import turntable.sql.schema.Extension;
 import turntable.sql.schema.StoredObject;
 
@@ -110,7 +110,9 @@ public final class RoleUse {
   private static Stream<Long> namedIn(StoredObject object) {
     return object instanceof StoredObject.Schema schema
         ? Stream.concat(
-            Stream.concat(schema.extensions().stream().map(Extension::owner), schema.eventTriggers().stream().map(EventTrigger::owner)),
+            Stream.concat(
+                schema.extensions().stream().map(Extension::owner),
+                schema.eventTriggers().stream().map(EventTrigger::owner)),
             schema.defaults().stream()
                 .flatMap(each ->
                     Stream.concat(

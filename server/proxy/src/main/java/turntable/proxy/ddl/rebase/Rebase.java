@@ -231,7 +231,8 @@ public final class Rebase {
             all.merge(Schema::access),
             all.merge(Schema::comment),
             all.merge(Schema::extensions),
-            all.merge(Schema::defaults), all.merge(Schema::eventTriggers));
+            all.merge(Schema::defaults),
+            all.merge(Schema::eventTriggers));
       }
       case Rel rel -> {
         Versions<Rel> all = new Versions<>((Rel) base, rel, (Rel) theirs);
@@ -252,7 +253,8 @@ public final class Rebase {
         all.merge(ForeignKey::rules),
         all.merge(ForeignKey::clearedIds),
         all.merge(ForeignKey::valid),
-        all.merge(ForeignKey::indexIds), all.merge(ForeignKey::partitionId));
+        all.merge(ForeignKey::indexIds),
+        all.merge(ForeignKey::partitionId));
   }
 
   private static Role mergeRole(Versions<Role> all) {

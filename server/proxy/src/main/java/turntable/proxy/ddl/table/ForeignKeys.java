@@ -57,9 +57,16 @@ public final class ForeignKeys {
   }
 
   /** With {@code empty}, the table has no rows to check. */
-  Item add(Item holder, ForeignKeyConstraint written, boolean empty) { Item table = holder.partition() == null ? holder : PartitionTree.of(holder, editor.entries()).table(); Item parent = editor.table(written.parent());
-if (holder.partition() != null && (holder.partitioning() != null || parent.partitioning() != null || written.notValid())) { throw SqlException.unsupported("a foreign key of one partition that is divided, refers to a partitioned table or is NOT VALID"); }
-if (!empty && written.notValid() && table.partitioning() != null) {
+  Item add(Item holder, ForeignKeyConstraint written, boolean empty) {
+    Item table =
+        holder.partition() == null ? holder : PartitionTree.of(holder, editor.entries()).table();
+    Item parent = editor.table(written.parent());
+    if (holder.partition() != null
+        && (holder.partitioning() != null || parent.partitioning() != null || written.notValid())) {
+      throw SqlException.unsupported(
+          "a foreign key of one partition that is divided, refers to a partitioned table or is NOT VALID");
+    }
+    if (!empty && written.notValid() && table.partitioning() != null) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE,
               "cannot add NOT VALID foreign key on partitioned table \"%s\" referencing relation \"%s\""
@@ -73,7 +80,11 @@ if (!empty && written.notValid() && table.partitioning() != null) {
           SqlState.INVALID_TABLE_DEFINITION,
           "constraints on " + kind + " tables may reference only " + kind + " tables");
     }
-    String name = holder.partition() == null ? name(table, written) : new PartitionConstraints(editor).freeName(holder, written.name(), written.columns(), "fkey");
+    String name =
+        holder.partition() == null
+            ? name(table, written)
+            : new PartitionConstraints(editor)
+                .freeName(holder, written.name(), written.columns(), "fkey");
     KeyEnd from = new KeyEnd(table.id(), ids(table, written.columns()), true);
     List<Integer> cleared = ids(table, written.cleared()).stream().distinct().toList();
     if (!from.columnIds().containsAll(cleared)) {
@@ -98,7 +109,8 @@ if (!empty && written.notValid() && table.partitioning() != null) {
             written.rules(),
             cleared,
             empty || !written.notValid(),
-            List.of(index.id()), holder.partition() == null ? null : holder.id());
+            List.of(index.id()),
+            holder.partition() == null ? null : holder.id());
     redefineTables(key, LockMode.SHARE_ROW_EXCLUSIVE);
     long id = editor.workspace().newId();
     Item item =
@@ -329,10 +341,7 @@ if (!empty && written.notValid() && table.partitioning() != null) {
   }
 
   public Optional<Item> find(Item table, String name) {
-    return editor
-        .entries()
-        .foreignKeysOf(table).filter(key -> key.name().equals(name))
-        .findFirst();
+    return editor.entries().foreignKeysOf(table).filter(key -> key.name().equals(name)).findFirst();
   }
 
   public void validate(Item item) {
@@ -375,7 +384,8 @@ if (!empty && written.notValid() && table.partitioning() != null) {
               key.rules(),
               key.clearedIds(),
               key.valid(),
-              key.indexIds(), key.partitionId()));
+              key.indexIds(),
+              key.partitionId()));
     }
   }
 
@@ -395,8 +405,10 @@ if (!empty && written.notValid() && table.partitioning() != null) {
         if (!seen.add(child)) {
           continue;
         }
-        if (cascade && key.foreignKey().partitionId() != null) { throw SqlException.unsupported("TRUNCATE that cascades to one partition"); }
-if (!cascade) {
+        if (cascade && key.foreignKey().partitionId() != null) {
+          throw SqlException.unsupported("TRUNCATE that cascades to one partition");
+        }
+        if (!cascade) {
           throw new SqlException(
                   SqlState.FEATURE_NOT_SUPPORTED,
                   "cannot truncate a table referenced in a foreign key constraint")
@@ -435,10 +447,14 @@ if (!cascade) {
   /**
    * Gives a detached table its partition's key. Its rows keep that, or their checks are waiting.
    */
-  void copy(Item key, Item partition, Item table) { Item copy = copy(Link.of(key, editor.entries()), table); editor.workspace().passChecks(key, partition, copy); }
+  void copy(Item key, Item partition, Item table) {
+    Item copy = copy(Link.of(key, editor.entries()), table);
+    editor.workspace().passChecks(key, partition, copy);
+  }
 
-/** The same key for a table or a partition that has just taken over its rows. */
-Item copy(Link link, Item table) { Item key = link.item();
+  /** The same key for a table or a partition that has just taken over its rows. */
+  Item copy(Link link, Item table) {
+    Item key = link.item();
     Function<List<Definition.TableColumn>, List<String>> names =
         columns -> columns.stream().map(Definition.TableColumn::name).toList();
     Item parent = link.parent().table();

@@ -1,6 +1,5 @@
 package turntable.proxy.ddl.table;
 
-import turntable.sql.schema.EqualNulls;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -21,6 +20,7 @@ import turntable.sql.bind.RowExpression;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.Relation;
@@ -77,7 +77,9 @@ public final class Indexes {
     return index.asKey(
         key.name(),
         key.columnIds(),
-        index.enforced().computes() || index.shape().nullsEqual() || !index.columnIds().equals(key.columnIds())
+        index.enforced().computes()
+                || index.shape().nullsEqual()
+                || !index.columnIds().equals(key.columnIds())
             ? index.kept(definition)
             : null,
         PartitionIndexes.reachOf(item, new PartitionTree(entries, table)));
@@ -313,7 +315,7 @@ public final class Indexes {
         UsedTypes.storable("expr", type);
       }
       EqualNulls.requireFit(shape, type);
-IndexMethods.checkKey(shape.method(), key, type, editor.entries());
+      IndexMethods.checkKey(shape.method(), key, type, editor.entries());
     }
     shape.included().forEach(column -> bind(column, false, table));
     if (shape.where() != null) {

@@ -32,7 +32,9 @@ public record KeyCopies(Entries entries) {
       return toPartitions(member);
     }
     return entries
-        .foreignKeysFrom(PartitionTree.of(member, entries).table().id()).filter(key -> key.foreignKey().partitionId() == null).map(key ->
+        .foreignKeysFrom(PartitionTree.of(member, entries).table().id())
+        .filter(key -> key.foreignKey().partitionId() == null)
+        .map(key ->
             new Copy(key, member, key.name(), member, Link.of(key, entries).parent().table()))
         .toList();
   }

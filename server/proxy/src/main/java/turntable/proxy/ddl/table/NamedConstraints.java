@@ -39,7 +39,11 @@ public record NamedConstraints(
       List<Item> tables =
           members.stream()
               .filter(table ->
-(table.kind() == Entry.Kind.TABLE ? constraints.exists(table, name.name()) : table.partition() != null && new ForeignKeys(editor).find(table, name.name()).isPresent()) && StoredTriggers.ofConstraint(table, name.name()).isEmpty())
+                  (table.kind() == Entry.Kind.TABLE
+                          ? constraints.exists(table, name.name())
+                          : table.partition() != null
+                              && new ForeignKeys(editor).find(table, name.name()).isPresent())
+                      && StoredTriggers.ofConstraint(table, name.name()).isEmpty())
               .toList();
       List<Trigger> triggers =
           members.stream().flatMap(member -> withCopies(member, name.name(), editor)).toList();

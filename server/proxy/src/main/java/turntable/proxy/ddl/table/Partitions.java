@@ -174,15 +174,25 @@ final class Partitions {
             .toList();
     UnaryOperator<Integer> storedId =
         id -> id == 0 ? 0 : Editor.column(tree.table(), table.table().column(id).name()).id();
-    Partition withChecks = bound.withChecks(PartitionConstraints.ownChecks(table, tree.table().table(), bound.from().isEmpty() ? Partition.truth(true) : tree.condition(parent, bound)));
-List<Link> keys = takeOwnKeys(table);
-Successions successions = new Successions(editor, table);
+    Partition withChecks =
+        bound.withChecks(
+            PartitionConstraints.ownChecks(
+                table,
+                tree.table().table(),
+                bound.from().isEmpty() ? Partition.truth(true) : tree.condition(parent, bound)));
+    List<Link> keys = takeOwnKeys(table);
+    Successions successions = new Successions(editor, table);
     List<Item> indexes = tree.statedIndexes(table);
     tree.indexes(table).forEach(editor::drop);
     Item rows =
-        editor.replace(editor.get(table.id()), Editor.relationName(table.parent(), "pg_attached_" + table.id()),
+        editor.replace(
+            editor.get(table.id()),
+            Editor.relationName(table.parent(), "pg_attached_" + table.id()),
             table.object());
-    add(table.entry().name(), parent, withChecks,
+    add(
+        table.entry().name(),
+        parent,
+        withChecks,
         table
             .rel()
             .withOptions(StatisticsTargets.renumbered(table, storedId::apply))
@@ -216,19 +226,28 @@ Successions successions = new Successions(editor, table);
             "TABLE " + editor.entries().sqlName(rows));
     new ForeignKeys(editor).requireParents(tree.table(), editor.relation(attach.partition()));
     keys.forEach(key -> new ForeignKeys(editor).copy(key, editor.relation(attach.partition())));
-editor.drop(editor.get(rows.id()));
+    editor.drop(editor.get(rows.id()));
     noteRegrouped(tree.table());
   }
 
   /** Drops the foreign keys of a table or a partition, which its successor is to get. */
-private List<Link> takeOwnKeys(Item member) {
- List<Link> keys = editor.entries().foreignKeysOf(member).map(key -> Link.of(key, editor.entries())).toList();
- for (Link key : keys) {
-  if (editor.workspace().hasChecksOn(key.child().table()) || editor.workspace().hasChecksOn(key.parent().table()) || !key.key().child().enforced() || !key.key().parent().enforced()) { throw SqlException.unsupported("attaching or detaching a table whose own foreign key is turned off or has checks waiting"); }
-  new ForeignKeys(editor).drop(key.item()); }
- return keys; }
+  private List<Link> takeOwnKeys(Item member) {
+    List<Link> keys =
+        editor.entries().foreignKeysOf(member).map(key -> Link.of(key, editor.entries())).toList();
+    for (Link key : keys) {
+      if (editor.workspace().hasChecksOn(key.child().table())
+          || editor.workspace().hasChecksOn(key.parent().table())
+          || !key.key().child().enforced()
+          || !key.key().parent().enforced()) {
+        throw SqlException.unsupported(
+            "attaching or detaching a table whose own foreign key is turned off or has checks waiting");
+      }
+      new ForeignKeys(editor).drop(key.item());
+    }
+    return keys;
+  }
 
-private void requireAlike(Item table, PartitionTree tree) {
+  private void requireAlike(Item table, PartitionTree tree) {
     Definition.Table own = table.table();
     Definition.Table wanted = tree.table().table();
     Function<Definition.Table, Set<List<Object>>> types =
@@ -269,7 +288,10 @@ private void requireAlike(Item table, PartitionTree tree) {
                             : ""))
                 .toList();
     if (!layout.apply(own).equals(layout.apply(wanted))
-        || (table.partitioning() != null && (checks.size() > checks(wanted, tree.table()).size() || editor.entries().hasForeignKeys(table.id()))) || editor.entries().foreignKeysTo(table.id()).findAny().isPresent()
+        || (table.partitioning() != null
+            && (checks.size() > checks(wanted, tree.table()).size()
+                || editor.entries().hasForeignKeys(table.id())))
+        || editor.entries().foreignKeysTo(table.id()).findAny().isPresent()
         || !StoredSequences.ownedBy(table, editor).isEmpty()) {
       throw SqlException.unsupported(
           "attaching a table whose columns are in another order, that a foreign key refers to, or that has sequences of its own,");
@@ -320,7 +342,7 @@ private void requireAlike(Item table, PartitionTree tree) {
                 && tree.twin(index, partition).isEmpty())
         .forEach(index -> new PartitionIndexes(editor).mirror(index, partition, null));
     List<Link> keys = takeOwnKeys(partition);
-List<Item> indexes = Indexes.of(partition, editor);
+    List<Item> indexes = Indexes.of(partition, editor);
     indexes.forEach(editor::drop);
     Successions successions = new Successions(editor, partition);
     editor.drop(partition);
@@ -341,7 +363,10 @@ List<Item> indexes = Indexes.of(partition, editor);
                             .toList(),
                         null,
                         List.of(),
-                        Stream.concat(stored.checks().stream().filter(Definition.Check::isConstraint), bound.checks().stream()).toList(),
+                        Stream.concat(
+                                stored.checks().stream().filter(Definition.Check::isConstraint),
+                                bound.checks().stream())
+                            .toList(),
                         stored.nextColumnId())));
     successions.passRoutines(table);
 
@@ -374,7 +399,9 @@ List<Item> indexes = Indexes.of(partition, editor);
                 + tree.sql(tree.condition(partition)));
     editor
         .entries()
-        .foreignKeysOf(tree.table()).forEach(key -> new ForeignKeys(editor).copy(key, partition, editor.get(table.id()))); keys.forEach(key -> new ForeignKeys(editor).copy(key, editor.get(table.id())));
+        .foreignKeysOf(tree.table())
+        .forEach(key -> new ForeignKeys(editor).copy(key, partition, editor.get(table.id())));
+    keys.forEach(key -> new ForeignKeys(editor).copy(key, editor.get(table.id())));
     deleteRows(tree, partition);
   }
 

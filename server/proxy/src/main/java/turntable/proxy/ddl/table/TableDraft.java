@@ -343,7 +343,7 @@ public final class TableDraft {
     for (IndexShape.Key part : shape.keys()) {
       TableColumn column = keyColumn(part.value(), kind == IndexKind.UNIQUE ? List.of() : ids);
       EqualNulls.requireFit(shape, column.type());
-ids.add(put(column.withNotNull(column.notNull() || primary)).id());
+      ids.add(put(column.withNotNull(column.notNull() || primary)).id());
     }
     IndexShape stored = shape.map(part -> ColumnId.own(namedInKey(part).id()));
     StoredObject.Index index =
@@ -360,7 +360,11 @@ ids.add(put(column.withNotNull(column.notNull() || primary)).id());
 
     editor.create(Editor.relationName(schema.id(), chosen), Entry.Kind.INDEX, index);
     List<Integer> distinct = ids.stream().distinct().toList();
-    Key key = new Key(chosen, distinct, distinct.equals(ids) && !shape.nullsEqual() ? null : index.kept(definition()));
+    Key key =
+        new Key(
+            chosen,
+            distinct,
+            distinct.equals(ids) && !shape.nullsEqual() ? null : index.kept(definition()));
     if (primary) {
       primaryKey = key;
     } else {
@@ -403,7 +407,11 @@ ids.add(put(column.withNotNull(column.notNull() || primary)).id());
                 Stream.concat(Stream.ofNullable(primaryKey), uniqueKeys.stream()).map(Key::name),
                 checks.stream().map(Check::name))
             .anyMatch(constraint::equals)
-        || editor.entries().foreignKeysFrom(id).anyMatch(key -> key.name().equals(constraint) && key.foreignKey().partitionId() == null)
+        || editor
+            .entries()
+            .foreignKeysFrom(id)
+            .anyMatch(
+                key -> key.name().equals(constraint) && key.foreignKey().partitionId() == null)
         || Stream.ofNullable(editor.entries().byId(id))
             .anyMatch(table -> StoredTriggers.ofConstraint(table, constraint).isPresent());
   }
