@@ -22,6 +22,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.syntax.Statement;
@@ -71,6 +72,10 @@ public final class CursorCommands {
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     context.portals().requireFree(declare.name());
+    if (Nodes.all(Query.class, Spelling.components(declare.query().tree()))
+        .anyMatch(inner -> !inner.locking().isEmpty())) {
+      throw SqlException.unsupported("a locking subquery in a cursor");
+    }
     Planned query =
         planning.planToRun(declare.query().text(), declare.query().tree(), written.parameters());
     Portal portal =

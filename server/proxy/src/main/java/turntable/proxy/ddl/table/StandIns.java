@@ -24,6 +24,9 @@ final class StandIns {
   /** Writes rely on each key of the table having all the columns that decide a row's partition. */
   static void requirePossible(Item index, PartitionTree tree) {
     StoredObject.Index stored = Indexes.index(index);
+    if (stored.shape().nullsEqual()) {
+      throw SqlException.unsupported("NULLS NOT DISTINCT on a partition");
+    }
     if (stored.kind() != IndexKind.PLAIN
         && tree.members()
             .map(Item::partitioning)

@@ -57,6 +57,9 @@ record Statement(int session, String sql) implements Step {
         && (startsWith("SET CONSTRAINTS") || tables().stream().anyMatch(FAMILY::contains))) {
       return FAMILY;
     }
+    if (startsWith("INSERT") && contains(" FOR UPDATE")) {
+      return tables();
+    }
     if (startsWith("WITH")) {
       return tables().stream()
           .filter(table ->
