@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Nodes;
@@ -26,6 +28,9 @@ import turntable.sql.syntax.Statement;
  */
 @SuppressWarnings("ReferenceEquality")
 final class NestedLocks {
+  /** No client can write a zero byte in a name. */
+  private static final String MARK = "\0";
+
   private final List<Query.CommonTable> tables = new ArrayList<>();
   private final Set<String> innerNames;
 
@@ -41,13 +46,14 @@ final class NestedLocks {
     return !query.locking().isEmpty();
   }
 
+  /** The queries that had locks are marked, for {@link #requireSelfContained}. */
   static Statement.Plannable removed(Statement.Plannable statement) {
     return replace(
         statement,
         node ->
             node instanceof Query query && locks(query)
                 ? new Query(
-                    query.with(),
+                    marked(query.with()),
                     query.body(),
                     query.order(),
                     query.limit(),
@@ -55,6 +61,27 @@ final class NestedLocks {
                     query.withTies(),
                     List.of())
                 : node);
+  }
+
+  private static Query.With marked(Query.@Nullable With with) {
+    List<Query.CommonTable> tables = new ArrayList<>(with == null ? List.of() : with.tables());
+    tables.add(
+        new Query.CommonTable(MARK, List.of(), false, false, select(List.of(), List.of()), 0));
+    return new Query.With(with != null && with.recursive(), tables);
+  }
+
+  /** Once the query is moved, an outer column's name could mean a variable or a whole row. */
+  static void requireSelfContained(Query query, Plan plan) {
+    if (query.with() != null
+        && query.with().tables().stream().anyMatch(table -> table.name().equals(MARK))
+        && !Plans.freeColumns(plan).isEmpty()) {
+      throw notSelfContained();
+    }
+  }
+
+  static SqlException notSelfContained() {
+    return SqlException.unsupported(
+        "a locking subquery that takes a column or a type from the statement around it");
   }
 
   static Statement.Plannable hoisted(Statement.Plannable statement) {
@@ -138,24 +165,20 @@ final class NestedLocks {
         .anyMatch(name -> innerNames.contains(name) && !own.contains(name))) {
       throw SqlException.unsupported("a locking subquery that reads a nested WITH query");
     }
-    // No client can write a zero byte.
-    String name = "\0" + tables.size();
+    String name = MARK + tables.size();
     tables.add(new Query.CommonTable(name, List.of(), true, false, query, 0));
+    return select(
+        List.of(new Query.Item(new Expression.Star(List.of(), 0), null)),
+        List.of(new FromItem.Named(new QualifiedName(null, name, 0), null)));
+  }
+
+  private static Query select(List<Query.Item> items, List<FromItem> from) {
     return Query.of(
-        new Query.Select(
-            false,
-            List.of(),
-            List.of(new Query.Item(new Expression.Star(List.of(), 0), null)),
-            List.of(new FromItem.Named(new QualifiedName(null, name, 0), null)),
-            null,
-            List.of(),
-            false,
-            null,
-            List.of()));
+        new Query.Select(false, List.of(), items, from, null, List.of(), false, null, List.of()));
   }
 
   static boolean isHoisted(Query.CommonTable table) {
-    return table.name().startsWith("\0");
+    return table.name().startsWith(MARK);
   }
 
   /** Every kind of statement has its WITH clause first. */

@@ -50,7 +50,9 @@ final class QueryBinder {
     Scope scope = (tables == null ? outer : tables.scope()).nested();
     Plan plan = lockingSubquery != null ? lockingSubquery.bind(scope) : body(query, scope);
     outer.binding().ascend(LEVELS);
-    return tables == null ? plan : tables.around(plan);
+    Plan whole = tables == null ? plan : tables.around(plan);
+    NestedLocks.requireSelfContained(query, whole);
+    return whole;
   }
 
   /** Binds a whole statement, the only query whose WITH clause may hold a write. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
@@ -165,6 +167,11 @@ final class StepBinder {
   }
 
   private void addAfterInputs(Source source) {
+    if (common.stream().anyMatch(other -> locksOnly(other.program()))) {
+      requireNoLateLock(source);
+      // A lock passes over what was written before it, so it matters which is asked for first.
+      source.program().queries().stream().flatMap(this::inputsOf).toList().forEach(this::add);
+    }
     common.stream().filter(other -> reads(source, other)).forEach(this::add);
     // A query that several parts read is computed once, so that they agree on its rows.
     if (source.id() >= 0
@@ -191,6 +198,45 @@ final class StepBinder {
     parts.add(new WriteSteps.Part(program, feeds, touches, output.size()));
     if (feeds >= 0) {
       tables.redefine(source.id(), WriteSteps.rows(feeds, output, binding));
+    }
+  }
+
+  /** In the order in which a plan comes to them. */
+  private Stream<Source> inputsOf(Plan plan) {
+    return plan instanceof Plan.SharedScan scan
+        ? common.stream().filter(source -> source.id() == scan.id())
+        : Stream.concat(
+            Plans.children(plan).stream().flatMap(this::inputsOf),
+            Plans.expressions(plan).stream().flatMap(this::inputsIn));
+  }
+
+  private Stream<Source> inputsIn(Expr expr) {
+    return Stream.concat(
+        Exprs.children(expr).stream().flatMap(this::inputsIn),
+        Stream.ofNullable(Exprs.subquery(expr)).flatMap(this::inputsOf));
+  }
+
+  /** Adds all the parts that a plan needs, through others too. */
+  private void gatherInputs(Plan plan, Map<Integer, Source> found) {
+    for (Source input : inputsOf(plan).toList()) {
+      if (found.put(input.id(), input) == null) {
+        input.program().queries().forEach(query -> gatherInputs(query, found));
+      }
+    }
+  }
+
+  /** PostgreSQL would run it between two rows of the write. */
+  private void requireNoLateLock(Source source) {
+    if (!(source.program() instanceof Program.Write<Plan> write) || write.returning() == null) {
+      return;
+    }
+    Map<Integer, Source> early = new HashMap<>();
+    Map<Integer, Source> late = new HashMap<>();
+    gatherInputs(write.changes(), early);
+    gatherInputs(write.returning(), late);
+    late.keySet().removeAll(early.keySet());
+    if (late.values().stream().anyMatch(input -> locksOnly(input.program()))) {
+      throw SqlException.unsupported("a locking subquery that only RETURNING reads");
     }
   }
 

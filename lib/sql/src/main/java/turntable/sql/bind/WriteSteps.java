@@ -138,8 +138,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
     } catch (SqlException error) {
       throw Set.of(SqlState.UNDEFINED_COLUMN, SqlState.UNDEFINED_TABLE, SqlState.DATATYPE_MISMATCH)
               .contains(error.state())
-          ? SqlException.unsupported(
-              "a locking subquery that takes a column or a type from the statement around it")
+          ? NestedLocks.notSelfContained()
           : error;
     }
   }

@@ -28,8 +28,7 @@ public final class EqualNulls {
   }
 
   public static boolean holdFor(Definition.Key key) {
-    Definition.IndexPart first = key.index().parts().getFirst();
-    return !asDeclared(first).equals(first);
+    return key.index().parts().stream().noneMatch(part -> asDeclared(part).equals(part));
   }
 
   public static Definition.IndexPart asDeclared(Definition.IndexPart part) {

@@ -1,7 +1,7 @@
 package turntable.proxy.command;
 
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -25,20 +25,20 @@ import turntable.sql.type.Types;
 
 /** Runs a schema change, and then in the same transaction the event triggers that it fires. */
 record EventTriggers(Session session) {
-  Answer around(Statement change, Call call, Function<Call, Answer> run) {
+  /** {@code run} also gets what a change that commits by itself must do just before that. */
+  Answer around(Statement change, Call call, BiFunction<Call, Runnable, Answer> run) {
     TransactionState transaction = session.transaction();
     Entries before = mayFire(change) ? transaction.view().confirmedEntries() : null;
     if (before == null || before.eventTriggers().isEmpty()) {
-      return run.apply(call);
+      return run.apply(call, () -> {});
     }
-    if (!commitsByItself(change)) {
-      var _ = transaction.work();
+    if (commitsByItself(change)) {
+      String tag = change instanceof SchemaChange.Drop ? "DROP INDEX" : "CREATE INDEX";
+      return run.apply(call, () -> fireAll(change, tag, before));
     }
+    var _ = transaction.work();
     Answer answer =
-        run.apply(
-            commitsByItself(change)
-                ? call
-                : new Call(call.parameters(), call.formats(), Place.FOLLOWED));
+        run.apply(new Call(call.parameters(), call.formats(), Place.FOLLOWED), () -> {});
     String tag =
         switch (change) {
           case SchemaChange.CreateTableAs create ->
@@ -46,6 +46,12 @@ record EventTriggers(Session session) {
           case SchemaChange.CreateMaterializedView _ -> "CREATE MATERIALIZED VIEW";
           default -> answer.tag(0);
         };
+    fireAll(change, tag, before);
+    return answer;
+  }
+
+  private void fireAll(Statement change, String tag, Entries before) {
+    TransactionState transaction = session.transaction();
     Entries after = transaction.entries();
     session
         .event()
@@ -55,7 +61,6 @@ record EventTriggers(Session session) {
                 after.eventTriggers().stream()
                     .filter(trigger -> trigger.firesFor(tag, transaction.isReplica()))
                     .forEach(trigger -> fire(trigger, tag)));
-    return answer;
   }
 
   /** Roles and databases belong to no database. */

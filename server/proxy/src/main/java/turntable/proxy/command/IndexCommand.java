@@ -91,19 +91,24 @@ final class IndexCommand {
   private final Executor executor;
   private final SchemaCommands schema;
   private final Call call;
+
+  /** Runs in the transaction that makes or drops the index. */
+  private final Runnable beforeCommit;
+
   private LockMode tableMode = LockMode.SHARE;
   private Reached reached = Reached.NOWHERE;
 
   /** The tables that its last commit gave an index. */
   private List<Long> indexed = List.of();
 
-  IndexCommand(CommandContext context, SchemaCommands schema, Call call) {
+  IndexCommand(CommandContext context, SchemaCommands schema, Call call, Runnable beforeCommit) {
     this.session = context.session();
     this.transaction = session.transaction();
     this.planning = context.planning();
     this.executor = context.executor();
     this.schema = schema;
     this.call = call;
+    this.beforeCommit = beforeCommit;
   }
 
   Answer dropConcurrently(SchemaChange.Drop drop) {
@@ -280,6 +285,7 @@ final class IndexCommand {
         if (result instanceof Candidate) {
           Effect.aside(attempts::commit);
         } else {
+          beforeCommit.run();
           attempts.commit();
         }
         return result;

@@ -357,18 +357,23 @@ public final class Statements {
         yield done;
       }
       case SchemaChange change ->
-          new EventTriggers(session).around(change, call, placed -> define(change, types, placed));
+          new EventTriggers(session)
+              .around(
+                  change,
+                  call,
+                  (placed, beforeCommit) -> define(change, types, placed, beforeCommit));
       case AccessChange change ->
-          new EventTriggers(session).around(change, call, placed -> schema.change(change, placed));
+          new EventTriggers(session)
+              .around(change, call, (placed, _) -> schema.change(change, placed));
     };
   }
 
-  private Answer define(SchemaChange tree, List<SqlType> types, Call call) {
+  private Answer define(SchemaChange tree, List<SqlType> types, Call call, Runnable beforeCommit) {
     return switch (tree) {
       case SchemaChange.CreateIndex create ->
-          new IndexCommand(context, schema, call).create(create);
+          new IndexCommand(context, schema, call, beforeCommit).create(create);
       case SchemaChange.Drop drop when drop.concurrently() ->
-          new IndexCommand(context, schema, call).dropConcurrently(drop);
+          new IndexCommand(context, schema, call, beforeCommit).dropConcurrently(drop);
       case SchemaChange change -> schema.change(change, types, call);
     };
   }

@@ -20,7 +20,6 @@ import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
-import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
@@ -132,18 +131,17 @@ public final class Constraints {
 
   /** A query that has a row if two of the table's rows share a key. */
   String duplicates(Item table, IndexShape shape) {
-    List<String> values =
-        EqualNulls.asEnforced(shape).keys().stream()
-            .map(key -> editor.sql(key.value(), table))
-            .toList();
+    List<String> values = shape.keys().stream().map(key -> editor.sql(key.value(), table)).toList();
     List<String> labels = IntStream.range(0, values.size()).mapToObj(i -> "k" + i).toList();
-    return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s IS NOT NULL GROUP BY %4$s HAVING count(*) > 1 LIMIT 1"
+    return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s GROUP BY %4$s HAVING count(*) > 1 LIMIT 1"
         .formatted(
             String.join(", ", values),
             editor.entries().sqlName(table),
             shape.where() == null ? "true" : editor.sql(shape.where(), table),
             String.join(", ", labels),
-            String.join(" IS NOT NULL AND ", labels));
+            shape.nullsEqual()
+                ? "true"
+                : String.join(" IS NOT NULL AND ", labels) + " IS NOT NULL");
   }
 
   static SqlException duplicated(String name, IndexShape shape, Item table) {

@@ -374,6 +374,9 @@ public final class ForeignKeys {
     for (Item item : editor.entries().foreignKeys(table.id()).toList()) {
       editor.rights().requireAdministrator("enable or disable the triggers of a foreign key");
       ForeignKey key = item.foreignKey();
+      if (key.partitionId() != null && key.child().tableId() == table.id()) {
+        continue; // It is the partition's own.
+      }
       redefine(table.id(), LockMode.SHARE_ROW_EXCLUSIVE);
       editor.replace(
           item,

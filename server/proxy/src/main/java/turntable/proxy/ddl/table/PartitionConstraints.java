@@ -55,24 +55,40 @@ public record PartitionConstraints(Editor editor) {
     return true;
   }
 
+  private Stream<String> names(Item partition) {
+    return Stream.concat(
+        editor.entries().foreignKeysOf(partition).map(Item::name),
+        requireNonNull(partition.partition()).checks().stream().map(Definition.Check::name));
+  }
+
+  /** A table's constraint is its partitions' too, so none of them may have that name. */
+  void requireUnused(Item table, String name) {
+    for (Item partition : PartitionTree.of(table, editor.entries()).partitions()) {
+      if (names(partition).anyMatch(name::equals)) {
+        throw alreadyExists(name, partition);
+      }
+    }
+  }
+
+  private static SqlException alreadyExists(String name, Item partition) {
+    return new SqlException(
+        SqlState.DUPLICATE_OBJECT,
+        "constraint \"%s\" for relation \"%s\" already exists".formatted(name, partition.name()));
+  }
+
   String freeName(Item partition, @Nullable String stated, List<String> columns, String suffix) {
     Item table = PartitionTree.of(partition, editor.entries()).table();
     Set<String> own =
         Stream.concat(
-                Stream.concat(
-                        editor.entries().foreignKeysOf(partition),
-                        Indexes.of(partition, editor).stream()
-                            .filter(index -> Indexes.index(index).isConstraint()))
-                    .map(Item::name),
-                requireNonNull(partition.partition()).checks().stream().map(Definition.Check::name))
+                names(partition),
+                Indexes.of(partition, editor).stream()
+                    .filter(index -> Indexes.index(index).isConstraint())
+                    .map(Item::name))
             .collect(Collectors.toSet());
     Predicate<String> taken =
         name -> own.contains(name) || TableDraft.of(editor, table).hasConstraint(name);
     if (stated != null && taken.test(stated)) {
-      throw new SqlException(
-          SqlState.DUPLICATE_OBJECT,
-          "constraint \"%s\" for relation \"%s\" already exists"
-              .formatted(stated, partition.name()));
+      throw alreadyExists(stated, partition);
     }
     return stated != null
         ? stated

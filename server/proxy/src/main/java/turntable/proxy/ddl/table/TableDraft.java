@@ -422,6 +422,10 @@ public final class TableDraft {
           SqlState.DUPLICATE_OBJECT,
           "constraint \"" + constraint + "\" for relation \"" + name + "\" already exists");
     }
+    Item table = editor.entries().byId(id);
+    if (table != null && table.partitioning() != null) {
+      new PartitionConstraints(editor).requireUnused(table, constraint);
+    }
   }
 
   /** Leaves a key's index entry to the caller. */
