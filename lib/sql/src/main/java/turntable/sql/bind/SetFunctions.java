@@ -149,6 +149,10 @@ final class SetFunctions {
       item.calls().forEach(call -> sources.addAll(sources(call, scope.in(Clause.FROM_FUNCTION))));
     }
     Plan plan = sideBySide(sources, item.ordinality(), binding);
+    // They are rerun together, whereas PostgreSQL reruns only those whose arguments have changed.
+    if (sources.stream().anyMatch(call -> binding.isVolatile(call) && !Plans.freeColumns(call).equals(Plans.freeColumns(plan)))) {
+      throw SqlException.unsupported("a volatile call in ROWS FROM, beside one that reads other outer columns,");
+    }
     String function = SelectList.label(item.calls().getFirst());
     FromItem.Alias alias =
         item.alias() != null ? item.alias() : new FromItem.Alias(function, List.of());
