@@ -18,3 +18,12 @@ Two things came up on the way:
 
 A step locks every row that it gives, whereas PostgreSQL locks rows as they are asked for. `EXISTS` therefore gets a `LIMIT 1`,
 and a cursor or an outer `LIMIT` without `ORDER BY` is refused.
+
+Tests against PostgreSQL then found three wrong answers:
+
+- A subquery that read an outer column was recognised only by its failing to bind after the move. But the name could then mean a function's
+  parameter or a whole row. The first binding now checks that the subquery has no outer column.
+- Steps ran in the order of the text, and a lock passes over the rows written before it. They now run in the order in which the plan reads them.
+  A lock that only `RETURNING` reads would run between two rows, and is refused.
+- A lock or a write saw the rows that a function in an earlier step had written. Refusing every volatile function there would also stop those that
+  only make ids. So the statement is refused only once such a function does write a table that a later step reads.

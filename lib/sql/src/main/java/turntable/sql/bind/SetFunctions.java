@@ -150,8 +150,11 @@ final class SetFunctions {
     }
     Plan plan = sideBySide(sources, item.ordinality(), binding);
     // They are rerun together, whereas PostgreSQL reruns only those whose arguments have changed.
-    if (sources.stream().anyMatch(call -> binding.isVolatile(call) && !Plans.freeColumns(call).equals(Plans.freeColumns(plan)))) {
-      throw SqlException.unsupported("a volatile call in ROWS FROM, beside one that reads other outer columns,");
+    if (sources.stream()
+        .anyMatch(call ->
+            binding.isVolatile(call) && !Plans.freeColumns(call).equals(Plans.freeColumns(plan)))) {
+      throw SqlException.unsupported(
+          "a volatile call in ROWS FROM, beside one that reads other outer columns,");
     }
     String function = SelectList.label(item.calls().getFirst());
     FromItem.Alias alias =

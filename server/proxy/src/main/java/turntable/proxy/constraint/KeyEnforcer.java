@@ -491,8 +491,8 @@ final class KeyEnforcer implements AfterWrites.Queue {
   /** Those for the statement fire even if it finds no row. */
   private boolean childHasTriggers(Keys keys) {
     Entries entries = transaction.entries();
-    Item child =
-        Link.of(requireNonNull(entries.byId(keys.change().keyId())), entries).child().table();
+    Item key = requireNonNull(entries.byId(keys.change().keyId()));
+    Item child = requireNonNull(entries.byId(key.foreignKey().holderId()));
     return !child.triggers().stream().allMatch(Trigger::forEachRow);
   }
 

@@ -17,6 +17,7 @@ import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
+import turntable.proxy.session.Nesting;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.wire.Replies.Field;
@@ -24,6 +25,8 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
@@ -47,6 +50,7 @@ public final class StepRunner {
   private final Environment environment;
   private final List<@Nullable Object> parameters;
   private long bytes;
+  private @Nullable Result answer;
 
   public StepRunner(
       Session session,
@@ -99,23 +103,65 @@ public final class StepRunner {
    * Queries and stable functions read through {@code before}, so that they see no step's changes.
    */
   private Result runSteps(Runner before, AfterWrites.Queue queue, List<Boolean> binary) {
-    Result answer = null;
-    for (CachedPlan.Step step : confirmed.plan().steps()) {
-      boolean main = step.step().feeds() < 0;
-      boolean asItIs = main && step.step().touches() < 0;
-      try (Result result = dispatch(step.plan(), before, queue, asItIs ? binary : List.of(true))) {
-        List<Result.Chunk> chunks = new ArrayList<>();
-        for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
-          charge(chunk);
-          chunks.add(chunk);
-        }
-        if (!asItIs) {
-          chunks = pass(step, chunks, binary);
-        }
-        answer = main ? new HeldResult(chunks, result.count(), result.engine()) : answer;
+    List<CachedPlan.Step> steps = confirmed.plan().steps();
+    for (int i = 0; i < steps.size(); i++) {
+      CachedPlan.Step step = steps.get(i);
+      if (step.plan().callsRoutines()) {
+        runUnseenBy(steps.subList(i + 1, steps.size()), () -> runStep(step, before, queue, binary));
+      } else {
+        runStep(step, before, queue, binary);
       }
     }
     return requireNonNull(answer);
+  }
+
+  /** A later step that goes to its writer as it is would see what this one's routines write. */
+  private void runUnseenBy(List<CachedPlan.Step> later, Runnable step) {
+    Nesting nesting = session.nesting();
+    long calls = nesting.calls();
+    List<Relation> seen = new ArrayList<>();
+    Runnable watched = step;
+    for (Relation table : later.stream().flatMap(StepRunner::readByWriter).toList()) {
+      Runnable inner = watched;
+      Runnable onChange =
+          () -> {
+            if (nesting.calls() > calls && seen.isEmpty()) {
+              seen.add(table);
+            }
+          };
+      watched = () -> nesting.whileWriting(table.id(), () -> {}, onChange, inner);
+    }
+    watched.run();
+    if (!seen.isEmpty()) {
+      throw SqlException.unsupported(
+          "reading table \""
+              + seen.getFirst().name()
+              + "\" after a function in another part of the statement has written it");
+    }
+  }
+
+  private static Stream<Relation> readByWriter(CachedPlan.Step step) {
+    BoundStatement statement = step.step().statement();
+    return statement.program() instanceof Program.Write<?> write && !step.plan().callsRoutines()
+        ? statement.relations().stream().skip(write.command() == Program.Command.INSERT ? 1 : 0)
+        : Stream.empty();
+  }
+
+  private void runStep(
+      CachedPlan.Step step, Runner before, AfterWrites.Queue queue, List<Boolean> binary) {
+    boolean main = step.step().feeds() < 0;
+    boolean asItIs = main && step.step().touches() < 0;
+    try (Result result = dispatch(step.plan(), before, queue, asItIs ? binary : List.of(true))) {
+      List<Result.Chunk> chunks = new ArrayList<>();
+      for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
+        charge(chunk);
+        chunks.add(chunk);
+      }
+      if (!asItIs) {
+        chunks = pass(step, chunks, binary);
+      }
+      answer = main ? new HeldResult(chunks, result.count(), result.engine()) : answer;
+    }
   }
 
   private Result dispatch(
