@@ -53,3 +53,7 @@ Four kinds of overload, with waits of up to 5 s on one proxy alone, ended no ses
 
 At first a slow proxy also ended sessions that listened for notifications or had a cursor `WITH HOLD`. A new session would miss the notifications
 sent in between, and cannot get the cursor's rows back, so these now stay.
+
+With one packet in five lost to the leader's zone, the other proxies' longest wait was 1.2 s in the first eight seconds, and 0.1 s in the next eight.
+That run followed a restart, and the slow proxy's old process still had a session. The leader files a limp under the node's name, and drops it when
+another process reports under that name. So it gave its verdict anew twenty times a second, with no calm spell. That is still so.
