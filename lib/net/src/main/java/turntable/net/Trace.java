@@ -34,7 +34,11 @@ public final class Trace {
   private final long start;
   private final List<Span> spans = new ArrayList<>();
   private @Nullable String turnActivity;
+  private long turnBegan;
+
+  /** Of the part of the turn that is not yet a span. */
   private long turnStart;
+
   private long lastTurnEnd;
   private String awaited = OTHER_WAIT;
 
@@ -80,7 +84,16 @@ public final class Trace {
   /** Notes a wait that has just ended, and the steps that it was made of. */
   synchronized void add(List<Step> steps) {
     long now = System.nanoTime();
-    add(new Span(now - steps.stream().mapToLong(Step::nanos).sum(), now, steps, null));
+    long began = now - steps.stream().mapToLong(Step::nanos).sum();
+    String activity = turnActivity;
+    // The asker has yet to park, as when it lost its processor. Its turn must not hide the wait.
+    if (activity != null && began - turnBegan >= 0) {
+      if (began - turnStart > 0) {
+        add(turn(activity, began));
+      }
+      turnStart = now;
+    }
+    add(new Span(began, now, steps, null));
   }
 
   /**
@@ -103,12 +116,13 @@ public final class Trace {
   synchronized void beginTurn(String activity, long now) {
     closeTurn(now);
     turnActivity = activity;
+    turnBegan = now;
     turnStart = now;
   }
 
   /** The thread's next turn may have begun already, on another carrier. */
   synchronized void endTurn(long began) {
-    if (turnStart == began) {
+    if (turnBegan == began) {
       closeTurn(System.nanoTime());
     }
   }

@@ -80,6 +80,17 @@ class TraceTest {
   }
 
   @Test
+  void aCallCountsThatIsAnsweredBeforeItsSenderHasBegunToWait() {
+    far.serve(INNER, _ -> CompletableFuture.completedFuture(""));
+    Trace trace = new Trace();
+    trace.during(() -> call(client, far, INNER).join());
+
+    List<Step> steps = trace.steps();
+    assertThat(steps).extracting(Step::node).contains(far.address());
+    assertThat(steps.stream().mapToLong(Step::nanos).sum()).isLessThanOrEqualTo(trace.nanos());
+  }
+
+  @Test
   void aLongTraceStillAddsUp() {
     Trace trace = new Trace();
     for (int i = 0; i < 2_000; i++) {
