@@ -34,7 +34,7 @@ public final class Checker {
    */
   private static final Pattern AMONG_CLIENTS =
       Pattern.compile(
-          "(?s)(concurrent update|read/write dependencies|concurrent schema change|another engine by force)(?!.*After a failure)");
+          "(?s)(concurrent update|concurrent schema change|another engine by force)(?!.*After a failure)");
 
   private Checker() {}
 
@@ -90,9 +90,11 @@ public final class Checker {
     List<Fault> muting = all(history, Fault.class).stream().filter(Fault::mutes).toList();
     List<Fault> restarts =
         all(history, Fault.class).stream().filter(fault -> fault.kind().equals("replace")).toList();
+    List<Event.Turn> turns = all(history, Event.Turn.class);
     for (Operation operation : all(history, Operation.class)) {
       Call call = operation.call();
-      if (showsFault(call) && restarts.stream().anyMatch(restart -> Summary.meets(restart, call))) {
+      if (showsFault(call) && restarts.stream().anyMatch(restart -> Summary.meets(restart, call))
+          && !(operation instanceof Event.Turn turn && Dependencies.explainRefusal(turn, turns))) {
         verdict.add(Promise.UNSEEN, call.toString());
       }
       if (!ALLOWED_STATES.contains(call.state())) {

@@ -63,6 +63,24 @@ final class Dependencies {
     }
   }
 
+  /** Whether it is a writer that was refused for a value which another had raised by then. */
+  static boolean explainRefusal(Turn refused, List<Turn> turns) {
+    Call call = refused.call();
+    return call.state().equals("40001")
+        && call.message().contains("read/write dependencies")
+        && !call.message().contains("After a failure")
+        && refused.raised() != Turn.NONE
+        && turns.stream().anyMatch(rival -> overtook(rival, refused));
+  }
+
+  private static boolean overtook(Turn rival, Turn reader) {
+    Long from = rival.seen().get(rival.raised());
+    return from != null
+        && from.equals(reader.seen().get(rival.raised()))
+        && rival.call().outcome() != Call.Outcome.NO_EFFECT
+        && rival.call().start() < reader.call().end();
+  }
+
   private static void checkOutcome(Turn turn, boolean stored, Verdict verdict) {
     boolean writes = turn.notifies() || turn.raised() != Turn.NONE;
     if (writes && !stored && turn.call().outcome() == Call.Outcome.DONE) {

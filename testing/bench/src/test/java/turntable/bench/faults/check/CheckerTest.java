@@ -2,6 +2,7 @@ package turntable.bench.faults.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -297,6 +298,25 @@ class CheckerTest {
       assertThat(broken(restart, new Read(call(1, 21, 22, Outcome.NO_EFFECT, state), List.of())))
           .isEmpty();
     }
+  }
+
+  @Test
+  void aRefusalForAStaleReadIsExcusedOnlyIfTheReadWasStale() {
+    Fault restart = new Fault("replace", "all", List.of(), 10, 20, List.of(), false);
+    Call refusal =
+        new Call("test", 1, "proxy", 9, 9, 15, 6, Outcome.NO_EFFECT, "40001", "read/write dependencies");
+    Event rival = new Event.Turn(call(2, 10, 12, Outcome.DONE, ""), 2, Map.of(0, 0L), 0, false);
+    Function<Event, Set<Promise>> beside =
+        refused -> broken(restart, rival, new Event.TurnsTaken(List.of(2L)), refused);
+
+    assertThat(beside.apply(new Event.Turn(refusal, 1, Map.of(0, 0L, 1, 0L), 1, false))).isEmpty();
+    assertThat(
+            List.<Event>of(
+                new Event.Turn(refusal, 1, Map.of(0, 1L, 1, 0L), 1, false),
+                new Event.Turn(refusal, 1, Map.of(0, 0L), Event.Turn.NONE, false),
+                new Read(refusal, List.of())))
+        .map(beside)
+        .containsOnly(Set.of(Promise.UNSEEN));
   }
 
   @Test
