@@ -32,9 +32,8 @@ public final class DriftProcedures {
             }),
         // Compares each of B's answers with A's before the client gets it; how much more drift that
         // catches than samples do was not measured. Off, since it takes about three times the
-        // engine
-        // time and keeps A needed. Turn it on for tables that feed payouts, until B is trusted. See
-        // journal/decisions/drift-checks.md.
+        // engine time and keeps A needed. Turn it on for tables that feed payouts, until B is
+        // trusted. See journal/decisions/drift-checks.md.
         Procedures.action(
             "verify_table",
             List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOL),
