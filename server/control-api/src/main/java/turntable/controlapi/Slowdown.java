@@ -13,7 +13,9 @@ public record Slowdown(
   public static final String LIMIT = "turntable.max_slowdown";
 
   /**
-   * A limit pauses a move that makes a busy statement much slower; that gain was not measured. Off, since one sample's values can pass a ratio, and an unattended move must finish. Set one, such as 10, when somebody watches the move. See journal/decisions/statement-speed.md.
+   * A limit pauses a move that makes a busy statement much slower; that gain was not measured. Off,
+   * since one sample's values can pass a ratio, and an unattended move must finish. Set one, such
+   * as 10, when somebody watches the move. See journal/decisions/statement-speed.md.
    */
   public static final int DEFAULT_LIMIT = 0;
 

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,11 +40,17 @@ class BenchCheckerTest {
   }
 
   private static Report run(String schema, int seconds, String mix) throws Exception {
+    return run(schema, seconds, mix, 300);
+  }
+
+  private static Report run(String schema, int seconds, String mix, int rate) throws Exception {
     BenchOptions options =
         CommandLine.populateCommand(
             new BenchOptions(),
-            ("--tables 24 --rows 5000 --connections 8 --rate 300 --warm-up 0 --job-seconds 1 --move NONE --seed 1 --schema "
+            ("--tables 24 --rows 5000 --connections 8 --warm-up 0 --job-seconds 1 --move NONE --seed 1 --schema "
                     + schema
+                    + " --rate "
+                    + rate
                     + " --mix "
                     + mix
                     + " --before "
@@ -94,6 +101,22 @@ class BenchCheckerTest {
     assertThat(report.passed()).isFalse();
     assertThat(report.examples())
         .anyMatch(example -> example.startsWith("WRONG") && example.contains(complaint));
+  }
+
+  /** The rate is just past that at which the generator sends from lanes. */
+  @Test
+  void lanesPassRightAnswersAndCatchWrongOnes() throws Exception {
+    assertThat(run("lanes", 1, "LEDGERLINE", 5_001).examples())
+        .noneMatch(example -> example.startsWith("WRONG"));
+    try (Connection connection = postgres.connect()) {
+      for (LedgerTable table : new Dataset("lanes", 24, 5_000, 1, false).tables()) {
+        Endpoint.executeRetrying(
+            connection,
+            "UPDATE " + table.qualifiedName() + " SET fee = fee + 0.0001 WHERE id = 50");
+      }
+    }
+    assertThat(run("lanes", 1, "LEDGERLINE", 5_001).examples())
+        .anyMatch(example -> example.startsWith("WRONG") && example.contains("GROUP BY"));
   }
 
   @ParameterizedTest

@@ -93,7 +93,8 @@ public final class Checker {
     List<Event.Turn> turns = all(history, Event.Turn.class);
     for (Operation operation : all(history, Operation.class)) {
       Call call = operation.call();
-      if (showsFault(call) && restarts.stream().anyMatch(restart -> Summary.meets(restart, call))
+      if (showsFault(call)
+          && restarts.stream().anyMatch(restart -> Summary.meets(restart, call))
           && !(operation instanceof Event.Turn turn && Dependencies.explainRefusal(turn, turns))) {
         verdict.add(Promise.UNSEEN, call.toString());
       }

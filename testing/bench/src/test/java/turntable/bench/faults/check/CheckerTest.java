@@ -2,12 +2,12 @@ package turntable.bench.faults.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -304,7 +304,8 @@ class CheckerTest {
   void aRefusalForAStaleReadIsExcusedOnlyIfTheReadWasStale() {
     Fault restart = new Fault("replace", "all", List.of(), 10, 20, List.of(), false);
     Call refusal =
-        new Call("test", 1, "proxy", 9, 9, 15, 6, Outcome.NO_EFFECT, "40001", "read/write dependencies");
+        new Call(
+            "test", 1, "proxy", 9, 9, 15, 6, Outcome.NO_EFFECT, "40001", "read/write dependencies");
     Event rival = new Event.Turn(call(2, 10, 12, Outcome.DONE, ""), 2, Map.of(0, 0L), 0, false);
     Function<Event, Set<Promise>> beside =
         refused -> broken(restart, rival, new Event.TurnsTaken(List.of(2L)), refused);
