@@ -10,14 +10,16 @@ import turntable.sql.schema.Relation;
 /** One role's statements that differ only in the names of similar tables. */
 final class Family {
   /** With one table for each customer, a line for each would crowd out all other statements. */
-  static final int MAX_LINES = 9;
+  private static final int MAX_LINES = 8;
 
   record Key(long role, long database, long shape) {}
 
   final Key key;
 
-  /** Once it is full, the last takes all runs. */
   private volatile List<Line> lines = List.of();
+
+  /** The counts from before it grew too large. From then on one line takes all runs. */
+  private volatile @Nullable Usage earlier;
 
   private volatile boolean forgotten;
 
@@ -46,7 +48,7 @@ final class Family {
   /** Null if it needs a new line. */
   @Nullable Line find(Statement statement) {
     List<Line> known = lines;
-    if (known.size() == MAX_LINES) {
+    if (earlier != null && !known.isEmpty()) {
       return known.getLast();
     }
     long tables = tablesOf(statement);
@@ -62,9 +64,19 @@ final class Family {
     Line line = find(statement);
     if (line == null) {
       line = new Line(tablesOf(statement), statement.masked().text());
-      lines = Stream.concat(lines.stream(), Stream.of(line)).toList();
+      if (lines.size() < MAX_LINES) {
+        lines = Stream.concat(lines.stream(), Stream.of(line)).toList();
+      } else {
+        foldInto(line);
+      }
     }
     return line;
+  }
+
+  private void foldInto(Line shared) {
+    lines.forEach(line -> line.passOnTo(shared));
+    earlier = lines.stream().map(line -> line.read(key, true)).reduce(Usage::plus).orElse(null);
+    lines = List.of(shared);
   }
 
   int size() {
@@ -81,8 +93,8 @@ final class Family {
     return hash;
   }
 
-  Stream<Usage> read() {
-    List<Line> known = lines;
-    return known.stream().map(line -> line.read(key, known.size() == MAX_LINES));
+  synchronized Stream<Usage> read() {
+    Usage folded = earlier;
+    return Stream.concat(Stream.ofNullable(folded), lines.stream().map(line -> line.read(key, folded != null)));
   }
 }

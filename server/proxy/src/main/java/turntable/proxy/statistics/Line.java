@@ -21,6 +21,8 @@ public final class Line {
   private final AtomicReferenceArray<@Nullable Counter> counters =
       new AtomicReferenceArray<>(FROM_CACHE + 1);
 
+  private volatile @Nullable Line heir;
+
   Line(long tables, String text) {
     this.tables = tables;
     this.text = text;
@@ -68,7 +70,17 @@ public final class Line {
     add(FROM_CACHE, 0, rows);
   }
 
+  /** Runs that are still under way will count there. */
+  void passOnTo(Line other) {
+    heir = other;
+  }
+
   private void add(int place, long nanos, long rows) {
+    Line other = heir;
+    if (other != null) {
+      other.add(place, nanos, rows);
+      return;
+    }
     if (counters.get(place) == null) {
       counters.compareAndSet(place, null, new Counter());
     }

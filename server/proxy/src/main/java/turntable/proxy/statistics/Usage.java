@@ -50,7 +50,7 @@ public record Usage(
     return new Key(role, database, shape, shown);
   }
 
-  private Usage plus(Usage other) {
+  Usage plus(Usage other) {
     return new Usage(
         role,
         database,

@@ -99,6 +99,19 @@ class SpeedTest {
   }
 
   @Test
+  void aSharedRowTakesTheRoomOfOne() throws SQLException {
+    for (int table = 0; table < 9; table++) {
+      sql.run("CREATE TABLE branch_" + table + " (id int)");
+    }
+    for (int shape = 0; shape < 600; shape++) {
+      for (int table = 0; table < 9; table++) {
+        sql.run("SELECT id AS c" + shape + " FROM branch_" + table);
+      }
+    }
+    assertThat(sql.run("SELECT count(*), sum(calls) FROM turntable.statements")).isEqualTo("600|5400");
+  }
+
+  @Test
   void aSlowShapeIsNamedBeforeItsTableMoves() throws SQLException {
     sql.run("CREATE TABLE slow_1 AS SELECT n FROM generate_series(1, 2500) n");
     sql.run("CREATE TABLE slow_2 AS TABLE slow_1; CREATE TABLE quick (id int)");
