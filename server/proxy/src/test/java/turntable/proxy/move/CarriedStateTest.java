@@ -38,12 +38,12 @@ class CarriedStateTest {
         Arguments.of(
             Session.class,
             "mailbox database processId secret settings roles drawn temporary startTime peer tracedStatements unnamedCursors query statementTime stateTime",
-            "services client introspection transaction clock nesting scopeBasis scope gaveWayAt lastTerms runningSince running cursorRunning state ending"),
+            "services client introspection transaction clock nesting scopeBasis scope gaveWayAt lastTerms runningSince running cursorRunning state ending event"),
         Arguments.of(
             Mailbox.class,
             "since through letters",
             "feed reader databaseId processId memory missedSome"),
-        Arguments.of(SessionRoles.class, "authenticated assumed", "settings owner"),
+        Arguments.of(SessionRoles.class, "authenticated assumed", "settings owner confined"),
         Arguments.of(DrawnValues.class, "values cache", "transaction"),
         Arguments.of(TemporarySchema.class, "name", "services processId"),
         Arguments.of(Settings.class, "initial sources declared committed", "state reported"),
@@ -52,7 +52,7 @@ class CarriedStateTest {
         Arguments.of(
             Planned.class,
             "text recipe literals query tableIds boundParameters fields written prepared described",
-            "plan resultOpen"),
+            "plan resultOpen callsRoutines"),
         Arguments.of(Portals.class, "byName", "memory bytes opened openedBeforeTransaction"),
         Arguments.of(
             Portal.class,
