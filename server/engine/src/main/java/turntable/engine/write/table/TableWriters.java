@@ -51,6 +51,9 @@ public final class TableWriters {
   /** The waiters are planned again, and one that then fails never takes up its place. */
   private static final Duration PLACES_AT_NEW_DEFINITION = Duration.ofMillis(200);
 
+  /** Shorter than any wait for a node that gives no answer. */
+  private static final Duration PROMPT_ANSWER = Duration.ofMillis(40);
+
   /** Forgetting a table's epoch costs one more question to the other engine. */
   private static final int MAX_KNOWN_EPOCHS = 200_000;
 
@@ -151,9 +154,15 @@ public final class TableWriters {
           new EngineProtocol.Successor(table.id(), epoch, made.id(), services.engine(), self);
       EngineProtocol.TableLocks own = last == null ? null : last.handOver(successor);
       boolean asks = flipped && table.route().trustedSince() < epoch;
+      Deadline prompt = Deadline.after(PROMPT_ANSWER);
       List<EngineProtocol.HandOver> others = predecessors.ask(successor, asks);
+      boolean waited = prompt.passed();
       lockedUntil = takeOver(made, target, own, others);
       stamps.follow(others, flipped && others.isEmpty());
+      if (waited && newest(own, others) == null) {
+        // The last writer may have fallen silent, and committed during the wait.
+        catchUp(made);
+      }
     } catch (RuntimeException failure) {
       LOG.warn(
           "Locks on table {} must be reclaimed, as they could not be taken over",
