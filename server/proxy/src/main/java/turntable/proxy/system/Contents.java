@@ -206,7 +206,7 @@ final class Contents<R> {
         ? List.of()
         : switch (type.kind()) {
           case BOOL -> false;
-          case FLOAT4 -> 0.0;
+          case FLOAT4, FLOAT8 -> 0.0;
           case CHAR, NAME, TEXT -> "";
           default -> 0L;
         };
