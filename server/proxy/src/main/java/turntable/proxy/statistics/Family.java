@@ -95,6 +95,7 @@ final class Family {
 
   synchronized Stream<Usage> read() {
     Usage folded = earlier;
-    return Stream.concat(Stream.ofNullable(folded), lines.stream().map(line -> line.read(key, folded != null)));
+    return Stream.concat(
+        Stream.ofNullable(folded), lines.stream().map(line -> line.read(key, folded != null)));
   }
 }

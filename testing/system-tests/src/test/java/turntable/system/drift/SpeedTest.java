@@ -108,7 +108,8 @@ class SpeedTest {
         sql.run("SELECT id AS c" + shape + " FROM branch_" + table);
       }
     }
-    assertThat(sql.run("SELECT count(*), sum(calls) FROM turntable.statements")).isEqualTo("600|5400");
+    assertThat(sql.run("SELECT count(*), sum(calls) FROM turntable.statements"))
+        .isEqualTo("600|5400");
   }
 
   @Test
