@@ -11,6 +11,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Admit before parsing](decisions/admission.md)
 - [Placing blobs on hundreds of nodes](decisions/blob-placement.md)
 - [Loading and unloading many rows](decisions/bulk-transfer.md)
+- [The busier writer leads a piece, and asks its partner first](decisions/busier-writer-leads.md)
 - [A commit's way through the catalog](decisions/catalog-commit-path.md)
 - [Answering drivers' catalog queries with 40,000 tables](decisions/catalog-seeks.md)
 - [A snapshot that stops no one](decisions/catalog-snapshots.md)
@@ -25,10 +26,12 @@ of bug reports, and codes such as `M1` name performance targets.
 - [How drift is found](decisions/drift-checks.md)
 - [Starting a read before its read point](decisions/early-reads.md)
 - [An early write rests only on what it looked up](decisions/early-write-premises.md)
+- [NULLS NOT DISTINCT is a key on expressions](decisions/equal-nulls.md)
 - [Data errors that depend on the order of evaluation](decisions/evaluation-order.md)
 - [Where the fence is, and which rules carry it](decisions/fence.md)
 - [Fewer round trips in a transaction that is sent statement by statement](decisions/fewer-trips.md)
 - [Foreign keys and advisory locks rest on row locks](decisions/foreign-keys-and-advisory-locks.md)
+- [A stored function as one piece](decisions/functions-as-pieces.md)
 - [Showing layered tables to Iceberg's readers](decisions/iceberg-snapshots.md)
 - [Where an index's entries live](decisions/index-layout.md)
 - [Joins pass their keys to scans](decisions/join-keys.md)
@@ -37,12 +40,14 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Limping nodes](decisions/limping-nodes.md)
 - [Sharing plans between statements that differ in literals](decisions/literal-shapes.md)
 - [The load generator must not be the queue](decisions/load-generator.md)
+- [Locking subqueries run as steps](decisions/locking-subqueries.md)
 - [Locks: why validating rows was not enough](decisions/locks.md)
 - [Long writes: catch up, not retry and not drain](decisions/long-writes.md)
 - [One account of memory for each node](decisions/memory-account.md)
 - [Merging increments](decisions/merged-increments.md)
 - [A move back loads nothing first](decisions/moving-back.md)
 - [Keeping connections through a restart](decisions/moving-sessions.md)
+- [Notifications ride in the commit](decisions/notifications.md)
 - [Carrying PostgreSQL's numeric in Spark](decisions/numeric-carrier.md)
 - [Inserts into one busy table](decisions/one-busy-table.md)
 - [One deadline, and waits that cost nothing extra](decisions/one-deadline.md)
@@ -51,6 +56,8 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Pages cached packed, in a cache of our own](decisions/packed-pages.md)
 - [Reading clients' Parquet files](decisions/parquet-import.md)
 - [What a partition is](decisions/partitions.md)
+- [Passing a busy row on](decisions/passing-rows-on.md)
+- [Payments through flips](decisions/payments-through-flips.md)
 - [Checking the peak day's payments](decisions/peak-day.md)
 - [The proxy: a plan cache that is never stale and fits in memory](decisions/plan-cache.md)
 - [A prepared route, or one general path](decisions/prepared-route.md)
@@ -59,6 +66,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Confirming a read point](decisions/read-point.md)
 - [Readers keep their table locks in the proxy](decisions/readers-locks.md)
 - [Reading ahead in a slow store](decisions/reading-ahead.md)
+- [Reading the past](decisions/reading-the-past.md)
 - [Real Spark as engine B](decisions/real-spark.md)
 - [A busy proxy must not pass for a frozen one](decisions/reconnect-storms.md)
 - [Rehearsing before serving](decisions/rehearsals.md)
@@ -68,6 +76,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Stored functions](decisions/routines.md)
 - [S3 behind the blob interface](decisions/s3-store.md)
 - [Sequences keep their value in the catalog](decisions/sequences-by-value.md)
+- [SERIALIZABLE as reads that the log checks](decisions/serializable.md)
 - [Settings are checked by one table](decisions/settings-table.md)
 - [Several writes in one statement](decisions/several-writes.md)
 - [Pollers that serve every loop](decisions/shared-pollers.md)
@@ -75,6 +84,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Small changes ride in the log](decisions/small-writes.md)
 - [Large statements on a Spark cluster](decisions/spark-cluster.md)
 - [Splits are ranges of keys](decisions/splits.md)
+- [Each statement's speed](decisions/statement-speed.md)
 - [A CI that does not fail by chance](decisions/steady-ci.md)
 - [Definitions kept as text](decisions/stored-text.md)
 - [Definitions as trees](decisions/stored-trees.md)
@@ -85,6 +95,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Grouping by texts](decisions/text-grouping-keys.md)
 - [Where a short statement's time goes](decisions/thread-hand-offs.md)
 - [BoringSSL for TLS](decisions/tls-library.md)
+- [Triggers](decisions/triggers.md)
 - [Interpreted loops, with the function's body as the fallback](decisions/vector-loops.md)
 - [Who flushes a quiet table](decisions/who-flushes.md)
 - [Three kinds of write request](decisions/write-requests.md)
@@ -95,6 +106,7 @@ of bug reports, and codes such as `M1` name performance targets.
 
 ## Runs
 
+- [Loops that stay awake, against the release](runs/awake-loops.md)
 - [The baseline](runs/baseline.md)
 - [Why the checks passed a build that lost writes](runs/blind-checks.md)
 - [Figures before the redesign](runs/figures-before-the-redesign.md)
@@ -113,6 +125,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Where a fault's stall comes from](runs/stalls.md)
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)
+- [The peak day in three zones](runs/three-zones.md)
 
 ## Bugs
 
@@ -129,4 +142,5 @@ Each bug has one file, with its cause, its cure and its test.
 | [statements](bugs/statements/) | Single statements, cursors, settings and the wire protocol |
 | [storage](bugs/storage/) | The log, blob nodes, S3, backups, Parquet and Iceberg |
 | [transactions](bugs/transactions/) | Locks, isolation and commits |
+| [triggers](bugs/triggers/) | Triggers |
 | [waits](bugs/waits/) | Waits past the deadline |

@@ -27,3 +27,20 @@ and the same generator showed none against c0b366e6. The catalog's members and t
 The next thing to do is to compare the times in `--slowest` with those of the catalog's snapshots and of each process's heap growth.
 
 At 50,000/s the machine is nearly full, and a queue still forms on some lock.
+
+## Looking for the stall
+
+a2df861d and 36083c66 then ran in turn at 25,000/s from a cold start, through a whole move, with the collectors' logs on.
+
+| | a2df861d | 36083c66 |
+| --- | --- | --- |
+| Seconds that the host withheld | 129, 4, 14 | 6, 2, 65 |
+| A read's median before the move | 8.0, 7.6, 6.8 | 1.6, 1.6, 2.7 |
+| Short p99 before | 21, 16, 14 | 8.2, 8.0, 18 |
+| During | 57, 176, 23 | 19, 20, **618** |
+| The worst wait during | 468, 509, 111 | 75, 97, **2,331** |
+| The generator's p99 lateness then | 10, 57, 4 | 6, 7, 593 |
+| Nodes' cores | 16.0, 15.0, 13.2 | 18.0, 19.0, 18.3 |
+
+The stall before the move did not recur, but the third run had a longer one during it. No process logged an allocation stall, and no safepoint of that run passed 11 ms. So the cause is still unknown.
+The shorter waits cost about a fifth more processor time.
