@@ -1,7 +1,7 @@
 package turntable.proxy.system;
 
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
@@ -19,7 +19,7 @@ final class StatementViews {
   private StatementViews() {}
 
   static Contents<?> byEngine() {
-    return contents(usage -> Map.of("a", usage.a(), "b", usage.b()))
+    return contents((usage, _) -> Map.of("a", usage.a(), "b", usage.b()))
         .with("engine", Counted::engine)
         .with("mean_ms", StatementViews::meanMillis)
         .with("p99_ms", c -> millis(c.timings().microsAt(0.99)))
@@ -30,7 +30,10 @@ final class StatementViews {
   }
 
   static Contents<?> asInPostgres() {
-    return contents(usage -> Map.of("", usage.total()))
+    return contents((usage, directory) ->
+            usage.database() == directory.entries().database()
+                ? Map.of("", usage.total())
+                : Map.of())
         .with("userid", c -> c.usage().role())
         .with("dbid", c -> DatabaseInfo.oidOf(c.usage().database()))
         .constant("toplevel", true)
@@ -40,7 +43,8 @@ final class StatementViews {
         .with("mean_exec_time", StatementViews::meanMillis);
   }
 
-  private static Contents<Counted> contents(Function<Usage, Map<String, Timings>> parts) {
+  private static Contents<Counted> contents(
+      BiFunction<Usage, Directory, Map<String, Timings>> parts) {
     return new Contents<>(Contents.PER_RELATION, seek -> counted(seek.directory(), parts))
         .with("query", c -> c.own() ? c.usage().shownText() : "<insufficient privilege>")
         .with("calls", c -> c.timings().calls())
@@ -48,11 +52,11 @@ final class StatementViews {
   }
 
   private static Stream<Counted> counted(
-      Directory directory, Function<Usage, Map<String, Timings>> parts) {
+      Directory directory, BiFunction<Usage, Directory, Map<String, Timings>> parts) {
     Rights rights = directory.session().rights();
     return directory.session().statistics().everywhere().stream()
         .flatMap(usage ->
-            parts.apply(usage).entrySet().stream()
+            parts.apply(usage, directory).entrySet().stream()
                 .filter(part -> part.getValue().calls() > 0)
                 .map(part ->
                     new Counted(
