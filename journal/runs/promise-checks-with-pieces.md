@@ -16,3 +16,17 @@ It does not judge P99 to P107, and never runs `turntable restart`. The machine h
 
 **The break.** A transfer that was sent as one string got `40P01` on its first `UPDATE`. No fault was active, and its table had flipped four times in 0.4 s.
 It did not repeat in 12,185 further flips. The detector had [joined waits of different times](../bugs/transactions/deadlock-of-stale-waits.md).
+
+## With triggers, SERIALIZABLE and detours through engine nodes
+
+The recorder has no load for the first two. The last three runs had eight cores each, side by side.
+
+| Commit | Seed | Kind | Operations | Faults | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 7fe4845e and the detours | 830811 | Half pace | | 33 | Held |
+| 0af73fa1 | 830812 | Half pace, 100 s | | 9 | Held |
+| 91ea5a99 | 830821 | | 138,302 | 33 | Held |
+| 91ea5a99 | 830822 | Flips only | 59,143 | 0 | Held |
+| 91ea5a99 | 830823 | Five members, two relays | 106,966 | 34 | Held. One large statement took 12.4 s. |
+
+The simulation's seeds 930000 to 931999 passed on 106a2382.
