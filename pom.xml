@@ -37,6 +37,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Ends a test that hangs. The longest takes a few minutes on a small machine. -->
     <test.limit>20m</test.limit>
+    <test.options>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss8m</test.options>
+    <!-- A test's process is too short-lived to earn back the time that deep inlining takes. -->
+    <test.compiler>-XX:InlineSmallCode=700 -XX:FreqInlineSize=100 -XX:MaxInlineLevel=8</test.compiler>
     <lint.excluded>.*/target/.*</lint.excluded>
     <!-- Messages are records that hold bytes, and stored formats name their own ordinals. -->
     <lint.flags>-XepExcludedPaths:${lint.excluded} -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</lint.flags>
@@ -191,7 +194,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.5</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss8m</argLine>
+            <argLine>${test.options} ${test.compiler}</argLine>
             <environmentVariables>
               <TURNTABLE_REHEARSAL_SECONDS>0</TURNTABLE_REHEARSAL_SECONDS>
             </environmentVariables>
@@ -241,7 +244,7 @@
         <module>testing/spark-reader</module>
       </modules>
       <properties>
-        <spark.test.options>-Xmx3g -Xss16m --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+        <spark.test.options>${test.compiler} -Xmx3g -Xss16m --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
           --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED
           --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --add-opens=java.base/java.lang.invoke=ALL-UNNAMED
           --add-opens=java.base/sun.util.calendar=ALL-UNNAMED</spark.test.options>

@@ -9,6 +9,7 @@ of bug reports, and codes such as `M1` name performance targets.
 ## Decisions
 
 - [Admit before parsing](decisions/admission.md)
+- [Users' aggregates, and columns of composite types](decisions/aggregates-and-composites.md)
 - [Placing blobs on hundreds of nodes](decisions/blob-placement.md)
 - [Loading and unloading many rows](decisions/bulk-transfer.md)
 - [The busier writer leads a piece, and asks its partner first](decisions/busier-writer-leads.md)
@@ -28,6 +29,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [An early write rests only on what it looked up](decisions/early-write-premises.md)
 - [NULLS NOT DISTINCT is a key on expressions](decisions/equal-nulls.md)
 - [Data errors that depend on the order of evaluation](decisions/evaluation-order.md)
+- [Spacing batches by the clock](decisions/even-batches.md)
 - [Where the fence is, and which rules carry it](decisions/fence.md)
 - [Fewer round trips in a transaction that is sent statement by statement](decisions/fewer-trips.md)
 - [Foreign keys and advisory locks rest on row locks](decisions/foreign-keys-and-advisory-locks.md)
@@ -40,10 +42,12 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Limping nodes](decisions/limping-nodes.md)
 - [Sharing plans between statements that differ in literals](decisions/literal-shapes.md)
 - [The load generator must not be the queue](decisions/load-generator.md)
+- [Loading tables before they come](decisions/loading-ahead.md)
 - [Locking subqueries run as steps](decisions/locking-subqueries.md)
 - [Locks: why validating rows was not enough](decisions/locks.md)
 - [Long writes: catch up, not retry and not drain](decisions/long-writes.md)
 - [One account of memory for each node](decisions/memory-account.md)
+- [Upserts and MERGE, a chunk at a time](decisions/merged-chunks.md)
 - [Merging increments](decisions/merged-increments.md)
 - [A move back loads nothing first](decisions/moving-back.md)
 - [Keeping connections through a restart](decisions/moving-sessions.md)
@@ -96,6 +100,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Where a short statement's time goes](decisions/thread-hand-offs.md)
 - [BoringSSL for TLS](decisions/tls-library.md)
 - [Triggers](decisions/triggers.md)
+- [Brief writers take their turns at a busy row together](decisions/turns-together.md)
 - [Interpreted loops, with the function's body as the fallback](decisions/vector-loops.md)
 - [Who flushes a quiet table](decisions/who-flushes.md)
 - [Three kinds of write request](decisions/write-requests.md)
@@ -106,12 +111,17 @@ of bug reports, and codes such as `M1` name performance targets.
 
 ## Runs
 
+- [Real applications, and the way in](runs/applications.md)
 - [Loops that stay awake, against the release](runs/awake-loops.md)
 - [The baseline](runs/baseline.md)
+- [Large statements beside DuckDB](runs/beside-duckdb.md)
 - [Why the checks passed a build that lost writes](runs/blind-checks.md)
+- [Climbing to 50,000 statements a second](runs/climbing-to-50000.md)
+- [Figures of single components](runs/component-figures.md)
 - [Figures before the redesign](runs/figures-before-the-redesign.md)
 - [Figures with pieces](runs/figures-with-pieces.md)
 - [The figures of release 0.1.0](runs/first-release-figures.md)
+- [The main job at full size, against the last release](runs/full-size.md)
 - [High rates on one machine](runs/high-rates.md)
 - [What binds on large machines](runs/large-machines.md)
 - [Long runs of the checks](runs/long-runs.md)
@@ -125,6 +135,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Where a fault's stall comes from](runs/stalls.md)
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)
+- [1,000 nodes on this release](runs/thousand-nodes.md)
 - [The peak day in three zones](runs/three-zones.md)
 
 ## Bugs

@@ -33,7 +33,7 @@ A piece with several tables on one writer now also fetches its rows before it lo
 
 ## What is left
 
-The floor of the second column is 0.8. While a queue never empties, each piece still holds the row for one trip, at its third turn. It could keep the partner's locks while it waits, and so need no trip.
+The floor of the second column is 0.8. While a queue never emptied, each piece still held the row for one trip, at its third turn. [Taking turns together](turns-together.md) later ended that. A piece could also keep the partner's locks while it waits, and so need no trip.
 That was not built: a transfer that goes the other way between the same two rows would then stall the whole queue until the piece gave up.
 
 The model needed no change, as its two writers already take their locks in this order.

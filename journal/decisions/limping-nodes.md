@@ -59,3 +59,11 @@ On real processes at a light load, one run each:
 | The leader stopped 400 ms in 500 | Clients slow for 2.9 s | For 2.2 s. It judges itself, and each step waits for its next 100 ms. The followers could depose it sooner; that is not built. |
 | An engine node stopped 400 ms in 500 | Clients slow for 2.4 s | Marked after 0.9 s |
 | An engine node loses 5% of its packets | Clients slow for all of 10 s | Marked after 3.7 s, but by the older rule, so this run shows no gain |
+
+## Two processes of one node
+
+Verdicts were kept by name, and dropped when another process reported under that name, as after a restart. But an old proxy can linger beside its successor.
+Each then cleared the other's verdict at every tick, so the calm spell was lost, and a slow proxy sent its clients away again at each new verdict.
+
+One verdict for both would have been simpler. But a cold successor would then move the sound old process's work away, and the reverse. So each process is judged alone.
+The fleet still lists a node by name unless it has a namesake, so that two builds agree on the writers during an upgrade.

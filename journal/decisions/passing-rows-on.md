@@ -52,6 +52,20 @@ TPC-B is at 0.43, where half is needed. Its eleven messages against PostgreSQL's
 The payment is at 0.2, where 0.3 is needed, and **did not gain in that run.** On a crowded machine it went from 15.3 to between 16.7 and 18.0. By trips alone it should reach 6/18. Its nodes had not rehearsed,
 so at such a rate their code was mostly cold, and the program that delayed the packets added to every hop. A trace of the packets showed no needless trip.
 
+Later runs, with nodes that had rehearsed, show that [the order of turns](turns-together.md) does nothing for these loads, in which every holder waits for its client.
+Three alternating runs on 32 cores, and one of PostgreSQL:
+
+| A second | fd38b102 | 90447e7a | PostgreSQL |
+| --- | --- | --- | --- |
+| An ORM's payment | 31, 29, 27 | 28, 28, 27 | 112 |
+| TPC-B | 3,620, 3,500, 3,660 | 2,880, 3,270, 3,690 | 8,520 |
+| TPC-B as a pipeline | 8,920, 9,050, 9,140 | 7,880, 8,420, 8,940 | 11,780 |
+| Its µs of processor time | 942, 932, 933 | 1,428, 1,201, 1,118 | 560 |
+| Seconds that the host stole | 1, 2, 1 | 11, 4, 2 | |
+
+All three targets are still missed. The later commit's slower runs are those from which the host stole most. The rise in processor time was not traced; one more node rehearses pieces in that commit.
+The payment holds its row for 17.5 trips, which take 36 ms, where PostgreSQL's 6 take 9 ms. So a trip costs us 2 ms and PostgreSQL 1.5, and reaching 0.3 needs three trips fewer. Only the three draws have those to give.
+
 ## Not built
 
 | Design | Would save | Why not |

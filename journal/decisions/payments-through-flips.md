@@ -46,10 +46,40 @@ Rehearsing only when a migration starts would avoid that, but would leave `ALTER
 Drawing in the commit had been turned down because any other user of the sequence would starve the batch. Now one wrong guess puts that sequence back on drawing ahead, for ten seconds.
 `pieces.pml` holds with `GUESSING` (5.8 million states), and gives one value twice with `NO_CHECK_OF_GUESS`. Giving drawn values back after a flip was not built, as the new writer may draw first.
 
+## A second attempt, with a trace
+
+`BusyLedger` flips a ledger in the simulation. A payment takes at most 8 trips when calm, and the worst one at a flip took 17 to 21. The trace had two faults:
+
+- Each piece that came to the new writer asked where the sequence stood, and a late answer could replace what the writer knew by then. In one trace of two the writer went on drawing ahead, which took four trips for a batch in place of one.
+  Now all share one question, and its answer replaces nothing.
+- The old writer ran pieces for three more trips after the fence had turned one away. It now retires at once.
+
+Together they left 15 or 16 trips. On 32 cores, as above, with other changes in the later commit too:
+
+| | fd38b102 | 90447e7a |
+| --- | --- | --- |
+| 2,500/s: p99 | 25, 24, 25 | 23, 23, 22 |
+| With flips: median | 24, 24, 23 | 18, 17, 18 |
+| p99 | 170, 141, 80 | 136, 76, 87 |
+| Worst | 297, 222, 117 | 169, 148, 155 |
+| Seconds that the host stole | 1, 2, 1 | 11, 4, 2 |
+
+So the median gained, and the p99 is within its spread. Fifteen trips are about 30 ms here, so trips are not what misses the target.
+
+A log of 101 flips on five crowded cores, at 500/s and without the rehearsal at start, points to cold code. In the last flips the new writer opened in 5 to 17 ms and had no backlog 10 ms later.
+In the first it took 110 ms to open, and then ran a piece in 0.5 to 1.4 ms in place of 0.1. It took about five flips to settle. The 32-core runs have only 35 flips, so three slow ones would set the p99. We did not see which of theirs were slow.
+
+With two writers the commit now draws the serial values too, so a single flip skips none. That leaves a sequence which others use as well. Its values must be drawn ahead, and after a flip a piece can neither
+keep them, as another may have had the busy row since, nor give them back, as another may have drawn since. In seventeen runs on real processes with 40 clients, most with flips and some with `setval` or kills, no value came twice or out of order, and `currval` was always right.
+The first runs without other users skipped none in 53 flips, and one with them skipped 29 in 89.
+
+We concluded too soon that only other users cause gaps. Later runs without any, after the changes above, skipped 4 to 130 values in 32 to 61 flips of single tables, 72 in five migrations, and none in three.
+That was not traced, nor was the earlier commit run again, so those changes may have made it likelier. A guess is that a writer trusts what it knew of the sequence while only a table other than the piece's first has been away.
+
 ## What is left
 
 - A payment's floor is five trips and a sync, about 7 ms. The other 8 ms of its median were not traced. The proxy's rounds, the pacing of the catalog's client and the log's turns all wait on purpose.
-- After a flip, about nine trips remain in sequence: the rejection, a read point, the tail, the hand-over, the answers and the commit. With the backlog, that should be near 40 ms.
-  The worst waits are over three times that. A guess is that first flips throw compiled code away, since the compilers were busy during them.
+- After a flip, about nine trips remain in sequence: the rejection, a read point, the tail, the hand-over, the answers and the commit. A new writer that watched for the flip would save two,
+  and one that fetched the tail beside the hand-over one. Neither was built, as that is 4 ms of 80.
 - The best rate rose far less than the slices should give, so the limit has probably left the lane. 512 connections at 60 ms each are 8,500 a second; where those 60 ms go was not profiled on 32 cores.
 - One commit for a whole batch, and reusing the steps of a run made on the piece's own thread, were not built.

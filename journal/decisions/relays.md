@@ -10,7 +10,7 @@ one of them, so nothing merges: five members would each get a message for nearly
 | Relays that mirror the state | Not built. Each would apply every commit and need the catalog's 1 GB, and read points would still need the majority. |
 | Several Raft groups | Not built. One position would no longer name a snapshot of all tables, transfers would need two-phase commit, and no measurement found the one log to be the limit. |
 
-The machines were shared, and [scaling](../../docs/scaling.md#the-catalog-alone) has the method. A relay is the catalog's own client,
+The machines were shared, and [their figures](../runs/many-machine-figures.md#the-catalog-alone) have the method. A relay is the catalog's own client,
 served over the network. So members can relay too, which is how a node gets around a cut to the leader.
 
 ## What failed
@@ -28,3 +28,9 @@ once. Nodes of a large cluster without relays are paced by the same rule.
 
 A relay never hands out a read point that it already has or has already asked for. `RelayTest` fails if a late request joins a round
 under way, and if the relay takes the leader's word without the majority; both were tried.
+
+## Slow relays
+
+On [1,000 nodes](../runs/thousand-nodes.md), a tenth of the relays set the p99. The leader's verdict that a node limps needs far longer waits, and lowering it would also move engine nodes' tables for a few milliseconds.
+Sending every read point through two relays would double the packets that relays exist to save. So each node asks its three relays one question a second, and goes by the median of nine.
+It leaves for one that is over twice as quick and saves 3 ms, and then stays for a minute, since each change sends its open requests again.

@@ -64,3 +64,5 @@ The waits of over a second that remained in the restart all fell within the engi
 `turntable faults --faults replace:all --count 1 --clients 6` then failed twice, on five cores that a whole test suite was using too. It had 18 and 12 refusals that it does not allow, and those that it printed came from the deadline.
 In the second run, statements had waited 5 s before the restart began. Engine nodes lost touch with the catalog in both, and whether they lacked processors or memory is not known.
 The first restart also passed its four minutes, since each rehearsal ran to its limit at the low priority. That limit is now 36 s.
+
+[Loading ahead](loading-ahead.md) says what was then done about the waves.

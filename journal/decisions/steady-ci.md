@@ -37,3 +37,37 @@ They did not repeat with their cores to themselves, so overload is the likely ca
 
 In the second whole run, on 24 cores beside other work, only `GeneratedInterleavingsTest` failed: four statements got `40001` in a lock's queue. Starting the longest tests first had put it beside the main job and
 the faults command, on 12 cores. Alone on eight, 72 scripts took 22 s, against 20 s on c0b366e6. It now runs by itself, unchanged.
+
+## From fourteen minutes to under twelve
+
+On a quiet machine of 32 cores a run took 800 to 893 s. The half without fault tests was full to the end, and the other was about half idle. We expected slow paths in the product,
+but the profiles of the longest classes were flat. The time went to the JDK's optimising compiler, and to clusters that merely existed.
+
+These are processor seconds, from one run each on four cores that other work also used.
+
+| Work | The JDK's defaults | Less inlining | Only the quick compiler |
+| --- | --- | --- | --- |
+| Eight random schemas | 258 | | 136 |
+| Ten stormy seeds of the simulation | 87 | 60 | 44 |
+| Ten drills | 140 | 95 | 80 |
+| Error Prone, as far as the proxy | 504 | | 355 |
+
+The last two columns of the first three rows also had huge pages, and the schemas the serial collector. Those were not measured apart. In the drills, the optimising compiler's own thread took 56 s with the defaults
+and 20 s with less inlining. Without it, the simulation's thread took 70 s against 69, since code that is being profiled is slow too.
+
+So tests of answers, short simulations and Error Prone use only the quick compiler. Fault tests, unit tests and long simulations keep the optimising one, with less inlining.
+
+An idle cluster of thirteen nodes in one process took 0.28 of a core, nearly all in 1,700 wake-ups a second. A test that waits for a processor thus uses more of one. The tests of answers had run at a low priority
+beside sixteen simulations. They now run at the usual priority beside five.
+
+Three smaller changes: the jobs copy one build, which saves 60 processor seconds each; the cases run in two processes; and the generated interleavings, which went before the other fault tests, run beside them on a quarter of the cores.
+At first they took whichever half was free first. But they use under four cores, so most of the machine would have waited for them at the end.
+
+| Not chosen | Why |
+| --- | --- |
+| Several cases at once in one process | Its clusters share one memory account, so a case could get another's `53200` |
+| Closing the shared cluster after each class | Starting it again takes 1 to 2 s, for each of some fifty classes |
+| Other jobs at idle priority on the fault tests' cores | Not tried. A failure there could then always be blamed on them. |
+
+A whole run beside other work, at a load average of 200, took 1,289 s and failed in ten classes. Twice, tests in different processes failed within the same seconds, with commits that took too long, and one catalog
+blamed its disk. So the tests of answers now keep their clusters and oracles in memory. That the disk was the cause is a guess, and with a calm disk it saves nothing: 117 cases took 115 s against 116.

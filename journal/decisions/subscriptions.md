@@ -21,3 +21,20 @@ PostgreSQL starts a stream at the slot's position without a word, if that is pas
 stored here, and a slot that is ahead of ours stops the subscription.
 
 `C.UTF-8` sorts as `C` does, but is refused too, because `upper` and `ILIKE` differ.
+
+## Speed
+
+The first measurement applied 6,000 to 7,000 of pgbench's transactions a second, and at 5,000 the lag touched 1.06 s. About half the processor time was the writer's.
+A batch was two dozen updates of 256 rows, and each is run over all that its transaction has changed before.
+
+| Lists | The writer's time for each transaction, in two alternating rounds |
+| --- | --- |
+| 256 rows | 62 and 64 µs |
+| 256, sorted by key | 46 and 36 µs |
+| 2,048 (chosen, once half of one can be filled) | 33 and 17 µs |
+| 2,048, sorted | 20 and 20 µs |
+
+Sorting added no clear gain to the longer lists and cost the controller 5 to 8 µs, so it was left out.
+
+pgbench has no sequences, which hid the cutover's real cost: 301 of them made the pause 3.1 s on an idle source. Now only those that have moved are written during the pause.
+Under load it was still 2.4 s, because nothing is applied while the first pass copies sequences, and one catch-up left its own backlog. So the work is repeated until a round takes under a second: 1.5 s.

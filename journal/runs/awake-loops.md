@@ -44,3 +44,5 @@ a2df861d and 36083c66 then ran in turn at 25,000/s from a cold start, through a 
 
 The stall before the move did not recur, but the third run had a longer one during it. No process logged an allocation stall, and no safepoint of that run passed 11 ms. So the cause is still unknown.
 The shorter waits cost about a fifth more processor time.
+
+A stall was later traced to [growing heaps](../bugs/waits/growing-heaps.md).

@@ -82,8 +82,8 @@ Under the overload a busy row's queue gave `40001` 20,681 times in all, and one 
 | W1 | Inserts into one table, 200 clients | 3,000/s; PostgreSQL's | 32,800/s against 70,200, without flips or readers | Goal **missed**; not run through flips |
 | W2 | Updates of one row, 8 and 200 clients | 1,000/s; 2x PostgreSQL | 8,100/s against 3,100; 7,100 against 2,400 | Goal met |
 | W4 | TPC-B, and one pair of rows, against PostgreSQL | Half; 2x | 0.37 and 0.64 | **Missed** for TPC-B |
-| I1 | By an index, against by key | 3x; 1.5x | [Indexes](../../docs/indexes.md#speed) | Needed met while an engine's cache holds the table |
-| F2 | Stall at one node's fault | 2 s, 5 s; 0.3 s, 1 s | [Large clusters](../../docs/scaling.md#one-node-at-fault) | **Missed** |
+| I1 | By an index, against by key | 3x; 1.5x | [Indexes](component-figures.md#indexes) | Needed met while an engine's cache holds the table |
+| F2 | Stall at one node's fault | 2 s, 5 s; 0.3 s, 1 s | [Large clusters](many-machine-figures.md#one-node-at-fault) | **Missed** |
 | F3 | Broken promises | None | No wrong answer or lost write in 500,795 operations under faults, partitions and power cuts included. Batches of about 100 statements took up to 15 s, and one `CREATE INDEX` 27 s across a power cut. | **Missed** on the 10 seconds |
 | F4 | Nodes killed by heavy work | None | None in half an hour of 1,000 clients on 8 cores. 67% of the heavy statements got `40001`, and the p99 of short reads and writes was 200 and 315 ms. | No node died; the test's limit of 250 ms is **missed** |
 | D1 | Differences from PostgreSQL | None | [SQL](../../docs/sql.md#how-it-is-tested), and the [known issues](../../README.md#known-issues) | **Missed** by the few listed there |

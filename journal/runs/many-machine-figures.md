@@ -105,6 +105,21 @@ The 1,000 machines also had faults of their own: at most times, a few lacked lin
 Those runs showed four defects, which are [described in the journal](thousand-machines.md). The fix for the stalled
 flusher ran there. The other three, including the 12 s wait, have run only on one machine.
 
+### The catalog alone
+
+Five members of 8 cores, and up to 1,020 simulated nodes on 51 machines. For every eight read points there were two pulls and a commit.
+
+| | Read points/s | Their p50 / p99 ms | TCP segments/s into the leader | Into a follower |
+| --- | --- | --- | --- | --- |
+| No relays | 16,500 | 7 / 41 | 95,000 | 44,000 |
+| No relays | 33,000 | 10 / 46 | 133,000 | 65,000 |
+| 40 relays | 17,000 | 10 / 30 | 41,000 | 12,000 |
+| 40 relays | 34,000 | 12 / 42 | 48,000 | 12,000 |
+| 40 relays | 85,000 | 14 / 47 | 60,000 | 12,000 |
+
+The times are medians over the generators, and the segments include the tunnel's. A bug in the generator stalled 18 of them without relays and
+34 with, so the catalog's ceiling was not reached. The program is `CatalogLoad` in `cli/src/test`, whose `main` lists its arguments.
+
 ## Sizing for Ledgerline
 
 | Peak statements/s | Machines | Basis |

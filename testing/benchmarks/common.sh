@@ -19,8 +19,9 @@ usage() {
   exit 2
 }
 
+# start_cluster DIR [OPTION...]
 start_cluster() {
-  "$TURNTABLE" up --dir "$1" --port "$PORT" --memory "${MEMORY:-0}" --detach >/dev/null
+  "$TURNTABLE" up --dir "$1" --port "$PORT" --memory "${MEMORY:-0}" --detach "${@:2}" >/dev/null
   # shellcheck source=/dev/null
   . "$1/env"
 }
@@ -35,11 +36,10 @@ load_ledgerline() {
     --job-seconds 1
 }
 
-# The clock ticks that the given processes have used. One that has ended counts as none.
+# The clock ticks that the given processes and their ended children have used.
 ticks() {
-  local pid
-  for pid; do cat "/proc/$pid/stat" 2>/dev/null || true; done |
-    awk '{ sub(/.*\) /, ""); sum += $12 + $13 } END { print sum + 0 }'
+  printf '/proc/%s/stat\n' "$@" | { xargs cat 2>/dev/null || true; } |
+    awk '{ sub(/.*\) /, ""); sum += $12 + $13 + $14 + $15 } END { print sum + 0 }'
 }
 
 # Lines of "name ticks": the wall clock, the machine, and each role of the cluster in $WORK/cluster.
@@ -50,7 +50,7 @@ cpu_by_role() {
   for file in "$WORK"/postgres/*/postmaster.pid; do
     [ -s "$file" ] || continue
     mapfile -t children < <(pgrep -P "$(head -n 1 "$file")")
-    echo "postgres $(ticks "${children[@]}")"
+    echo "postgres $(ticks "$(head -n 1 "$file")" "${children[@]}")"
   done
   for file in "$WORK"/cluster/run/*.pid "$WORK"/postgres/pgbouncer-*.pid; do
     [ -s "$file" ] || continue
@@ -60,7 +60,7 @@ cpu_by_role() {
 }
 
 # bench NAME OPTION...: runs `turntable bench`, keeps $WORK/NAME.{txt,json,csv,slowest}, and prints a summary
-# with the cores that each role kept busy from the first timed second until the audit.
+# with the cores that each role kept busy from the first timed second until the first move or the steady phase ends.
 bench() {
   local out=$WORK/$1 line status=0
   echo "# $1"
@@ -70,8 +70,8 @@ bench() {
     tee "$out.txt" |
     while read -r line; do
       case $line in
-        Before* | Steady*) [ -f "$out.cpu-from" ] || cpu_by_role >"$out.cpu-from" ;;
-        Rising* | Auditing*) [ -f "$out.cpu-until" ] || cpu_by_role >"$out.cpu-until" ;;
+        Before* | Steady*) [ -f "$out.cpu-from" ] || cpu_by_role >"$out.cpu-from" ;;&
+        Steady*'#]'* | Moving*'#]'* | Auditing*) [ -f "$out.cpu-until" ] || cpu_by_role >"$out.cpu-until" ;;
       esac
     done || status=$?
   if [ ! -f "$out.json" ]; then

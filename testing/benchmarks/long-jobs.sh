@@ -3,6 +3,8 @@
 #   long-jobs.sh SECONDS ROWS DIGITS
 # Both jobs compute compound interest to DIGITS places for each row. Rows that are left after SECONDS
 # skip that, so choose DIGITS high to fix the length, or low to have the write catch up at full cost.
+# With SPARK_WORKERS=N both jobs run on a Spark cluster, and after the flips each executor is killed in turn.
+# Spark cannot skip rows by the clock, so there DIGITS alone must make the jobs last.
 # Needs psql and pgbench. See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
@@ -10,6 +12,8 @@ set -euo pipefail
 [ $# = 3 ] || usage
 seconds=$1 rows=$2 digits=$3
 calm=${CALM:-60}
+workers=${SPARK_WORKERS:-0}
+if ((workers)); then home=b away=a batch=on; else home=a away=b batch=auto; fi
 
 sql() { psql -XqAt -v ON_ERROR_STOP=1 -c "$1"; }
 now() { date +%s.%N; }
@@ -18,12 +22,21 @@ rm -rf "$WORK/long-jobs"
 mkdir "$WORK/long-jobs"
 cd "$WORK/long-jobs"
 trap 'stop_cluster cluster' EXIT
-start_cluster cluster
+start_cluster cluster ${SPARK_WORKERS:+--spark-workers "$workers"}
 "$TURNTABLE" blob retention 1 --dir cluster >/dev/null
 sql "CREATE TABLE loans (id bigint PRIMARY KEY, paid bigint NOT NULL, swept int NOT NULL, rate numeric NOT NULL)"
 sql "INSERT INTO loans SELECT id, 0, 0, 1 + id / 1e9 FROM generate_series(1, $rows) AS g (id)"
-accrues="CASE WHEN clock_timestamp() < statement_timestamp() + interval '$seconds s'
-  THEN power(rate::numeric($((digits + 2)), $digits), 36.5) > 1 ELSE true END"
+accrues="power(rate::numeric($((digits + 2)), $digits), 36.5) > 1"
+if ((workers)); then
+  # Their witness checks would outlast the first flip of a short run.
+  sql "ALTER TABLE loans SET ENGINE b"
+  for job in "SELECT count(*), sum(paid) FROM loans" "UPDATE loans SET swept = swept + 1"; do
+    PGOPTIONS="-c turntable.batch=on" sql "$job WHERE CASE WHEN id > $rows THEN $accrues END" >/dev/null
+  done
+  accrues="CASE WHEN id > 0 THEN $accrues END"
+else
+  accrues="CASE WHEN clock_timestamp() < statement_timestamp() + interval '$seconds s' THEN $accrues ELSE true END"
+fi
 printf '%s\n' "\\set id random_zipfian(1, $rows, 1.001)" "UPDATE loans SET paid = paid + 1 WHERE id = :id" >short.sql
 
 # traffic NAME: short writes in runs of ten seconds, until the file NAME.over is there.
@@ -40,8 +53,8 @@ report() {
 }
 
 # Each engine's code is warm before anything is timed.
-for phase in warm-b warm-a before; do
-  sql "ALTER TABLE loans SET ENGINE $([ $phase = warm-b ] && echo b || echo a)"
+for phase in warm-away warm-home before; do
+  sql "ALTER TABLE loans SET ENGINE $([ $phase = warm-away ] && echo $away || echo $home)"
   (sleep "$calm" && touch $phase.over) &
   traffic $phase
 done
@@ -53,14 +66,21 @@ traffic during &
 short=$!
 start=$(now)
 psql -XqAt -v ON_ERROR_STOP=1 -c "BEGIN ISOLATION LEVEL REPEATABLE READ" -c "SELECT count(*), sum(paid) FROM loans" \
-  -c '\timing on' -c "SELECT count(*), sum(paid) FROM loans WHERE $accrues" >read.out &
+  -c "SET turntable.batch = $batch" -c '\timing on' -c "SELECT count(*), sum(paid) FROM loans WHERE $accrues" >read.out &
 reader=$!
-psql -XAt -v ON_ERROR_STOP=1 -c '\timing on' -c "UPDATE loans SET swept = swept + 1 WHERE $accrues" >write.out &
+psql -XAt -v ON_ERROR_STOP=1 -c "SET turntable.batch = $batch" \
+  -c '\timing on' -c "UPDATE loans SET swept = swept + 1 WHERE $accrues" >write.out &
 writer=$!
-for engine in b a b; do
+for engine in $away $home $away; do
   sleep $((seconds / 8))
   echo "flip to $engine: $(psql -XqAt -c '\timing on' -c "ALTER TABLE loans SET ENGINE $engine")"
 done
+for ((worker = 1; worker <= workers; worker++)); do
+  kill -KILL "$(pgrep -P "$(cat "cluster/run/spark-worker-$worker.pid")")"
+  sleep $((seconds / 4 / workers))
+  echo "executor $worker killed; each job's failed tasks: $(sql "SELECT tasks_failed FROM turntable.batch_jobs" | paste -s)"
+done
+((workers == 0)) || [ "$(sql "SELECT count(*) FROM turntable.batch_jobs WHERE tasks_failed > 0")" = 2 ]
 wait "$writer"
 sql "SELECT 'the write committed on ' || engine || ' under epoch ' || epoch || ', computed under ' || computed_epoch
   FROM turntable.commits WHERE table_name = 'loans' AND computed_epoch < epoch ORDER BY computed_epoch LIMIT 1"

@@ -8,6 +8,7 @@ Describes a cluster for `turntable deploy`. A machine's KIND says which nodes it
   files     a blob node, and on the first two such machines a controller
   store     both of the last two
   relay     a relay
+  ROLE+...  a node of each of these roles, such as proxy+engine-a+engine-a, with equal heaps
 """
 
 import collections
@@ -31,21 +32,22 @@ def nodes_of(machines):
     numbers = collections.Counter()
     for machine in machines:
         host, zone, kind, gigabytes = machine.split(":")
-        for place, (role, share) in enumerate(KINDS[kind].items()):
+        roles = kind.split("+")
+        shares = KINDS[kind].items() if kind in KINDS else [(role, 0.55 / len(roles)) for role in roles]
+        for place, (role, share) in enumerate(shares):
             numbers[role] += 1
             if role == "controller" and numbers[role] > CONTROLLERS:
                 continue
             node = {"name": f"{role}-{numbers[role]}", "role": role, "host": host, "zone": zone}
             node |= {"port": 7000 + place, "http_port": 9100 + place, "memory_mb": int(share * 1024 * int(gigabytes))}
-            yield node | ({"sql_port": SQL_PORT} if role == "proxy" else {})
+            yield node | ({"sql_port": SQL_PORT + place} if role == "proxy" else {})
 
 
 def main(machines):
     nodes = list(nodes_of(machines))
-    # The generators list every proxy, so there is no load balancer.
-    first_proxy = next(node for node in nodes if node["role"] == "proxy")
     cluster = {"format": 1, "database": "ledger", "administrator": "admin", "console_port": 8080}
-    cluster |= {"endpoint_host": first_proxy["host"], "endpoint_port": SQL_PORT, "nodes": nodes}
+    # Each generator's machine runs its own HAProxy.
+    cluster |= {"endpoint_host": "localhost", "endpoint_port": 5432, "nodes": nodes}
     json.dump(cluster, sys.stdout, indent=1)
 
 

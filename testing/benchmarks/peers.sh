@@ -10,7 +10,8 @@
 #   iceberg   commits to one table with Iceberg's library, and its catalog in PostgreSQL
 #   rewrites  an uncached rewrite by Turntable, Calcite and SQLGlot (which python3 must find):
 #             a key look-up, a dashboard and TPC-H Q8
-# Needs Debian's postgresql-15 and pgpool2, and PgBouncer 1.21 or later on the PATH. See also common.sh.
+# Needs Debian's postgresql-15, pgbouncer and pgpool2. Behind a PgBouncer older than 1.21, clients name no
+# prepared statements. See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
 . "$(dirname "$0")/common.sh"
@@ -50,6 +51,7 @@ ledgerline() {
     *) restart_peers "$connections" session "$connections" ;;
   esac
   [[ $rates != *,* ]] || options+=(--then "${rates#*,}")
+  case $server in pgbouncer | replicated) bouncer_keeps_statements || options+=(--unnamed) ;; esac
   use "${server/replicated/pgbouncer}"
   bench "$server-$connections" "${size[@]}" "${options[@]}" --rate "${rates%%,*}" --connections "$connections" \
     --move none --warm-up "${WARM_UP:-60}" --before "${BEFORE:-15}"

@@ -22,14 +22,29 @@ def text(left, top, words, extra=""):
     return f'<text x="{left:.0f}" y="{top:.0f}" {extra}>{words}</text>'
 
 
-def shapes(rows, events):
-    def x(second):
-        return LEFT + WIDTH * second / len(rows)
-
+def wait_axis():
     for decade in range(DECADES + 1):
         millis = 10.0 ** (decade - 1)
         yield f'<path d="M{LEFT} {y(millis):.0f}h{WIDTH}" stroke="#ddd"/>'
         yield text(LEFT - 6, y(millis) + 4, f"{millis:g} ms", 'text-anchor="end"')
+
+
+def print_svg(content):
+    print(
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {LEFT + WIDTH + 50} {TOP + HEIGHT + 30}"'
+        ' font-family="sans-serif" font-size="12">',
+        '<rect width="100%" height="100%" fill="white"/>',
+        *wait_axis(),
+        *content,
+        "</svg>",
+        sep="\n",
+    )
+
+
+def shapes(rows, events):
+    def x(second):
+        return LEFT + WIDTH * second / len(rows)
+
     for second in range(0, len(rows), 10 * math.ceil(len(rows) / 120)):
         yield text(x(second), TOP + HEIGHT + 18, f"{second} s")
     for phase, seconds in itertools.groupby(range(len(rows)), lambda at: rows[at]["phase"]):
@@ -56,14 +71,7 @@ def main():
             events = dict(csv.reader(file))
     if not rows:
         sys.exit(f"{sys.argv[1]} has no timed seconds")
-    print(
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {LEFT + WIDTH + 50} {TOP + HEIGHT + 30}"'
-        ' font-family="sans-serif" font-size="12">',
-        '<rect width="100%" height="100%" fill="white"/>',
-        *shapes(rows, events),
-        "</svg>",
-        sep="\n",
-    )
+    print_svg(shapes(rows, events))
 
 
 if __name__ == "__main__":

@@ -88,6 +88,11 @@ max_parallel_workers = $(nproc)
 END
 }
 
+# Before 1.21, PgBouncer loses named statements between transactions.
+bouncer_keeps_statements() {
+  pgbouncer --version 2>/dev/null | awk -F '[ .]' 'NR == 1 { new = $2 > 1 || $3 >= 21 } END { exit !new }'
+}
+
 configure_proxies() {
   local most=$1 pool_mode=$2 pool_size=$3 n
   bouncers=$([ "$pool_mode" = transaction ] && echo "${BOUNCERS:-4}" || echo 1)
@@ -105,7 +110,7 @@ pool_mode = $pool_mode
 max_client_conn = $((connections + clients + 50))
 default_pool_size = $((pool_size / bouncers))
 so_reuseport = 1
-max_prepared_statements = 1000
+$(! bouncer_keeps_statements || echo max_prepared_statements = 1000)
 listen_backlog = 4096
 log_connections = 0
 log_disconnections = 0

@@ -5,6 +5,7 @@
 #   rate:N        N statements/s while every table moves to the other engine
 #   peak:N        the same as rate:N, on the peak day
 #   burst:N       the same as rate:N, with the tables moved by a burst of ALTER TABLE
+#   rising:N,N2   N statements/s with no move, and then each further rate until the cluster falls behind
 #   payments:N    N of the peak day's payments a second, alone, while their tables keep flipping
 #   cached        the same as rate:2500, with the result cache on
 #   overload:N    the same as rate:N, then twice the rate for 20 s, then N again
@@ -12,7 +13,8 @@
 #   one-table:N   N statements/s on one table that keeps flipping, 90% of them single-row inserts
 #   hot-row:N     N updates/s of one row
 # TRACE=2ms traces every transaction, and logs those that take so long, for traces.py.
-# WARM_UP and DURING set the seconds of warm-up, and the least seconds of moving. See also common.sh.
+# WARM_UP and DURING set the seconds of warm-up, and the least seconds of moving. BEFORE sets those of each rising rate.
+# See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
 . "$(dirname "$0")/common.sh"
@@ -76,6 +78,10 @@ for step; do
         --before 15 --during "${DURING:-0}" "${options[@]}" || status=1
       [[ $step != deaths:* ]] || kill "$killer" 2>/dev/null || true
       [ $destination = b ] && destination=a || destination=b
+      ;;
+    rising:*)
+      bench "$step" "${size[@]}" --rate "${rate%%,*}" --then "${rate#*,}" --move none --warm-up "${WARM_UP:-60}" \
+        --before "${BEFORE:-15}" || status=1
       ;;
     one-table:*) bench "$step" "${small[@]}" --mix one_table --before 4 --during 8 --after 0 || status=1 ;;
     payments:*) bench "$step" "${small[@]}" --mix payments --before 4 --during 8 --after 0 || status=1 ;;

@@ -10,6 +10,8 @@
   <artifactId>system-tests</artifactId>
   <description>Tests of whole clusters through real clients</description>
   <properties>
+    <!-- Where the tests that tolerate pauses keep their clusters. -->
+    <test.scratch>${java.io.tmpdir}</test.scratch>
     <!-- One test class at a time for every six cores, since each starts whole clusters. -->
     <forkCount>0.16C</forkCount>
     <!-- A JUnit tag expression that narrows the run. -->
@@ -64,6 +66,8 @@
             </goals>
             <configuration>
               <groups>tolerant &amp; (${test.tags})</groups>
+              <!-- They run most of the code a few times each. The optimising compiler would double their processor time. -->
+              <argLine>${test.options} -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -Djava.io.tmpdir=${test.scratch}</argLine>
               <systemPropertyVariables>
                 <turntable.toleratedPauseSeconds>5</turntable.toleratedPauseSeconds>
               </systemPropertyVariables>
@@ -77,6 +81,9 @@
     <profile>
       <!-- Real Spark, which a node loads from the folder that spark-pack's package phase fills. -->
       <id>spark</id>
+      <properties>
+        <test.options>${spark.test.options}</test.options>
+      </properties>
       <dependencies>
         <dependency>
           <groupId>turntable</groupId>
@@ -97,7 +104,6 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
-              <argLine>${spark.test.options}</argLine>
               <systemPropertyVariables>
                 <turntable.engines>${project.basedir}/../../spark/spark-pack/target/engines</turntable.engines>
               </systemPropertyVariables>

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
@@ -128,6 +129,41 @@ class PlannerTest {
     resources = new Resources(1 << 20, spill, 3);
     assertThat(value(sql)).hasToString(answer);
     assertThat(spill).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id / 3",
+        "nullif(id * 7919 % 50021, 7)",
+        "id % 50021 * 1000003",
+        "round(id % 50021, (id / 100000)::int)",
+        "nullif(digit, 3), 'k' || id % 5003, id % 2 = 0",
+        "id % 7, id % 11, nullif(id % 13, 0), id % 17, id % 3"
+      })
+  void groupsThatThreadsShareKeepTheirResultsAndOrder(String keys) {
+    String sql =
+        """
+        WITH t AS (
+          SELECT concat(%1$s), count(*), count(*) FILTER (WHERE id > 290000), avg(id), var_pop(digit),
+            sum(id * 30000000000000), max(round(1, (id / 30000)::int)), min(id::text)
+          FROM large GROUP BY %1$s)
+        SELECT md5(string_agg(t::text, '')) || (SELECT sum(length(t::text)) FROM t) FROM t
+        """
+            .formatted(keys);
+    Object alone = value(sql);
+    resources = new Resources(1 << 30, spill, 3);
+    assertThat(value(sql)).isEqualTo(alone);
+  }
+
+  @Test
+  void anExistsUnderAnOrRunsOnce() {
+    String exists =
+        "EXISTS (SELECT FROM large l JOIN tiny t ON t.id = l.id WHERE l.digit = h.digit)";
+    String outer = "(SELECT id, nullif(digit, 9) AS digit FROM huge WHERE id < 1000 OFFSET 0) h";
+    assertThat(value("SELECT count(*) FROM " + outer + " WHERE id = 0 OR NOT " + exists))
+        .isEqualTo(501L);
+    assertThat(large.requests).hasSize(1);
   }
 
   /** The maximums grow late, so that groups go to disk with what they have added up. */

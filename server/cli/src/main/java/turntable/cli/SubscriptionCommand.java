@@ -56,6 +56,12 @@ final class SubscriptionCommand {
           "Cut over in %,d ms, with %,d sequences. Send the clients here now.%n",
           done.getLong("pause_ms"), done.getLong("sequences"));
       return 0;
+    } catch (SQLException e) {
+      if (Endpoint.isDoubt(e)) {
+        System.err.println(
+            "The source may be read-only by now. Run this again before any client writes here.");
+      }
+      throw e;
     }
   }
 

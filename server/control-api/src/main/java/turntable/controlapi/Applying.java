@@ -9,7 +9,10 @@ public enum Applying {
   GATHERED,
 
   /** Each statement stands for one changed row. So it fires no statement trigger. */
-  ONE_BY_ONE;
+  ONE_BY_ONE,
+
+  /** A TRUNCATE leaves out the tables that were copied after it, which may refer to the others. */
+  PART_OF_TRUNCATE;
 
   /** A custom setting, which proxies of every release accept. */
   public static final String SETTING = "turntable_subscription.applying";

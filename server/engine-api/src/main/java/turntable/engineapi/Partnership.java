@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
+import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.net.Method;
 import turntable.net.codec.Codec;
@@ -95,7 +96,7 @@ public final class Partnership {
    *
    * @param inDoubt whether it read a row that another transaction has changed
    * @param locks those that it wanted, if either run ended at one
-   * @param seal null while any value is only guessed, or if the piece has no answers
+   * @param seal null while it has values to draw first, or if the piece has no answers
    */
   public record Account(
       Influence influence,
@@ -125,8 +126,12 @@ public final class Partnership {
 
   public record Awaited(Reply.@Nullable Why refusal) {}
 
-  /** With {@code inDoubt}, further commits of the batch may have applied, or may yet. */
-  public record End(long batch, List<Made> commits, boolean inDoubt) {}
+  /**
+   * With {@code inDoubt}, further commits of the batch may have applied, or may yet.
+   *
+   * @param worst the first outcome that was no commit, if there was any. Null if none was sent.
+   */
+  public record End(long batch, List<Made> commits, boolean inDoubt, @Nullable Outcome worst) {}
 
   /** {@code versions} has one for each part of the piece's seal. */
   public record Made(long id, long position, long[] versions) {}

@@ -88,6 +88,7 @@ public final class EngineNode implements AutoCloseable {
   private final Sweeper sweeper;
   private final Costs costs;
   private final Departure departure;
+  private final Deputies deputies;
 
   /** The node closes {@code queries} when it is closed. */
   public EngineNode(
@@ -109,6 +110,8 @@ public final class EngineNode implements AutoCloseable {
     sweeper =
         new Sweeper(transport, catalog, writer.transactions(), jobs, writer.pieces().assistant());
     departure = new Departure(services, settings.self(), writer.transactions().writers(), jobs);
+    deputies = new Deputies(services, settings.self());
+    Inheritance.serve(services, settings.self());
     serve(transport, tables);
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);
@@ -361,6 +364,7 @@ public final class EngineNode implements AutoCloseable {
   @Override
   public void close() {
     sweeper.close();
+    deputies.close();
     jobs.abandonAll();
     costs.close();
     queries.close();

@@ -17,6 +17,7 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
+import turntable.sql.memory.Futures;
 
 /** Has a node that is about to join take its tables in {@link Waves}, if its peers are busy. */
 public final class Joining {
@@ -27,6 +28,9 @@ public final class Joining {
 
   /** So long it has no tables, and only repeats statements that the proxies send it to warm up. */
   private static final Duration COACHED = Duration.ofSeconds(3);
+
+  /** Its peers may need its help, so it loads the rest of its tables during the waves. */
+  public static final Duration LONGEST_LOAD = Duration.ofSeconds(20);
 
   private static final int PEERS_ASKED = 3;
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
@@ -53,12 +57,15 @@ public final class Joining {
     before = statements();
   }
 
-  /** Call it some time after the constructor, and before the node joins the fleet. */
-  public void begin(LoopQueues loops) {
+  /**
+   * Call it some time after the constructor, and before the node joins the fleet. The first wave
+   * waits for {@code loadTables}.
+   */
+  public void begin(LoopQueues loops, Runnable loadTables) {
     if (peersAreBusy()) {
       Waves waves = new Waves();
       catalog.askForShare(0);
-      Thread.ofPlatform().name("joining").daemon().start(() -> follow(waves, loops));
+      Thread.ofPlatform().name("joining").daemon().start(() -> follow(waves, loops, loadTables));
     }
   }
 
@@ -78,6 +85,11 @@ public final class Joining {
         .toList();
   }
 
+  private boolean hasPredecessor() {
+    return peers().stream()
+        .anyMatch(peer -> peer.isNamesakeOf(self) && !catalog.fleet().standsAside(peer));
+  }
+
   private CompletableFuture<Long> statements() {
     Deadline deadline = Deadline.after(TimeLimits.SILENCE);
     return asked.stream()
@@ -87,13 +99,21 @@ public final class Joining {
             CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum));
   }
 
-  private void follow(Waves waves, LoopQueues loops) {
-    for (Deadline end = Deadline.after(COACHED); !end.passed(); ) {
-      LockSupport.parkNanos(end.remainingNanos());
+  private void follow(Waves waves, LoopQueues loops, Runnable loadTables) {
+    boolean replaces = hasPredecessor();
+    Deadline coached = Deadline.after(COACHED);
+    Futures.awaitFor(
+        CompletableFuture.runAsync(loadTables, Thread::startVirtualThread), LONGEST_LOAD.toNanos());
+    while (!coached.passed()) {
+      LockSupport.parkNanos(coached.remainingNanos());
     }
     askFor(waves.share());
     Deadline alone = Deadline.after(PEER_AWAITED);
     while (!waves.areOver() && !alone.passed()) {
+      if (replaces && waves.share() == Fleet.WHOLE_SHARE && !hasPredecessor()) {
+        // Its machine has carried these tables before, and no other node has them loaded.
+        break;
+      }
       long start = System.nanoTime();
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
       long sent = System.nanoTime();

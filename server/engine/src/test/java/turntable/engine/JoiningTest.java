@@ -22,6 +22,7 @@ class JoiningTest {
   private final Network network = Network.listen(new Address("127.0.0.1", 0), new byte[32]);
   private final Member peer = new Member("peer", Member.Role.ENGINE_A, network.address(), "z", 1);
   private final BlockingQueue<Integer> shares = new LinkedBlockingQueue<>();
+  private CompletableFuture<Boolean> loaded = CompletableFuture.completedFuture(true);
   private final LocalCatalog catalog =
       new LocalCatalog() {
         @Override
@@ -39,7 +40,7 @@ class JoiningTest {
     network.serve(EngineProtocol.STATEMENTS, _ -> statementsOfPeer.get());
     catalog.join(peer, () -> Long.MAX_VALUE);
     Member self = new Member("new", Member.Role.ENGINE_A, new Address("127.0.0.1", 1), "z", 1);
-    new Joining(network, catalog, self).begin(new LoopQueues(network.loops()));
+    new Joining(network, catalog, self).begin(new LoopQueues(network.loops()), loaded::join);
   }
 
   @Test
@@ -47,6 +48,16 @@ class JoiningTest {
     joinBeside(CompletableFuture::new);
 
     assertThat(shares.poll()).isZero();
+    assertThat(shares.poll(1, TimeUnit.MINUTES)).isEqualTo(1);
+  }
+
+  @Test
+  void theFirstWaveWaitsUntilTheTablesAreLoaded() throws InterruptedException {
+    loaded = new CompletableFuture<>();
+    joinBeside(() -> CompletableFuture.completedFuture(System.nanoTime()));
+    assertThat(shares.poll()).isZero();
+    assertThat(shares.poll(4, TimeUnit.SECONDS)).isNull();
+    loaded.complete(true);
     assertThat(shares.poll(1, TimeUnit.MINUTES)).isEqualTo(1);
   }
 

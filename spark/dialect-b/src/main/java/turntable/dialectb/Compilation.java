@@ -1,9 +1,6 @@
 package turntable.dialectb;
 
-import java.time.ZoneId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import turntable.sql.SqlException;
@@ -20,7 +17,6 @@ import turntable.sql.type.SqlType;
 final class Compilation {
   private final List<Source> sources;
   private final List<SqlType> parameters;
-  private final Map<String, ZoneOffsets> zones = new HashMap<>();
   private int lastId;
 
   Compilation(List<Source> sources, List<SqlType> parameters) {
@@ -38,10 +34,6 @@ final class Compilation {
 
   List<Column> newColumns(List<SparkType> types) {
     return types.stream().map(type -> newColumn(type.inMemory())).toList();
-  }
-
-  ZoneOffsets zone(String name) {
-    return zones.computeIfAbsent(name, _ -> new ZoneOffsets(ZoneId.of(name)));
   }
 
   /** Reads the table {@code tN}, which is slot N. */

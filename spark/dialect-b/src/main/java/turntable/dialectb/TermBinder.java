@@ -148,7 +148,7 @@ record TermBinder(
       case "+", "-", "*", "/", "%", "div", "abs" -> Arithmetic.bind(name, arguments);
       case "greatest", "least" -> Arithmetic.extreme(name, arguments);
       case "||", "length", "replace", "startswith", "like" -> Strings.bind(name, arguments);
-      default -> new Times(compilation).bind(name, arguments);
+      default -> Times.bind(name, arguments);
     };
   }
 

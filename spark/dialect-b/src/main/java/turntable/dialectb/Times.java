@@ -19,14 +19,16 @@ import turntable.sql.type.DateTimes;
  * Spark's date and time functions, with the session zone UTC. The two ends of DATE's range are held
  * in memory as the two ends of a long, as the stored infinities are.
  */
-record Times(Compilation compilation) {
+final class Times {
   /** 1970-01-01 was this many days after a Monday. */
   private static final int EPOCH_WEEKDAY = 3;
 
-  Typed bind(String name, List<Typed> arguments) {
+  private Times() {}
+
+  static Typed bind(String name, List<Typed> arguments) {
     return switch (name + "/" + arguments.size()) {
       case "from_utc_timestamp/2", "to_utc_timestamp/2" -> {
-        ZoneOffsets zone = compilation.zone(arguments.get(1).text());
+        ZoneOffsets zone = ZoneOffsets.of(arguments.get(1).text());
         yield onTimestamp(
             name + " " + arguments.get(1).text(),
             arguments.get(0),

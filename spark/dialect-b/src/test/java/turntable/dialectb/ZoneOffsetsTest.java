@@ -14,11 +14,11 @@ class ZoneOffsetsTest {
   void agreesWithTheJdkAroundEveryChangeInEveryZone() {
     for (String id : ZoneId.getAvailableZoneIds()) {
       ZoneId zone = ZoneId.of(id);
-      ZoneOffsets offsets = new ZoneOffsets(zone);
+      ZoneOffsets offsets = ZoneOffsets.of(id);
       zone.getRules()
           .getTransitions()
           .forEach(change -> {
-            for (int seconds : new int[] {-3601, -1, 0, 1800, 3600}) {
+            for (int seconds : new int[] {-3601, -1, 0, 1800, 3600, 400_000_000}) {
               Instant instant = change.getInstant().plusSeconds(seconds);
               LocalDateTime clock = change.getDateTimeBefore().plusSeconds(seconds);
               assertThat(offsets.atInstant(DateTimes.micros(instant)))

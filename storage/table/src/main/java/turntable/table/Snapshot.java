@@ -1,10 +1,12 @@
 package turntable.table;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.DataSource;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
+import turntable.kernel.vector.Batch;
 import turntable.sql.schema.Definition;
 import turntable.table.read.Split;
 import turntable.table.read.SplitReader;
@@ -23,6 +25,17 @@ public interface Snapshot extends DataSource {
 
   /** The live row with this key. */
   @Nullable Row find(List<Object> key);
+
+  /**
+   * The rows that some keys lead to.
+   *
+   * @param keys the places of the keys that have a live row
+   * @param rows all the fields of those rows, in the same order
+   */
+  record Found(BitSet keys, Batch rows) {}
+
+  /** As {@link #find} for each of these keys, in one pass over the pages that hold them. */
+  Found findEach(Batch keys);
 
   /** The live row with these values in one of the definition's unique keys. */
   @Nullable Row findUnique(Definition.Key constraint, List<Object> values);

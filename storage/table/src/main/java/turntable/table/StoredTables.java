@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
@@ -108,7 +110,7 @@ public final class StoredTables implements Tables, AutoCloseable {
       contents = Objects.requireNonNullElse(recent.find(version), contents);
     }
     Base base = new Base(tableId, version, contents, () -> versions.reload(tableId, version));
-    recent.noteSeen(version, position, definition);
+    versions.noteUse(tableId, recent, version, position, definition);
     return new LayeredSnapshot(store, base, schema, Contents.EMPTY);
   }
 
@@ -163,7 +165,7 @@ public final class StoredTables implements Tables, AutoCloseable {
       recent.append(version, Edits.of(change, recent.schema(definition, schemas)));
       versions.reweigh(tableId, recent);
     }
-    recent.noteSeen(version, position, definition);
+    versions.noteUse(tableId, recent, version, position, definition);
     Contents contents = recent.find(version);
     if (contents != null
         && definition.isIndexed()
@@ -320,6 +322,28 @@ public final class StoredTables implements Tables, AutoCloseable {
         }
       }
     });
+  }
+
+  @Override
+  public List<UsedTable> used(LongPredicate wanted) {
+    return asUsed(versions.cachedTables().filter(wanted));
+  }
+
+  @Override
+  public List<UsedTable> takeBusy() {
+    return asUsed(versions.takeBusyTables());
+  }
+
+  private List<UsedTable> asUsed(LongStream tableIds) {
+    List<UsedTable> used = new ArrayList<>();
+    tableIds.forEach(id -> {
+      RecentVersions recent = versions.peek(id);
+      RecentVersions.Seen seen = recent == null ? null : recent.seen();
+      if (seen != null) {
+        used.add(new UsedTable(id, seen.position(), seen.definition()));
+      }
+    });
+    return used;
   }
 
   @Override

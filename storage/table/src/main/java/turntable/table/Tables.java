@@ -3,6 +3,7 @@ package turntable.table;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableLog;
 import turntable.kernel.vector.BatchStream;
@@ -96,6 +97,12 @@ public interface Tables {
 
   /** Loads the table's metadata, and its pages while the cache has room, up to a tenth of it. */
   void warm(long tableId, long position, Definition.Table definition);
+
+  /** Those of the wanted tables that statements have used, and that are still in the cache. */
+  List<UsedTable> used(LongPredicate wanted);
+
+  /** The tables that have had dozens of statements within a second, since the last call. */
+  List<UsedTable> takeBusy();
 
   /**
    * Moves the tail into files if it has grown enough, or in any case if {@code now}, and compacts

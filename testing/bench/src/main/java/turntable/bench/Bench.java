@@ -90,7 +90,7 @@ public final class Bench {
             counting("Loading tables", options.tables));
     List<Books> tables = loaded.dataset().tables().stream().map(Books::new).toList();
     Share share = Share.parse(options.share);
-    Payments payments = options.mix.hasPayments() && share.number() == 1 ? openPayments() : null;
+    Payments payments = options.mix.hasPayments() && share.sendsPayments() ? openPayments() : null;
     // Generators must agree on which tables are popular, and so on who owns each.
     Workload workload =
         new Workload(
@@ -423,9 +423,11 @@ public final class Bench {
 
   /** TLS about doubles what a statement costs its lane. */
   private long laneCount() {
+    int highest = options.furtherRates.stream().reduce(options.rate, Math::max);
     double most =
-        options.rate * (options.overload > 0 ? 2.0 : 1) * (endpoint.tls().isEmpty() ? 1 : 2);
-    return options.rate <= HIGH_RATE
+        Math.max(highest, options.overload > 0 ? options.rate * 2.0 : 0)
+            * (endpoint.tls().isEmpty() ? 1 : 2);
+    return highest <= HIGH_RATE
         ? 0
         : Math.min(
             (long) Math.ceil(most / RATE_PER_LANE), Runtime.getRuntime().availableProcessors());

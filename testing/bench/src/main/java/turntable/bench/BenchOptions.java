@@ -132,7 +132,7 @@ public final class BenchOptions {
       names = "--share",
       paramLabel = "K/N",
       description =
-          "Be generator K of N, on tables that are loaded already. Rates are for all N together; connections are this one's. The first sends all payments.")
+          "Be generator K of N, on tables that are loaded already. Rates are for all N together; connections are this one's. The last sends all payments.")
   String share = "1/1";
 
   @Option(

@@ -14,7 +14,9 @@ public final class Postgres implements Server {
       Path.of(System.getProperty("postgres.bin", "/usr/lib/postgresql/15/bin"));
 
   private final int port = FreePorts.block();
-  private final String directory = asOwner("mktemp", "-d", "/tmp/turntable-oracle.XXXXXX").strip();
+  private final String directory =
+      asOwner("mktemp", "-dp", System.getProperty("java.io.tmpdir"), "turntable-oracle.XXXXXX")
+          .strip();
 
   public Postgres() {
     this(System.getProperty("postgres.options", ""));

@@ -82,6 +82,13 @@ sealed class Accumulators implements States permits Summaries {
     return accumulator;
   }
 
+  /** As {@link #of}, but it changes nothing. */
+  final Accumulator peek(int group) {
+    return group < accumulators.length && accumulators[group] instanceof Accumulator accumulator
+        ? accumulator
+        : function.accumulator().get();
+  }
+
   @Override
   public RowStream results(int groupCount) {
     return States.inBatches(groupCount, this::take);

@@ -32,8 +32,12 @@ final class Counts implements States.Mergeable {
   }
 
   @Override
-  public void merge(Mergeable other, int start, int[] groups, int groupCount) {
-    mergeSaved(other.save(start, start + groups.length), groups, groupCount);
+  public void merge(Mergeable other, int[] theirs, int[] groups, int groupCount) {
+    long[] more = ((Counts) other).counts;
+    counts = States.sized(counts, groupCount);
+    for (int i = 0; i < theirs.length; i++) {
+      counts[groups[i]] += theirs[i] < more.length ? more[theirs[i]] : 0;
+    }
   }
 
   @Override

@@ -192,25 +192,24 @@ final class ExactSums implements States.Mergeable {
   }
 
   @Override
-  public void merge(Mergeable other, int start, int[] groups, int groupCount) {
+  public void merge(Mergeable other, int[] theirs, int[] groups, int groupCount) {
     var sums = (ExactSums) other;
-    for (Lane theirs : sums.lanes) {
-      Lane lane = lane(theirs.scale, groupCount);
-      for (int i = 0; i < Math.min(groups.length, theirs.totals.length - start); i++) {
-        long total = theirs.totals[start + i];
-        long count = theirs.counts[start + i];
-        if (lane != null) {
-          addTo(lane, groups[i], total);
+    for (Lane more : sums.lanes) {
+      Lane lane = lane(more.scale, groupCount);
+      for (int i = 0; i < theirs.length; i++) {
+        long count = theirs[i] < more.counts.length ? more.counts[theirs[i]] : 0;
+        if (count > 0 && lane != null) {
+          addTo(lane, groups[i], more.totals[theirs[i]]);
           lane.counts[groups[i]] += count;
         } else if (count > 0) {
-          addToRest(groups[i], BigDecimal.valueOf(total, theirs.scale), count);
+          addToRest(groups[i], BigDecimal.valueOf(more.totals[theirs[i]], more.scale), count);
         }
       }
     }
-    for (int i = 0; i < Math.min(groups.length, sums.rests.length - start); i++) {
-      if (sums.rests[start + i] instanceof Rest theirs) {
-        addToRest(groups[i], theirs.total, theirs.count);
-        rest(groups[i]).specials.addAll(theirs.specials);
+    for (int i = 0; i < theirs.length; i++) {
+      if (theirs[i] < sums.rests.length && sums.rests[theirs[i]] instanceof Rest more) {
+        addToRest(groups[i], more.total, more.count);
+        rest(groups[i]).specials.addAll(more.specials);
       }
     }
   }

@@ -86,8 +86,12 @@ final class Extremes implements States.Mergeable {
   }
 
   @Override
-  public void merge(Mergeable other, int start, int[] groups, int groupCount) {
-    mergeSaved(other.save(start, start + groups.length), groups, groupCount);
+  public void merge(Mergeable other, int[] theirs, int[] groups, int groupCount) {
+    @Nullable Object[] offered = ((Extremes) other).best;
+    best = States.sized(best, groupCount);
+    for (int i = 0; i < theirs.length; i++) {
+      offer(groups[i], theirs[i] < offered.length ? offered[theirs[i]] : null);
+    }
   }
 
   @Override

@@ -75,6 +75,20 @@ final class Groups {
     return table.size() == 0 && overflow == null;
   }
 
+  int size() {
+    return table.size();
+  }
+
+  boolean areInMemory() {
+    return overflow == null;
+  }
+
+  Batch copyKeys() {
+    return keys.isEmpty()
+        ? Batches.of(spec.keyTypes(), List.of())
+        : Batches.concat(List.copyOf(keys));
+  }
+
   /** Rows whose groups are in memory. */
   private record Placed(Rows rows, int[] groups) {}
 
@@ -177,10 +191,27 @@ final class Groups {
   }
 
   private void mergeStates(Groups later, int[] groups) {
-    for (int i = 0; i < states.length; i++) {
-      mergeable(i).merge(later.mergeable(i), later.handedOver, groups, table.size());
-    }
+    mergeStates(later, Rows.sequence(later.handedOver, groups.length), groups);
     later.handedOver += groups.length;
+  }
+
+  private void mergeStates(Groups later, int[] theirs, int[] groups) {
+    for (int i = 0; i < states.length; i++) {
+      mergeable(i).merge(later.mergeable(i), theirs, groups, table.size());
+    }
+  }
+
+  /**
+   * Adds some groups of later input, which it leaves as it is. Returns their numbers here, or null
+   * if they do not fit.
+   */
+  int @Nullable [] tryCopy(Groups later, int[] theirs, Rows theirKeys) {
+    int[] groups = tryAddKeys(theirKeys);
+    if (groups == null) {
+      return null;
+    }
+    mergeStates(later, theirs, groups);
+    return hasRoom(0) ? groups : null;
   }
 
   /**
@@ -231,12 +262,12 @@ final class Groups {
   }
 
   /** Makes room for a merge. No key is looked up here afterwards. */
-  private void dropTable() {
+  void dropTable() {
     table = NO_TABLE;
     memory.shrinkTo(bytes());
   }
 
-  private void clear() {
+  void clear() {
     table = KeyTable.ofGroups(spec.keyTypes());
     keys.clear();
     startStates();
@@ -311,7 +342,11 @@ final class Groups {
   }
 
   private long bytes() {
-    return table.bytes() + keyBytes + stateBytes();
+    return table.bytes() + bytesBesideTable();
+  }
+
+  long bytesBesideTable() {
+    return keyBytes + stateBytes();
   }
 
   private long stateBytes() {

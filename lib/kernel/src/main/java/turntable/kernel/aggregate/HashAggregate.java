@@ -40,6 +40,10 @@ public record HashAggregate(
             () -> used.getAndSet(true) ? new Groups(this, run, 0) : first,
             Groups::add,
             Groups::leave);
+    List<RowStream> shared = SharedMerge.of(this, run, partials, maxStreams);
+    if (shared != null) {
+      return shared;
+    }
     Groups all = partials.getFirst();
     if (partials.size() > 1 && !all.tryMerge(partials.subList(1, partials.size()))) {
       return List.of(Overflow.group(partials.stream().map(Groups::moveToDisk).toList()));

@@ -28,9 +28,10 @@ interface States {
   /** States that can be filled on several threads and then combined, with the same result. */
   interface Mergeable extends States {
     /**
-     * Adds other states of the same class, whose group {@code start + i} is {@code groups[i]} here.
+     * Adds other states of the same class, whose group {@code theirs[i]} is {@code groups[i]} here.
+     * It only reads them, so several threads may merge the same ones.
      */
-    void merge(Mergeable other, int start, int[] groups, int groupCount);
+    void merge(Mergeable other, int[] theirs, int[] groups, int groupCount);
 
     /** The states of consecutive groups, as values that can go to disk. */
     Vector save(int start, int end);

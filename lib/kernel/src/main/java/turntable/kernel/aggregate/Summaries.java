@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.Rows;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.function.AggregateFunction;
@@ -31,15 +32,18 @@ final class Summaries extends Accumulators implements States.Mergeable {
   }
 
   @Override
-  public void merge(Mergeable other, int start, int[] groups, int groupCount) {
-    mergeSaved(other.save(start, start + groups.length), groups, groupCount);
+  public void merge(Mergeable other, int[] theirs, int[] groups, int groupCount) {
+    mergeSaved(((Summaries) other).save(theirs), groups, groupCount);
   }
 
   @Override
   public Vector save(int start, int end) {
-    makeRoom(end);
-    @Nullable Object[] saved = new Object[end - start];
-    Arrays.setAll(saved, i -> ((Summary) of(start + i)).save());
+    return save(Rows.sequence(start, end - start));
+  }
+
+  private Vector save(int[] groups) {
+    @Nullable Object[] saved = new Object[groups.length];
+    Arrays.setAll(saved, i -> ((Summary) peek(groups[i])).save());
     return new Vector.Boxed(saved, saved.length);
   }
 

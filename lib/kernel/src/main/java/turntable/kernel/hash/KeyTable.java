@@ -14,14 +14,19 @@ import turntable.sql.type.SqlType;
 /**
  * The distinct keys of any number of columns. Each column has a dictionary, and the ids of the
  * columns so far are paired with those of the next, so every step is a tight loop over one array.
- * That is slow for groups of several texts, which are kept as {@link WideKeys}.
+ * That is slow for groups of several texts or many numbers, which are kept as {@link WideKeys}.
  */
 public final class KeyTable {
   private static final int NEAR_BITS = 4;
   private static final int LEAST_WIDE_COLUMNS = 3;
 
-  /** If the first keys repeat this often, dictionaries are faster: they work on codes. */
-  private static final int ROWS_PER_REPEATED_KEY = 8;
+  private static final int LEAST_WIDE_NUMBERS = 5;
+
+  /**
+   * If the first keys repeat this often for each column, dictionaries are faster: they work on
+   * codes.
+   */
+  private static final int ROWS_PER_REPEATED_KEY = 3;
 
   private final Dictionary[] columns;
   private final LongDictionary[] pairs;
@@ -37,7 +42,8 @@ public final class KeyTable {
   public static KeyTable ofGroups(List<SqlType> types) {
     return types.size() >= LEAST_WIDE_COLUMNS
             && types.size() <= WideKeys.MAX_COLUMNS
-            && types.stream().anyMatch(type -> Form.of(type) == Form.BOXED)
+            && (types.size() >= LEAST_WIDE_NUMBERS
+                || types.stream().anyMatch(type -> Form.of(type) == Form.BOXED))
         ? new KeyTable(types, true, new WideKeys(types))
         : new KeyTable(types, true);
   }
@@ -88,7 +94,9 @@ public final class KeyTable {
     if (wide != null) {
       boolean first = wide.size() == 0;
       int[] ids = wide.tryAdd(rows, room);
-      if (ids == null || !first || wide.size() >= rows.size() / ROWS_PER_REPEATED_KEY) {
+      if (ids == null
+          || !first
+          || wide.size() >= rows.size() / ROWS_PER_REPEATED_KEY / columns.length) {
         return ids;
       }
       wide = null;

@@ -18,7 +18,7 @@ public final class LongDictionary extends Dictionary {
   /**
    * The array is taken up below this many cells for each value, and given up only well above it.
    */
-  private static final int DENSE_CELLS = 8;
+  static final int DENSE_CELLS = 8;
 
   private static final int SPARSE_CELLS = 32;
   private static final int MAX_CELLS = 1 << 28;

@@ -74,6 +74,36 @@ final class Decorrelator {
         : null;
   }
 
+  /**
+   * An EXISTS that one equality ties to the outer row, as an IN that is true for the same rows.
+   * That reads all of the subquery, so nothing there may fail.
+   */
+  static Expr.@Nullable CompareSubquery toMembership(Expr term, BitSet outer) {
+    if (!(term instanceof Expr.Exists(Plan.Project query))
+        || Plans.anyExpression(
+            query,
+            node ->
+                Terms.canFailItself(node)
+                    || Compiler.isVolatile(node)
+                    || Exprs.subquery(node) != null)) {
+      return null;
+    }
+    Split split = split(query.input(), outer);
+    if (split == null || split.correlated.size() != 1) {
+      return null;
+    }
+    Expr.Compare key =
+        Terms.across(
+            split.correlated.getFirst(), Comparison.EQUAL, outer, Terms.ids(split.inner.output()));
+    return key != null && key.right() instanceof Expr.Reference(var column)
+        ? new Expr.CompareSubquery(
+            Comparison.EQUAL,
+            false,
+            List.of(key.left()),
+            new Plan.Project(split.inner, Plans.passOn(List.of(column))))
+        : null;
+  }
+
   private static @Nullable Split split(Plan plan, BitSet outer) {
     List<Expr> terms = new ArrayList<>();
     Plan rest = plan;

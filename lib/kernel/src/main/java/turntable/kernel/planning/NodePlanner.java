@@ -30,6 +30,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plan.Assignment;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
+import turntable.sql.type.SqlType;
 
 /**
  * Plans the nodes of one scope, and provides the steps that the planners of particular nodes share.
@@ -39,6 +40,12 @@ public final class NodePlanner {
    * A guess at how many rows a function returns, or a recursion makes from each row of its seed.
    */
   private static final double GENERATED_ROWS = 100;
+
+  /** A WITH query that costs less has too few rows for several threads. */
+  private static final double LEAST_DIVIDED_COST = 100_000;
+
+  /** For fewer outer rows, running a subquery for each may be cheaper than hashing all of it. */
+  private static final double LEAST_ROWS_TO_HASH = 50;
 
   private final Catalogue catalogue;
   private final Scope scope;
@@ -233,8 +240,16 @@ public final class NodePlanner {
     Planned definition = in(home).exactly(with.definition());
     Operator rows = definition.operator();
     Slot slot = home.newSlot();
+    Function<Run, Spool> spool = run -> run.once(slot, owner -> new Spool(owner, rows.open(owner)));
+    Operator lazy = Operator.serial(run -> spool.apply(run).read());
+    boolean divides =
+        definition.traits().cost() > LEAST_DIVIDED_COST
+            && !Plans.anyExpression(with.definition(), Compiler::isVolatile);
     Operator reader =
-        Operator.serial(run -> run.once(slot, owner -> new Spool(owner, rows.open(owner))).read());
+        (run, hints, maxStreams) ->
+            divides && maxStreams > 1
+                ? spool.apply(run).split(maxStreams)
+                : lazy.open(run, hints, 1);
     home.share(with.id(), new Scope.Shared(home.depth(), reader, definition.traits().rows()));
     return plan(with.input(), demand);
   }
@@ -288,7 +303,7 @@ public final class NodePlanner {
       Decorrelator.SemiJoin join =
           keepOrder ? null : Decorrelator.toSemiJoin(term, Terms.ids(result.layout()));
       if (join == null) {
-        plain.add(term);
+        plain.add(result.traits().rows() < LEAST_ROWS_TO_HASH ? term : hashed(term, result));
       } else {
         result =
             new JoinPlanner(this)
@@ -297,6 +312,26 @@ public final class NodePlanner {
       }
     }
     return filter(result, plain);
+  }
+
+  /** Turns each EXISTS under an OR into an IN, if the outer row saves it little work. */
+  private Expr hashed(Expr term, Planned outer) {
+    if (term instanceof Expr.Or || term instanceof Expr.And || term instanceof Expr.Not) {
+      return Exprs.mapChildren(term, child -> hashed(child, outer));
+    }
+    Expr.CompareSubquery in = Decorrelator.toMembership(term, Terms.ids(outer.layout()));
+    if (in == null || scope.depth() > 0) {
+      return term;
+    }
+    double once = in(scope.nest(List.of())).exactly(in.query()).traits().cost();
+    double each =
+        in(scope.nest(outer.layout()))
+            .exactly(requireNonNull(Exprs.subquery(term)))
+            .traits()
+            .cost();
+    return once < each * LEAST_ROWS_TO_HASH
+        ? new Expr.Coalesce(List.of(in, Exprs.FALSE), SqlType.BOOL)
+        : term;
   }
 
   private Planned filter(Planned input, List<Expr> terms) {

@@ -2,12 +2,16 @@ package turntable.kernel.runtime;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Reads streams into partial results. The caller starts alone, and calls for helpers only once the
@@ -65,6 +69,19 @@ public final class Parallel<S> {
     S partial = newPartial.get();
     RowStream.concat(streams).forEach(rows -> add.accept(partial, rows));
     return List.of(partial);
+  }
+
+  /** Computes a value for each number below {@code count}. It is for work known to be long. */
+  public static <T> List<T> map(Run run, int count, IntFunction<T> compute) {
+    Map<Integer, T> values = new ConcurrentSkipListMap<>();
+    List<RowStream> tasks =
+        IntStream.range(0, count)
+            .mapToObj(i -> RowStream.EMPTY.then(() -> values.put(i, compute.apply(i))))
+            .toList();
+    Parallel<Boolean> work = new Parallel<>(run, tasks, () -> true, (_, _) -> {}, _ -> {});
+    work.callHelpers(count - 1);
+    var _ = work.collect();
+    return List.copyOf(values.values());
   }
 
   private List<S> collect() {
@@ -126,8 +143,14 @@ public final class Parallel<S> {
   }
 
   private void callHelpersIfLong() {
-    if (!helped.get() && System.nanoTime() - started > ALONE_NANOS && !helped.getAndSet(true)) {
-      for (int i = Math.min(run.resources().threads(), unclaimed()); i > 0; i--) {
+    if (!helped.get() && System.nanoTime() - started > ALONE_NANOS) {
+      callHelpers(unclaimed());
+    }
+  }
+
+  private void callHelpers(int wanted) {
+    if (!helped.getAndSet(true)) {
+      for (int i = Math.min(run.resources().threads(), wanted); i > 0; i--) {
         run.resources().offer(this::work);
       }
     }

@@ -1,11 +1,15 @@
 package turntable.kernel.runtime;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batches;
 
@@ -101,6 +105,30 @@ public interface RowStream {
         return count == 0 ? null : rows.slice(start - count, count);
       }
     };
+  }
+
+  /** Numbered batches, as one to {@code maxStreams} streams of consecutive ones. */
+  static List<RowStream> divided(int batches, int maxStreams, IntFunction<Rows> batch) {
+    int each = Math.max(1, Math.ceilDiv(batches, maxStreams));
+    List<RowStream> streams = new ArrayList<>();
+    for (int first = 0; first == 0 || first < batches; first += each) {
+      var numbers = IntStream.range(first, Math.min(batches, first + each)).iterator();
+      streams.add(() -> numbers.hasNext() ? batch.apply(numbers.nextInt()) : null);
+    }
+    return streams;
+  }
+
+  /** Runs an action once, when the last of these streams ends. */
+  static List<RowStream> afterAll(List<RowStream> streams, Runnable action) {
+    AtomicInteger running = new AtomicInteger(streams.size());
+    return Operator.each(
+        streams,
+        stream ->
+            stream.then(() -> {
+              if (running.decrementAndGet() == 0) {
+                action.run();
+              }
+            }));
   }
 
   /** Opens a stream when its first rows are asked for. */

@@ -57,6 +57,16 @@ public final class Spool {
     };
   }
 
+  /** As {@link #read}, for one who takes all the rows, perhaps on several threads. */
+  public synchronized List<RowStream> split(int maxStreams) {
+    input.forEach(this::add);
+    if (overflow != null) {
+      return List.of(read());
+    }
+    List<Batch> all = List.copyOf(held);
+    return RowStream.divided(all.size(), maxStreams, batch -> Rows.of(all.get(batch)));
+  }
+
   /** Frees the rows, once no reader is left. */
   public synchronized void discard() {
     held.clear();

@@ -53,6 +53,40 @@ final class AggregateBinder {
                         && (call.distinct() || call.withinGroup() || binding.isVolatile(key))
                     ? converted.get(arguments.indexOf(key))
                     : key);
+    return result(add(name, function, converted, keys, call, scope), kind, binding);
+  }
+
+  /**
+   * The array of {@code element} for the rows that a call with these arguments takes, in its order.
+   */
+  static Expr gather(Expr element, List<Expr> arguments, FunctionCall call, Scope scope) {
+    Binding binding = scope.binding();
+    List<SortKey> order =
+        sortKeys(
+            call.order(),
+            key ->
+                call.distinct() && scope.repeats(key, call.arguments().getFirst())
+                    ? arguments.getFirst()
+                    : sortKey(key, call, arguments, scope),
+            binding);
+    if (call.distinct()) {
+      requireSortedByArguments(
+          Exprs.map(arguments, value -> Coercions.comparable(binding, value, false)), order);
+    }
+    AggregateFunction function = Functions.aggregate("array_agg", List.of(element.type()));
+    List<Expr> converted = Coercions.arguments(binding, List.of(element), function.parameters());
+    return new Expr.Reference(
+        add(function.name(), function, converted, order, call, scope).output());
+  }
+
+  private static AggregateCall add(
+      String name,
+      AggregateFunction function,
+      List<Expr> converted,
+      List<SortKey> keys,
+      FunctionCall call,
+      Scope scope) {
+    Binding binding = scope.binding();
     Expr filter = filter(call, scope);
     List<Expr> inputs = new ArrayList<>(converted);
     keys.forEach(key -> inputs.add(key.value()));
@@ -64,7 +98,7 @@ final class AggregateBinder {
       if (known.equals(
               new AggregateCall(known.output(), function, converted, call.distinct(), filter, keys))
           && inputs.stream().noneMatch(binding::isVolatile)) {
-        return result(known, kind, binding);
+        return known;
       }
     }
     block.aggregates.add(
@@ -75,7 +109,7 @@ final class AggregateBinder {
             call.distinct(),
             filter,
             keys));
-    return result(block.aggregates.getLast(), kind, binding);
+    return block.aggregates.getLast();
   }
 
   /** A key that repeats a volatile argument is that argument, even if it holds a subquery. */
@@ -111,15 +145,19 @@ final class AggregateBinder {
     if (call.withinGroup()) {
       throw notOrderedSet(name);
     }
-    if (arguments.isEmpty() && !call.star()) {
+    requireStar(name, call);
+    return function;
+  }
+
+  static void requireStar(String name, FunctionCall call) {
+    if (call.arguments().isEmpty() && !call.star()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
           name + "(*) must be used to call a parameterless aggregate function");
     }
-    return function;
   }
 
-  private static SqlException notOrderedSet(String name) {
+  static SqlException notOrderedSet(String name) {
     return new SqlException(
         SqlState.WRONG_OBJECT_TYPE,
         name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP");

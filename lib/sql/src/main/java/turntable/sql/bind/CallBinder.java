@@ -17,6 +17,7 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.Variadics;
 import turntable.sql.parse.RoutineForms;
 import turntable.sql.plan.Expr;
+import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
@@ -42,11 +43,17 @@ final class CallBinder {
     }
     RoutineCalls.Bound routine = RoutineCalls.find(call, scope);
     if (routine != null) {
-      return RoutineCalls.value(routine, scope);
+      return routine.call().routine().aggregate() == null
+          ? RoutineCalls.value(routine, scope)
+          : StoredAggregates.bind(routine, call, scope);
     }
     String name = name(call);
     if (WindowBinder.isWindowFunction(name)) {
       return WindowBinder.function(name, call, scope);
+    }
+    if (JsonRecords.populates(name)) {
+      rejectAggregateSyntax(call);
+      return JsonRecords.populated(call, scope);
     }
     Functions.Kind kind = Functions.kind(name);
     if (kind == Functions.Kind.AGGREGATE || kind == Functions.Kind.ORDERED_SET) {
@@ -85,6 +92,10 @@ final class CallBinder {
   /** The name under which the function library knows the function. */
   static String name(FunctionCall call) {
     QualifiedName name = call.name();
+    // Only a stored key may call it, and such a call has no place in the statement.
+    if (name.name().equals(EqualNulls.WRAPPER) && call.position() > 0) {
+      return '"' + name.name() + '"';
+    }
     return name.schema() == null || BUILT_IN_SCHEMAS.contains(name.schema())
         ? FunctionNames.inLibrary(name.name())
         : name.toString();

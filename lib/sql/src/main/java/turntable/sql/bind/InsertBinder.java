@@ -37,10 +37,10 @@ final class InsertBinder {
     WriteTarget target = WriteTarget.of(insert, scope.binding());
     target.need(Access.Privilege.INSERT);
     Plan changes = changes(target, insert.rows(), scope);
+    ConflictBinder conflicts = new ConflictBinder();
     Program.OnConflict<Plan> onConflict =
-        insert.onConflict() == null
-            ? null
-            : ConflictBinder.bind(insert.onConflict(), target, tables);
+        insert.onConflict() == null ? null : conflicts.bind(insert.onConflict(), target, tables);
+    changes = conflicts.requiringAssumed(changes, scope.binding());
     ChangedRows changed = new ChangedRows(target);
     if (!target.isView() && !target.isDivided() && UpsertMark.isTestedIn(insert.returning())) {
       changed.offer(UpsertMark.column(scope.binding()));
@@ -143,6 +143,7 @@ final class InsertBinder {
   private static boolean returnsSet(Expression value, Binding binding) {
     return value instanceof Expression.FunctionCall call
         && (Functions.kind(CallBinder.name(call)) == Functions.Kind.TABLE
+            || JsonRecords.populatesSet(call)
             || RoutineCalls.mayReturnSet(call, binding));
   }
 

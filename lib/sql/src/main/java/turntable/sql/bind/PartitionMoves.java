@@ -79,7 +79,7 @@ public final class PartitionMoves {
   }
 
   /** Every unique key has all the columns of every partition key. */
-  private static boolean mayDivide(Definition.TableColumn column, Definition.Table table) {
+  static boolean mayDivide(Definition.TableColumn column, Definition.Table table) {
     return Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
         .allMatch(
             key -> key.index().parts().stream().anyMatch(part -> part.columnId() == column.id()));

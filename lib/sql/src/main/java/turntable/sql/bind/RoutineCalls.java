@@ -77,7 +77,9 @@ final class RoutineCalls {
       return null;
     }
     requireKind(choice.routine(), procedure, call, Coercions.types(given));
-    CallBinder.rejectAggregateSyntax(call);
+    if (choice.routine().aggregate() == null) {
+      CallBinder.rejectAggregateSyntax(call);
+    }
     binding.slots().needToCall(choice.entry(), call.name().id() == 0);
     binding.slots().note(found -> found.routine(call.name(), choice.entry()));
     return withArguments(choice, given, binding);
@@ -124,7 +126,7 @@ final class RoutineCalls {
     }
   }
 
-  private static Bound withArguments(RoutineChoice choice, List<Expr> given, Binding binding) {
+  static Bound withArguments(RoutineChoice choice, List<Expr> given, Binding binding) {
     List<Routine.Parameter> parameters = choice.routine().parameters();
     List<Expr> values = new ArrayList<>(given);
     List<Integer> places = new ArrayList<>(choice.places());
@@ -184,6 +186,10 @@ final class RoutineCalls {
   /** In FROM, where it is called {@code label}. {@code columns} is any column definition list. */
   static Plan rows(Bound bound, String label, List<FromItem.TypedColumn> columns, Binding binding) {
     RoutineCall call = bound.call();
+    if (call.routine().aggregate() != null) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in functions in FROM");
+    }
     boolean open = call.result().equals(SqlType.of(TypeKind.RECORD)) && call.fields() == null;
     if (open == columns.isEmpty()) {
       throw open

@@ -161,10 +161,16 @@ final class SetFunctions {
         item.alias() != null ? item.alias() : new FromItem.Alias(function, List.of());
     Outline outline = item.outline();
     int number = outline == null ? 0 : outline.number();
+    // A record is spread only if it is all that its function returns.
+    Set<Column> whole =
+        sources.stream()
+            .filter(source -> !records && source.output().size() == 1)
+            .map(source -> source.output().getFirst())
+            .filter(column -> CompositeBinder.isRecord(column.type()))
+            .collect(Collectors.toSet());
     // An older view was made with one column for each record, and must keep its columns.
-    if (plan.output().stream().map(Column::type).anyMatch(CompositeBinder::isRecord)
-        && (outline == null || !outline.wholeRecords())) {
-      return spread(plan, alias, number, scope);
+    if (!whole.isEmpty() && (outline == null || !outline.wholeRecords())) {
+      return spread(plan, whole, alias, number, scope);
     }
     List<Field> fields = Field.of(plan.output());
     boolean single = fields.size() == (item.ordinality() ? 2 : 1);
@@ -185,14 +191,15 @@ final class SetFunctions {
   }
 
   /** A function that gives rows of a table has a column for each of their fields. */
-  private static Rows spread(Plan values, FromItem.Alias alias, int number, Scope scope) {
+  private static Rows spread(
+      Plan values, Set<Column> whole, FromItem.Alias alias, int number, Scope scope) {
     Binding binding = scope.binding();
     List<Plan.Assignment> columns = new ArrayList<>();
     List<Field> visible = new ArrayList<>();
     for (int part = 0; part < values.output().size(); part++) {
       Column column = values.output().get(part);
       Expr value = new Expr.Reference(column);
-      if (!CompositeBinder.isRecord(column.type())) {
+      if (!whole.contains(column)) {
         columns.add(new Plan.Assignment(column, value));
         visible.add(new Field(column.name(), value).with(new ColumnId(number, 1, part), 0));
       } else if (column.type().named() instanceof NamedType.Row) {
@@ -234,6 +241,10 @@ final class SetFunctions {
         expression instanceof FunctionCall stored ? RoutineCalls.find(stored, scope) : null;
     if (routine != null) {
       return List.of(RoutineCalls.rows(routine, SelectList.label(expression), List.of(), binding));
+    }
+    if (expression instanceof FunctionCall call && JsonRecords.populatesSet(call)) {
+      CallBinder.rejectAggregateSyntax(call);
+      return List.of(JsonRecords.populatedSet(call, scope));
     }
     if (!(expression instanceof FunctionCall call)
         || Functions.kind(CallBinder.name(call)) != Functions.Kind.TABLE) {

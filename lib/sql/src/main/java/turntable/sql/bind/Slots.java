@@ -154,6 +154,11 @@ final class Slots {
     uses.add(new Use(routine.id(), named ? 0 : Use.UNNAMED, Privilege.EXECUTE));
   }
 
+  /** It is an aggregate's owner who needs the right to call its functions. */
+  void needToCallFor(long aggregateId, Relation function) {
+    uses.add(new Use(function.id(), aggregateId, Privilege.EXECUTE));
+  }
+
   /** Binds a column's stored default. */
   Expr asDefault(Supplier<Expr> value) {
     inDefault = true;

@@ -3,6 +3,7 @@ package turntable.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -17,16 +19,19 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RowsInStep;
+import turntable.sql.plan.Source.Role;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
+import turntable.sql.type.SqlType;
 
 /**
  * Binds the parts of a statement that has several writes, and puts them in the order that
@@ -47,6 +52,7 @@ final class StepBinder {
   private final Map<Long, Integer> touched = new HashMap<>();
   private final List<WriteSteps.Part> parts = new ArrayList<>();
   private final Set<Integer> seen = new HashSet<>();
+  private final Set<Integer> unfinished = new HashSet<>();
 
   StepBinder(Statement.Plannable statement, Query.With with, Scope root) {
     binding = root.binding();
@@ -103,6 +109,10 @@ final class StepBinder {
     return program instanceof Program.Write<Plan> write && write.command().locksOnly();
   }
 
+  private static boolean writes(Source part) {
+    return part.program() instanceof Program.Write && !locksOnly(part.program());
+  }
+
   int hiddenParameters() {
     return touched.size() + common.size();
   }
@@ -110,15 +120,15 @@ final class StepBinder {
   /** What the main part needs comes before it, and the writes that nothing reads come after. */
   List<WriteSteps.Part> parts() {
     add(main);
-    common.reversed().stream()
-        .filter(source -> source.program() instanceof Program.Write && !locksOnly(source.program()))
-        .forEach(this::add);
+    common.reversed().stream().filter(StepBinder::writes).forEach(this::add);
     return parts;
   }
 
   private void add(Source source) {
     if (seen.add(source.id())) {
+      unfinished.add(source.id());
       addAfterInputs(drawingByTurns(source));
+      unfinished.remove(source.id());
     }
   }
 
@@ -166,7 +176,26 @@ final class StepBinder {
         .flatMap(part -> part.program().queries().stream());
   }
 
+  /** Without those that test a changed row again. */
+  private List<Plan> queriesOf(Predicate<Source> chosen) {
+    return Stream.concat(common.stream(), Stream.of(main))
+        .filter(chosen)
+        .flatMap(part ->
+            part.program() instanceof Program.Write<Plan> write
+                ? Stream.concat(Stream.of(write.changes()), lateQueries(write))
+                : part.program().queries().stream())
+        .toList();
+  }
+
+  private static Stream<Plan> lateQueries(Program.Write<Plan> write) {
+    Program.OnConflict<Plan> clause = write.onConflict();
+    return Stream.concat(
+        Stream.ofNullable(clause == null ? null : clause.update()),
+        Stream.ofNullable(write.returning()));
+  }
+
   private void addAfterInputs(Source source) {
+    Plan probe = locksOnly(source.program()) ? probeFor(source) : null;
     if (common.stream().anyMatch(other -> locksOnly(other.program()))) {
       requireNoLateLock(source);
       // A lock passes over what was written before it, so it matters which is asked for first.
@@ -195,10 +224,82 @@ final class StepBinder {
             : firstHidden
                 + touched.size()
                 + common.stream().map(Source::id).toList().indexOf(source.id());
-    parts.add(new WriteSteps.Part(program, feeds, touches, output.size()));
     if (feeds >= 0) {
-      tables.redefine(source.id(), WriteSteps.rows(feeds, output, binding));
+      Plan rows = WriteSteps.rows(feeds, output, binding);
+      tables.redefine(source.id(), rows);
+      if (probe != null) {
+        parts.add(
+            new WriteSteps.Part(new Program.Read<>(tables.around(probe)), feeds, -1, 0, true));
+        tables.redefine(source.id(), WriteSteps.unlessSkipped(rows, binding));
+      }
     }
+    parts.add(new WriteSteps.Part(program, feeds, touches, output.size(), false));
+  }
+
+  /**
+   * A query that has a row if the statement gets to this lock; null if it always does. Adds the
+   * parts that the query reads.
+   */
+  private @Nullable Plan probeFor(Source lock) {
+    Expr demand =
+        new Demand(lock.id(), id -> queriesOf(part -> part.id() == id), binding)
+            .ofAll(queriesOf(part -> part.id() < 0 || writes(part)));
+    if (demand.equals(Exprs.TRUE)) {
+      return null;
+    }
+    Plan probe =
+        new Plan.Project(
+            Demand.rowIf(demand),
+            List.of(new Plan.Assignment(binding.column("needed", SqlType.BOOL), Exprs.TRUE)));
+    if (!isKnownBefore(probe, lock)) {
+      throw SqlException.unsupported(
+              "a locking subquery under a condition that is volatile, or that waits for its result,")
+          .with('H', "Test the condition in a statement of its own.");
+    }
+    addInputsOfProbe(probe);
+    return probe;
+  }
+
+  /** A query that itself reads the lock is left for the probe to compute. */
+  private void addInputsOfProbe(Plan query) {
+    for (Source input : inputsOf(query).toList()) {
+      if (canRunNow(input)) {
+        add(input);
+      } else if (input.program() instanceof Program.Read<Plan>(Plan rows)) {
+        addInputsOfProbe(rows);
+      }
+    }
+  }
+
+  /** Whether the query can run before the lock, and gives the same rows again after it. */
+  private boolean isKnownBefore(Plan query, Source lock) {
+    return !binding.isVolatile(Folding.prune(query))
+        && !readsWrittenRows(query)
+        && inputsOf(query)
+            .filter(input -> input.id() != lock.id())
+            .allMatch(input ->
+                input.program() instanceof Program.Read<Plan>(Plan rows)
+                    ? isKnownBefore(rows, lock)
+                    : canRunNow(input));
+  }
+
+  /** Those that RETURNING and DO UPDATE are given. */
+  private boolean readsWrittenRows(Plan query) {
+    Set<Role> roles = new HashSet<>();
+    Plans.forEach(
+        query,
+        node -> {
+          if (node instanceof Plan.Scan scan) {
+            roles.add(binding.slots().sources().get(scan.slot()).role());
+          }
+        });
+    return roles.contains(Role.CHANGED) || roles.contains(Role.CONFLICTS);
+  }
+
+  private boolean canRunNow(Source part) {
+    Map<Integer, Source> needed = new HashMap<>(Map.of(part.id(), part));
+    part.program().queries().forEach(query -> gatherInputs(query, needed));
+    return Collections.disjoint(needed.keySet(), unfinished);
   }
 
   /** In the order in which a plan comes to them. */
@@ -227,16 +328,16 @@ final class StepBinder {
 
   /** PostgreSQL would run it between two rows of the write. */
   private void requireNoLateLock(Source source) {
-    if (!(source.program() instanceof Program.Write<Plan> write) || write.returning() == null) {
+    if (!(source.program() instanceof Program.Write<Plan> write)) {
       return;
     }
     Map<Integer, Source> early = new HashMap<>();
     Map<Integer, Source> late = new HashMap<>();
     gatherInputs(write.changes(), early);
-    gatherInputs(write.returning(), late);
+    lateQueries(write).forEach(query -> gatherInputs(query, late));
     late.keySet().removeAll(early.keySet());
     if (late.values().stream().anyMatch(input -> locksOnly(input.program()))) {
-      throw SqlException.unsupported("a locking subquery that only RETURNING reads");
+      throw SqlException.unsupported("a locking subquery that only RETURNING or DO UPDATE reads");
     }
   }
 

@@ -71,15 +71,18 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
    * @param touches for a table that several steps write, the parameter that gathers the keys of the
    *     rows written, which later steps leave alone; else -1. The keys are its last columns.
    * @param width how many of its columns come before those keys
+   * @param probes whether it only tells, by having a row, that the lock after it must run
    */
-  public record Step(BoundStatement statement, int feeds, int touches, int width) {
+  public record Step(BoundStatement statement, int feeds, int touches, int width, boolean probes) {
     boolean locksOnly() {
       return StepBinder.locksOnly(statement.program());
     }
   }
 
   /** A step before its slots are numbered afresh. */
-  record Part(Program<Plan> program, int feeds, int touches, int width) {}
+  record Part(Program<Plan> program, int feeds, int touches, int width, boolean probes) {}
+
+  private static final String SKIPPED = "a changed row needs a locking subquery that was skipped";
 
   static final SqlType ROWS = SqlType.of(TypeKind.RECORD).asArray();
 
@@ -172,7 +175,8 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
                     alone(part.program(), whole, parameters),
                     part.feeds(),
                     part.touches(),
-                    part.width()))
+                    part.width(),
+                    part.probes()))
             .toList();
     requireOneSnapshot(steps);
     if (steps.stream().anyMatch(step -> RowSteps.areNeeded(step.statement()))) {
@@ -197,6 +201,28 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
       throw SqlException.unsupported("a whole row that passes between the writes of one statement");
     }
     return rowsAs(parameter, binding.copies(shape), binding);
+  }
+
+  /** The same {@link #rows}, which fail to be read if their parameter is NULL. */
+  static Plan unlessSkipped(Plan rows, Binding binding) {
+    return Plans.rewriteExpressions(
+        rows,
+        node -> {
+          if (!(node instanceof Expr.Parameter)) {
+            return node;
+          }
+          Expr given =
+              Requirement.that(
+                  new Expr.Not(new Expr.IsNull(node)),
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  SKIPPED,
+                  binding);
+          return new Expr.Case(List.of(new Expr.When(given, node)), Coercions.nullOf(ROWS), ROWS);
+        });
+  }
+
+  public static boolean needsSkippedLock(SqlException error) {
+    return SKIPPED.equals(error.getMessage());
   }
 
   /** The first fields of a parameter's rows, as these very columns. */

@@ -33,6 +33,7 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Modification;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * The table that a statement writes or locks, and the layout of {@link Program.Write}'s queries for
@@ -272,6 +273,12 @@ final class WriteTarget {
     }
     if (place != null) {
       return place;
+    }
+    if (relation.definition().columns().stream()
+        .anyMatch(column ->
+            column.type().kind() == TypeKind.RECORD
+                && target.name().startsWith(column.name() + "."))) {
+      throw SqlException.unsupported("assigning to a field of a column");
     }
     throw new SqlException(
             SqlState.UNDEFINED_COLUMN,
@@ -537,7 +544,14 @@ final class WriteTarget {
             .filter(needed::contains)
             .map(each -> Trigger.Event.valueOf(each.name()))
             .toList();
-    if (Collections.disjoint(events, relation.triggered()) && !binding.firesTriggers()) {
+    // A row that moves to another partition fires the triggers of a delete and an insert.
+    boolean mayMove =
+        table.isPartitioned()
+            && setColumnIds.stream()
+                .anyMatch(id -> PartitionMoves.mayDivide(table.column(id), table));
+    if (Collections.disjoint(events, relation.triggered())
+        && !mayMove
+        && !binding.firesTriggers()) {
       return null;
     }
     binding.noteTriggers();

@@ -16,17 +16,18 @@ import turntable.sql.type.Types;
 
 /** Counts, sums, averages, extremes and the logical aggregates. All of them skip NULLs. */
 final class Aggregates {
-  private static final class Count implements Summary {
-    private final boolean everyRow;
+  /** Counts the rows in which no argument is null. */
+  static final class Count implements Summary {
     private long count;
-
-    Count(List<SqlType> types) {
-      everyRow = types.isEmpty();
-    }
 
     @Override
     public void add(@Nullable Object[] arguments, Environment environment) {
-      count += everyRow || arguments[0] != null ? 1 : 0;
+      for (Object argument : arguments) {
+        if (argument == null) {
+          return;
+        }
+      }
+      count++;
     }
 
     @Override
@@ -104,7 +105,7 @@ final class Aggregates {
   private Aggregates() {}
 
   static void register(Registry r) {
-    r.aggregate("count(; any): int8", Intrinsic.COUNT, Count::new);
+    r.aggregate("count(; any): int8", Intrinsic.COUNT, _ -> new Count());
     for (String type : ORDERED_TYPES.split(" ", -1)) {
       r.aggregate(
           "min(T): T".replace("T", type), Intrinsic.MIN, types -> extreme(types.getFirst(), -1));

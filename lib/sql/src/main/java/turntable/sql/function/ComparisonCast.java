@@ -3,6 +3,7 @@ package turntable.sql.function;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction.Intrinsic;
@@ -16,7 +17,7 @@ import turntable.sql.type.TypeKind;
  * Widens a date or a timestamp only to compare it. One that the wider type has no room for lies
  * between all its finite values and its infinity.
  */
-public record ComparisonCast(ScalarFunction.Body element) implements ScalarFunction.Body {
+public record ComparisonCast(ScalarFunction.Body element) implements ScalarFunction.LongBody {
   static final String NAME = "comparison_cast";
 
   /** Null if the ordinary cast between these types serves. */
@@ -52,7 +53,30 @@ public record ComparisonCast(ScalarFunction.Body element) implements ScalarFunct
     try {
       return element.apply(new Object[] {value}, environment);
     } catch (SqlException _) {
-      return value > 0 ? DateTimes.INFINITY - 1 : DateTimes.NEGATIVE_INFINITY + 1;
+      return beyondFinite(value);
     }
+  }
+
+  @Override
+  public @Nullable LongUnaryOperator over(
+      int varying, @Nullable Object[] arguments, Environment environment) {
+    LongUnaryOperator cast =
+        element instanceof ScalarFunction.LongBody body
+            ? body.over(varying, arguments, environment)
+            : null;
+    if (cast == null) {
+      return null;
+    }
+    return value -> {
+      try {
+        return cast.applyAsLong(value);
+      } catch (SqlException _) {
+        return beyondFinite(value);
+      }
+    };
+  }
+
+  private static long beyondFinite(long value) {
+    return value > 0 ? DateTimes.INFINITY - 1 : DateTimes.NEGATIVE_INFINITY + 1;
   }
 }

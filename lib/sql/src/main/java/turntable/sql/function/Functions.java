@@ -20,6 +20,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.DomainCast;
 import turntable.sql.bind.PartitionMoves;
+import turntable.sql.bind.Requirement;
 import turntable.sql.bind.VisibleRow;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.ScalarFunction.Intrinsic;
@@ -203,6 +204,9 @@ public final class Functions {
     if (name.equals(DomainCast.NAME)) {
       return DomainCast.to(result);
     }
+    if (name.equals(Requirement.FUNCTION.name())) {
+      return Requirement.FUNCTION;
+    }
     if (name.equals(VisibleRow.REQUIRE.name())) {
       return VisibleRow.REQUIRE;
     }
@@ -346,6 +350,13 @@ public final class Functions {
           Stream.of(named(null, "target", "path"), named("{}", "vars"), named("false", "silent"))
               .flatMap(List::stream)
               .toList();
+      case "parse_ident" ->
+          List.of(new NamedParameter("str", null), new NamedParameter("strict", "true"));
+      case "jsonb_set_lax" ->
+          Stream.concat(
+                  namedParameters("jsonb_set").stream(),
+                  named("use_json_null", "null_value_treatment").stream())
+              .toList();
       case "jsonb_set" ->
           Stream.concat(
                   named(null, "jsonb_in", "path", "replacement").stream(),
@@ -407,7 +418,8 @@ public final class Functions {
         ambiguous);
   }
 
-  static SqlException unresolvedFunction(String name, List<SqlType> arguments, boolean ambiguous) {
+  public static SqlException unresolvedFunction(
+      String name, List<SqlType> arguments, boolean ambiguous) {
     String call =
         arguments.stream()
             .map(CommonTypes::name)

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Json;
@@ -115,11 +116,8 @@ final class JsonEdits {
           return edit(a, List.of(a.shown(1)), Action.DELETE);
         });
     r.add("#-(jsonb, text[]): jsonb", a -> edit(a, steps(a), Action.DELETE));
-    r.add(
-        "jsonb_set(jsonb, text[], jsonb; bool): jsonb",
-        a ->
-            edit(
-                a, steps(a), a.count() > 3 && !a.bool(3) ? Action.REPLACE : Action.REPLACE_OR_ADD));
+    r.add("jsonb_set(jsonb, text[], jsonb; bool): jsonb", a -> edit(a, steps(a), setting(a)));
+    r.nullAware("jsonb_set_lax(jsonb, text[], jsonb; bool, text): jsonb", JsonEdits::setLax);
     r.add(
         "jsonb_insert(jsonb, text[], jsonb; bool): jsonb",
         a ->
@@ -134,7 +132,8 @@ final class JsonEdits {
   }
 
   private static String edit(Arguments a, List<?> path, Action action) {
-    return new Edit(path, action, action == Action.DELETE ? Json.Literal.NULL : json(a, 2))
+    return new Edit(
+            path, action, action == Action.DELETE || a.isNull(2) ? Json.Literal.NULL : json(a, 2))
         .applyToDocument(json(a, 0))
         .text();
   }
@@ -188,5 +187,29 @@ final class JsonEdits {
       throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
     }
     return a.array(1);
+  }
+
+  private static Action setting(Arguments a) {
+    return a.count() > 3 && !a.bool(3) ? Action.REPLACE : Action.REPLACE_OR_ADD;
+  }
+
+  private static @Nullable String setLax(Arguments a) {
+    if (a.isNull(0) || a.isNull(1) || (a.count() > 3 && a.isNull(3))) {
+      return null;
+    }
+    String treatment =
+        a.count() > 4 && a.isNull(4)
+            ? ""
+            : a.isNull(2) ? a.textOr(4, "use_json_null") : "use_json_null";
+    return switch (treatment) {
+      case "use_json_null" -> edit(a, steps(a), setting(a));
+      case "delete_key" -> edit(a, steps(a), Action.DELETE);
+      case "return_target" -> a.text(0);
+      case "raise_exception" ->
+          throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "JSON value must not be null");
+      default ->
+          throw Errors.invalid(
+              "null_value_treatment must be \"delete_key\", \"return_target\", \"use_json_null\", or \"raise_exception\"");
+    };
   }
 }

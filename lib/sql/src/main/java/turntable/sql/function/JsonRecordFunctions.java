@@ -46,15 +46,21 @@ final class JsonRecordFunctions {
               field(
                   a,
                   json ->
-                      json instanceof Json.Text literal ? literal.value() : arrayLiteral(json)));
+                      json instanceof Json.Text literal
+                          ? literal.value()
+                          : arrayLiteral(json, JsonFunctions::unquoted)));
     }
   }
 
   private static String object(Json json) {
-    if (!(json instanceof Fields)) {
+    return asObject(json).text();
+  }
+
+  static Fields asObject(Json json) {
+    if (!(json instanceof Fields object)) {
       throw Errors.invalid("cannot make a record from a JSON " + json.typeName());
     }
-    return json.text();
+    return object;
   }
 
   private static @Nullable String field(Arguments a, Function<Json, @Nullable String> text) {
@@ -62,13 +68,13 @@ final class JsonRecordFunctions {
     return value == null || value.equals(Json.Literal.NULL) ? null : text.apply(value);
   }
 
-  private static String arrayLiteral(Json json) {
+  static String arrayLiteral(Json json, Function<Json, @Nullable String> text) {
     if (!(json instanceof Items array)) {
       throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "expected JSON array");
     }
     boolean nested = !array.items().isEmpty() && array.items().getFirst() instanceof Items;
     return array.items().stream()
-        .map(item -> nested ? arrayLiteral(item) : element(JsonFunctions.unquoted(item)))
+        .map(item -> nested ? arrayLiteral(item, text) : element(text.apply(item)))
         .collect(Collectors.joining(",", "{", "}"));
   }
 

@@ -1,5 +1,7 @@
 package turntable.sql.function;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +9,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Effort;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.Types;
@@ -20,6 +23,11 @@ final class Quoting {
 
   private static final int STEPS_PER_SPECIFIER = 100;
 
+  /** One part of a dotted name, and the dot after it if there is one. */
+  private static final Pattern NAME_PART =
+      Pattern.compile(
+          "\\G[ \t\n\r\f]*+(?:\"((?:[^\"]++|\"\")++)\"|([a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+))[ \t\n\r\f]*+(\\.)?");
+
   private Quoting() {}
 
   static void register(Registry r) {
@@ -30,7 +38,25 @@ final class Quoting {
     r.showing(
         "quote_nullable(any): text",
         a -> a.isNull(0) ? "NULL" : literal(TextFunctions.castToText(a, 0)));
+    r.add(
+        "parse_ident(text; bool): text[]", a -> nameParts(a.text(0), a.count() == 1 || a.bool(1)));
     r.showing("format(text; any...): text", a -> a.isNull(0) ? null : format(a));
+  }
+
+  private static List<String> nameParts(String text, boolean strict) {
+    List<String> parts = new ArrayList<>();
+    for (Matcher part = NAME_PART.matcher(text); part.find(); ) {
+      SqlArrays.expectElements(parts.size());
+      parts.add(
+          part.group(1) == null ? Texts.lower(part.group(2)) : part.group(1).replace("\"\"", "\""));
+      if (part.group(3) == null) {
+        if (strict && part.end() < text.length()) {
+          break;
+        }
+        return List.copyOf(parts);
+      }
+    }
+    throw Errors.invalid("string is not a valid identifier: \"" + text + '"');
   }
 
   private static String literal(String text) {

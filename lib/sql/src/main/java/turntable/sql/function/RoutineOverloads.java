@@ -100,8 +100,7 @@ public final class RoutineOverloads {
   }
 
   private static boolean isCompatible(Declared type) {
-    return type.pseudo() == PseudoType.ANYCOMPATIBLE
-        || type.pseudo() == PseudoType.ANYCOMPATIBLEARRAY;
+    return PseudoType.isCompatible(type.pseudo());
   }
 
   private static Signature signature(List<Declared> parameters, Declared result) {

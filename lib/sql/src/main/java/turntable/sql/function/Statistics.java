@@ -155,30 +155,6 @@ final class Statistics {
     }
   }
 
-  private static final class Pairs implements Summary {
-    private long count;
-
-    @Override
-    public void add(@Nullable Object[] arguments, Environment environment) {
-      count += arguments[0] == null || arguments[1] == null ? 0 : 1;
-    }
-
-    @Override
-    public List<Object> save() {
-      return List.of(count);
-    }
-
-    @Override
-    public void merge(List<?> saved) {
-      count += (Long) saved.getFirst();
-    }
-
-    @Override
-    public Object result(Environment environment) {
-      return count;
-    }
-  }
-
   private Statistics() {}
 
   static void register(Registry r) {
@@ -186,7 +162,7 @@ final class Statistics {
     spread(r, "var_pop", 0, false);
     spread(r, "stddev or stddev_samp", 1, true);
     spread(r, "stddev_pop", 0, true);
-    r.aggregate("regr_count(float8, float8): int8", _ -> new Pairs());
+    r.aggregate("regr_count(float8, float8): int8", _ -> new Aggregates.Count());
     paired(r, "covar_pop", _ -> true, m -> m.xy / m.n);
     paired(r, "covar_samp", m -> m.n > 1, m -> m.xy / (m.n - 1));
     paired(r, "corr", m -> m.xx != 0 && m.yy != 0, m -> m.xy / Math.sqrt(m.xx * m.yy));

@@ -1,6 +1,7 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import turntable.sql.syntax.AccessChange.GrantRole;
 import turntable.sql.syntax.AccessChange.Scope;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.RoutineChange;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.Statement.Option;
 
@@ -48,6 +50,13 @@ final class AccessParser {
           in, (setting, values) -> new AccessChange.AlterRoleSetting(name, setting, values));
     }
     return new AlterRole(name, options(in));
+  }
+
+  static Statement reassign(Tokens in) {
+    in.expect("owned", "by");
+    List<String> roles = in.list(Tokens::role);
+    in.expect("to");
+    return new SchemaChange.ReassignOwned(roles, in.role());
   }
 
   static DropRole dropRole(Tokens in) {
@@ -119,7 +128,7 @@ final class AccessParser {
       }
       return new GrantRole(revoke, granted, members);
     }
-    for (RoutineChange.Kind kind : RoutineChange.Kind.values()) {
+    for (RoutineChange.Kind kind : EnumSet.complementOf(EnumSet.of(RoutineChange.Kind.AGGREGATE))) {
       String word = kind.name().toLowerCase(Locale.ROOT);
       boolean all = in.accept("all", word + "s", "in", "schema");
       if (all

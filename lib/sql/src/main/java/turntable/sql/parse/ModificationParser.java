@@ -73,8 +73,7 @@ final class ModificationParser {
     int position = in.position();
     String name = in.name();
     in.refuse("assigning to an element of a column", "[");
-    // No column has fields, so a dotted target is a mistake, usually a table's name. The binder
-    // reports it.
+    // A dotted target is a field, or by mistake has a table's name. The binder tells which.
     return new ColumnTarget(in.accept(".") ? name + "." + in.label() : name, position);
   }
 

@@ -25,12 +25,12 @@ import turntable.sql.syntax.Statement;
 
 /** Statements about functions and procedures. Their bodies are strings here. */
 final class RoutineParser {
-  private static final Set<String> AFTER_TYPE = Keywords.words(", ) default =");
+  private static final Set<String> AFTER_TYPE = Keywords.words(", ) default = order");
 
   private RoutineParser() {}
 
   static boolean atKind(Tokens in) {
-    return in.at("function") || in.at("procedure") || in.at("routine");
+    return in.at("function") || in.at("procedure") || in.at("routine") || in.at("aggregate");
   }
 
   private static Kind kind(Tokens in) {
@@ -86,7 +86,7 @@ final class RoutineParser {
     throw in.unsupported("BEGIN ATOMIC with anything but one query");
   }
 
-  private static QualifiedName name(Tokens in) {
+  static QualifiedName name(Tokens in) {
     int position = in.position();
     return in.peek(1).is(".")
         ? in.qualifiedName()
@@ -104,7 +104,7 @@ final class RoutineParser {
     return in.accept("(", ")") ? List.of() : in.parenthesizedList(RoutineParser::parameter);
   }
 
-  private static Parameter parameter(Tokens in) {
+  static Parameter parameter(Tokens in) {
     Routine.Mode mode = mode(in);
     int mark = in.mark();
     String name = "";
@@ -235,12 +235,20 @@ final class RoutineParser {
   }
 
   static RoutineChange.Target target(Tokens in, Kind kind) {
-    return new RoutineChange.Target(kind, name(in), in.at("(") ? parameters(in) : null);
+    return new RoutineChange.Target(
+        kind,
+        name(in),
+        kind == Kind.AGGREGATE
+            ? AggregateParser.parameters(in)
+            : in.at("(") ? parameters(in) : null);
   }
 
   static SchemaChange alter(Tokens in) {
     RoutineChange.Target target = target(in, kind(in));
     SchemaChange.Alteration move = UserTypeParser.move(in);
+    if (move == null && target.kind() == Kind.AGGREGATE) {
+      throw in.unexpected();
+    }
     return new OfRoutines(
         move != null
             ? new RoutineChange.Alter(target, move)

@@ -52,6 +52,9 @@ final class SchemaParser {
     if (in.at("function") || in.at("procedure")) {
       return RoutineParser.create(in, orReplace);
     }
+    if (in.accept("aggregate")) {
+      return AggregateParser.create(in, orReplace);
+    }
     if (!orReplace && in.accept("extension")) {
       return ExtensionParser.create(in);
     }

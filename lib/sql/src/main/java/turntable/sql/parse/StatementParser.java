@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Set;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.Statement.Close;
@@ -24,7 +25,7 @@ final class StatementParser {
   private static final Set<String> PLANNABLE =
       Keywords.words("select with values table ( insert update delete merge");
   private static final Set<String> UNSUPPORTED =
-      Keywords.words("checkpoint cluster import load reassign security");
+      Keywords.words("checkpoint cluster import load security");
   private static final Set<String> DEFINING = Keywords.words("create alter drop");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
@@ -43,6 +44,9 @@ final class StatementParser {
     in.next();
     if (DEFINING.contains(word) && in.accept("subscription")) {
       return SubscriptionParser.parse(in, word);
+    }
+    if (word.equals("drop") && in.accept("owned", "by")) {
+      return new SchemaChange.DropOwned(in.list(Tokens::role), SchemaParser.cascade(in));
     }
     if (word.equals("alter") && in.accept("default", "privileges")) {
       return AccessParser.defaults(in);
@@ -85,6 +89,7 @@ final class StatementParser {
           in.accept("database")
               ? DatabaseParser.drop(in)
               : role ? AccessParser.dropRole(in) : SchemaParser.drop(in);
+      case "reassign" -> AccessParser.reassign(in);
       case "reindex" -> SchemaParser.reindex(in);
       case "refresh" -> SchemaParser.refresh(in);
       case "truncate" -> SchemaParser.truncate(in);

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.TableFunction;
@@ -45,10 +46,7 @@ public record RoutineCall(
           Plans.anyExpression(
               query,
               node -> {
-                if (node instanceof Expr.Call call
-                    && call.function().body() instanceof RoutineCall routine) {
-                  calls.add(routine);
-                }
+                madeBy(node).forEach(calls::add);
                 return false;
               });
     }
@@ -62,8 +60,20 @@ public record RoutineCall(
 
   private static boolean is(Expr node, Routine.Volatility volatility) {
     return node instanceof Expr.Call call
-        && call.function().body() instanceof RoutineCall stored
-        && stored.routine.traits().volatility() == volatility;
+        && call.function().body() instanceof ScalarFunction.ProxyBody
+        && madeBy(node).anyMatch(stored -> stored.routine.traits().volatility() == volatility);
+  }
+
+  private static Stream<RoutineCall> madeBy(Expr node) {
+    if (!(node instanceof Expr.Call call)) {
+      return Stream.empty();
+    }
+    return (call.function().body() instanceof AggregateFold fold
+            ? fold.functions()
+            : Stream.of(call.function()))
+        .map(ScalarFunction::body)
+        .filter(RoutineCall.class::isInstance)
+        .map(RoutineCall.class::cast);
   }
 
   /**

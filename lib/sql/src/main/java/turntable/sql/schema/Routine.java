@@ -6,9 +6,12 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.codec.Since;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /**
- * A function or a procedure. It names its types by oid, so that a change to one leaves it alone.
+ * A function, a procedure or an aggregate. It names its types by oid, so that a change to one
+ * leaves it alone.
  *
  * @param result the type of one value or row; record if it has several outputs
  * @param settings each as {@code name=value}
@@ -23,14 +26,17 @@ public record Routine(
     Traits traits,
     List<String> settings,
     String body,
-    @Since(8) @Nullable Parsed parsed) {
+    @Since(8) @Nullable Parsed parsed,
+    @Since(9) @Nullable Aggregate aggregate) {
   private static final char BEFORE_SLOT = '\0';
 
   public enum Language {
     SQL,
     PLPGSQL,
     /** A function of an {@link Extension}, which the engines compute as they do a built-in one. */
-    C
+    C,
+    /** That of an {@link Aggregate}, which has no body. */
+    INTERNAL
   }
 
   public enum Volatility {
@@ -73,8 +79,30 @@ public record Routine(
   /** The query of RETURN or of BEGIN ATOMIC. It names the inputs as the columns of its own row. */
   public record Parsed(Definition.View view, boolean atomic) {}
 
+  /**
+   * How an aggregate comes to its result. Each function is held as a call without arguments.
+   *
+   * @param state the oid of the type that passes from row to row
+   * @param initial the text of the state before the first row
+   */
+  public record Aggregate(
+      long state, @Nullable String initial, StoredTree transition, @Nullable StoredTree finish) {}
+
   /** {@code name} is empty if it has none. */
   public record Parameter(String name, Mode mode, long type, @Nullable StoredTree defaultValue) {}
+
+  public Routine(
+      boolean procedure,
+      Language language,
+      List<Parameter> parameters,
+      long result,
+      boolean returnsSet,
+      Traits traits,
+      List<String> settings,
+      String body,
+      @Nullable Parsed parsed) {
+    this(procedure, language, parameters, result, returnsSet, traits, settings, body, parsed, null);
+  }
 
   /**
    * The name of an entry among its schema's relations. The routines of one name fill the slots from
@@ -105,6 +133,10 @@ public record Routine(
     return slotName.substring(0, slotName.indexOf(BEFORE_SLOT));
   }
 
+  public static SqlException notForAggregate(String name) {
+    return new SqlException(SqlState.WRONG_OBJECT_TYPE, '"' + name + "\" is an aggregate function");
+  }
+
   public List<Parameter> inputs() {
     return parameters.stream().filter(each -> each.mode().isInput()).toList();
   }
@@ -126,18 +158,48 @@ public record Routine(
     return parameters.stream().flatMap(each -> Stream.ofNullable(each.defaultValue()));
   }
 
+  /** Its defaults, or the functions of an aggregate. */
+  public Stream<StoredTree> expressions() {
+    return aggregate == null
+        ? defaults()
+        : Stream.concat(Stream.of(aggregate.transition()), Stream.ofNullable(aggregate.finish()));
+  }
+
+  /** False for an aggregate, and for a function of an extension. */
+  public boolean hasStatements() {
+    return language == Language.SQL || language == Language.PLPGSQL;
+  }
+
   public boolean isVolatile() {
     return traits.volatility() == Volatility.VOLATILE;
   }
 
   public Routine with(Traits newTraits, List<String> newSettings) {
     return new Routine(
-        procedure, language, parameters, result, returnsSet, newTraits, newSettings, body, parsed);
+        procedure,
+        language,
+        parameters,
+        result,
+        returnsSet,
+        newTraits,
+        newSettings,
+        body,
+        parsed,
+        aggregate);
   }
 
   public Routine with(Parsed query) {
     return new Routine(
-        procedure, language, parameters, result, returnsSet, traits, settings, body, query);
+        procedure,
+        language,
+        parameters,
+        result,
+        returnsSet,
+        traits,
+        settings,
+        body,
+        query,
+        aggregate);
   }
 
   public Routine withTypes(UnaryOperator<Long> change) {
@@ -154,6 +216,7 @@ public record Routine(
         traits,
         settings,
         body,
-        parsed);
+        parsed,
+        aggregate);
   }
 }

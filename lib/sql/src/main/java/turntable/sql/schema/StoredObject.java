@@ -128,7 +128,7 @@ public sealed interface StoredObject {
                     .map(Definition.Check::expression));
         case Definition.Type(SqlType type) when type.named() instanceof NamedType.Domain domain ->
             Stream.ofNullable(domain.defaultExpression());
-        case Definition.Callable(Routine routine) -> routine.defaults();
+        case Definition.Callable(Routine routine) -> routine.expressions();
         default -> defaults;
       };
     }

@@ -70,7 +70,8 @@ record CallPrinter(ExpressionPrinter expressions) {
               : argument);
     }
     return new Shown(
-        style.routineName(entry) + "(" + asWritten(arguments) + ")",
+        style.routineName(entry)
+            + afterName(call, arguments, call.order().isEmpty() ? "" : order(call.order())),
         style.infers() ? RoutineTypes.resolve(routine.result(), style.namespace()) : SqlType.TEXT,
         Form.CALL);
   }
@@ -126,18 +127,22 @@ record CallPrinter(ExpressionPrinter expressions) {
     return new Shown(
         ("information_schema".equals(call.name().schema()) ? "information_schema." : "")
             + Identifiers.quote(name)
-            + "("
-            + (call.distinct() ? "DISTINCT " : "")
-            + (call.star() ? "*" : asWritten(arguments))
-            + (call.withinGroup() ? ") WITHIN GROUP (" : order.isEmpty() ? "" : " ")
-            + order
-            + ")"
-            + (call.filter() == null
-                ? ""
-                : " FILTER (WHERE " + expressions.as(call.filter(), SqlType.BOOL) + ")")
-            + (call.over() == null ? "" : " OVER " + window(call.over())),
+            + afterName(call, arguments, order),
         signature.result(),
         Form.CALL);
+  }
+
+  private String afterName(Expression.FunctionCall call, List<Shown> arguments, String order) {
+    return "("
+        + (call.distinct() ? "DISTINCT " : "")
+        + (call.star() ? "*" : asWritten(arguments))
+        + (call.withinGroup() ? ") WITHIN GROUP (" : order.isEmpty() ? "" : " ")
+        + order
+        + ")"
+        + (call.filter() == null
+            ? ""
+            : " FILTER (WHERE " + expressions.as(call.filter(), SqlType.BOOL) + ")")
+        + (call.over() == null ? "" : " OVER " + window(call.over()));
   }
 
   /** Values that may stay untyped. */

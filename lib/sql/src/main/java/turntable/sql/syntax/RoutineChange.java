@@ -5,13 +5,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.schema.Routine;
 
-/** A statement that defines, changes or removes functions or procedures. */
+/** A statement that defines, changes or removes functions, procedures or aggregates. */
 public sealed interface RoutineChange {
-  /** The word that the statement uses. A routine is either of the others. */
+  /** The word that the statement uses. A routine is any of the others. */
   enum Kind {
     FUNCTION,
     PROCEDURE,
-    ROUTINE
+    ROUTINE,
+    AGGREGATE
   }
 
   /** A type, as a parameter or a variable is given one. */
@@ -67,6 +68,17 @@ public sealed interface RoutineChange {
       boolean returnsSet,
       Options options,
       @Nullable Parsed body)
+      implements RoutineChange {}
+
+  record CreateAggregate(
+      QualifiedName name,
+      boolean orReplace,
+      List<Parameter> parameters,
+      TypeOf state,
+      @Nullable String initial,
+      QualifiedName transition,
+      @Nullable QualifiedName finish,
+      String parallel)
       implements RoutineChange {}
 
   record SetOptions(Target target, Options options) implements RoutineChange {}

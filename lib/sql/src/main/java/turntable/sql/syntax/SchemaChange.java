@@ -194,6 +194,10 @@ public sealed interface SchemaChange extends Statement {
 
   record CommentOnExtension(String name, @Nullable String text) implements OfExtensions {}
 
+  record DropOwned(List<String> roles, boolean cascade) implements SchemaChange {}
+
+  record ReassignOwned(List<String> roles, String heir) implements SchemaChange {}
+
   sealed interface OfEventTriggers extends SchemaChange {}
 
   record CreateEventTrigger(String name, List<String> tags, RoutineChange.Target function)

@@ -14,7 +14,7 @@ public final class CharCodec implements TypeCodec {
   }
 
   public static byte code(String text) {
-    return text.matches("\\\\[0-7]{3}")
+    return text.length() == 4 && text.matches("\\\\[0-7]{3}")
         ? (byte) Integer.parseInt(text, 1, 4, 8)
         : text.isEmpty() ? 0 : text.getBytes(UTF_8)[0];
   }

@@ -1,5 +1,6 @@
 package turntable.sql.type;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,19 @@ public enum PseudoType {
   /** Whether each call gives it a type of its own. */
   public static boolean isPolymorphic(long oid) {
     return of(oid) != null && !isTrigger(oid);
+  }
+
+  /** The compatible types and the other polymorphic ones are resolved apart. */
+  public static boolean isCompatible(@Nullable PseudoType type) {
+    return type == ANYCOMPATIBLE || type == ANYCOMPATIBLEARRAY;
+  }
+
+  /** Whether a call's inputs of these types say which type this one is. */
+  public static boolean followsFrom(long oid, List<Long> inputs) {
+    return !isPolymorphic(oid)
+        || inputs.stream()
+            .anyMatch(
+                input -> isPolymorphic(input) && isCompatible(of(input)) == isCompatible(of(oid)));
   }
 
   @Override

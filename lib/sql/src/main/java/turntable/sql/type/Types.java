@@ -205,11 +205,6 @@ public final class Types {
         : displayName(type);
   }
 
-  /** As {@link #sqlName}, without a modifier. A bare "character" would have a length of one. */
-  public static String sqlNameOfAnyLength(SqlType type) {
-    return type.named() == null ? exactName(type.unmodified()) : sqlName(type.unmodified());
-  }
-
   /** As {@link #displayName}, but for the names that would imply a length which the type lacks. */
   public static String exactName(SqlType type) {
     String suffix = type.array() ? "[]" : "";

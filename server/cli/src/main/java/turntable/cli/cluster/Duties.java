@@ -61,7 +61,7 @@ interface Duties {
   record OfEngine(EngineNode engine, @Nullable Joining joining, Catalog catalog, Member self)
       implements Duties {
     /** A node that cannot keep up by then leaves the rest of its tables to its peers for now. */
-    private static final Duration MAX_WAVES_WAIT = Duration.ofSeconds(25);
+    private static final Duration MAX_WAVES_WAIT = Joining.LONGEST_LOAD.plusSeconds(25);
 
     private static final Duration LOOK_EVERY = Duration.ofMillis(20);
 

@@ -10,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -20,9 +21,19 @@ import java.util.stream.Stream;
  * gets them as huge pages, which such a file has only on request. No byte of the heap changes.
  */
 final class HeapPages {
+  /** How much of the machine may go to making them. */
+  enum Processors {
+    ALL,
+    ONE,
+    PART_OF_ONE
+  }
+
   private static final long HUGE_PAGE = 2 << 20;
   private static final long SMALL_PAGE = 4 << 10;
   private static final long CHUNK = 16 * HUGE_PAGE;
+
+  /** A host that is slow to give memory is so asked for less. */
+  private static final int REST_PER_WORK = 3;
 
   private static final int PROT_NONE = 0;
   private static final int PROT_READ_WRITE = 0x3;
@@ -70,17 +81,23 @@ final class HeapPages {
   }
 
   /** Makes those of the heap's first {@code bytes} that are not made yet. */
-  void makeUpTo(long bytes, boolean inParallel) {
+  void makeUpTo(long bytes, Processors processors) {
     Runtime runtime = Runtime.getRuntime();
     long wanted = Math.min(Math.ceilDiv(bytes, CHUNK), runtime.maxMemory() / CHUNK);
     boolean serving = chunksMade > 0;
     LongStream chunks = LongStream.range(chunksMade, wanted);
-    (inParallel ? chunks.parallel() : chunks)
+    (processors == Processors.ALL ? chunks.parallel() : chunks)
         .map(chunk -> chunk * CHUNK)
         // Statements would have to wait for a chunk that the collector is about to reach.
         .filter(offset -> !serving || offset > runtime.totalMemory() + CHUNK)
-        .forEach(this::make);
+        .forEach(processors == Processors.PART_OF_ONE ? this::makeAndRest : this::make);
     chunksMade = Math.max(chunksMade, wanted);
+  }
+
+  private void makeAndRest(long offset) {
+    long start = System.nanoTime();
+    make(offset);
+    LockSupport.parkNanos(REST_PER_WORK * (System.nanoTime() - start));
   }
 
   private void make(long offset) {

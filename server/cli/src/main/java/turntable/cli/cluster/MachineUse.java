@@ -48,9 +48,17 @@ record MachineUse(long ticks, long idleTicks, long switches) {
    */
   boolean isCrowded(boolean wasCrowded) {
     double busy = 1 - (double) idleTicks / ticks;
-    double switchesPerCoreSecond = (double) switches * TICKS_PER_SECOND / ticks;
     return wasCrowded
-        ? busy > 0.6 && switchesPerCoreSecond > 1_500
-        : busy > 0.7 && switchesPerCoreSecond > 3_000;
+        ? busy > 0.6 && switchesPerCoreSecond() > 1_500
+        : busy > 0.7 && switchesPerCoreSecond() > 3_000;
+  }
+
+  /** Whether threads take turns as often as a stream of short statements makes them. */
+  boolean hasShortWork() {
+    return switchesPerCoreSecond() > 500;
+  }
+
+  private double switchesPerCoreSecond() {
+    return (double) switches * TICKS_PER_SECOND / ticks;
   }
 }

@@ -32,6 +32,7 @@ import turntable.control.ControllerNode;
 import turntable.control.console.Console;
 import turntable.controlapi.Subscription;
 import turntable.engine.EngineNode;
+import turntable.engine.Inheritance;
 import turntable.engine.Joining;
 import turntable.engine.run.QueryEngine;
 import turntable.engine.standin.StandInA;
@@ -173,14 +174,16 @@ public final class Node implements AutoCloseable {
         monitor.refillingUntil(started.done());
       }
       case ENGINE_A, ENGINE_B -> {
+        StoredTables tables =
+            tables(catalog, own(directory.openStore(transport, catalog, self.zone())));
         Joining joining = null;
         if (self.engine() == null && hasPeer(catalog, member)) {
           joining = new Joining(transport, catalog, member);
           LockSupport.parkNanos(PEERS_WATCHED.toNanos());
-          joining.begin(new LoopQueues(network.loops()));
+          joining.begin(
+              new LoopQueues(network.loops()),
+              new Inheritance(transport, catalog, tables, member)::load);
         }
-        StoredTables tables =
-            tables(catalog, own(directory.openStore(transport, catalog, self.zone())));
         WriterFlushes.serve(transport, tables);
         EngineNode engine =
             own(
@@ -259,7 +262,7 @@ public final class Node implements AutoCloseable {
       case RELAY -> catalog.join(member, () -> Long.MAX_VALUE);
     }
     awaitFleet(catalog, member);
-    monitor.serving(catalog, member);
+    monitor.serving(transport, catalog, member);
   }
 
   /**

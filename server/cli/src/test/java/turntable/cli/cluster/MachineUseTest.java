@@ -25,6 +25,12 @@ class MachineUseTest {
   }
 
   @Test
+  void shortWorkShowsInSwitchesHoweverFullTheMachineIs() {
+    assertThat(second(20, 20_000).hasShortWork()).isTrue();
+    assertThat(second(100, 3_000).hasShortWork()).isFalse();
+  }
+
+  @Test
   void aMachineNearTheMarkStaysAsItWas() {
     assertThat(second(65, 20_000).isCrowded(true)).isTrue();
     assertThat(second(65, 20_000).isCrowded(false)).isFalse();

@@ -61,7 +61,14 @@ final class Applier {
 
   private void begin(long position) throws SQLException {
     transaction = position;
-    Applying now = goesOneByOne() ? Applying.ONE_BY_ONE : Applying.GATHERED;
+    announce(usually());
+  }
+
+  private Applying usually() {
+    return goesOneByOne() ? Applying.ONE_BY_ONE : Applying.GATHERED;
+  }
+
+  private void announce(Applying now) throws SQLException {
     if (now != announced) {
       target.run("SET " + Applying.SETTING + " = '" + now + "'");
       announced = now;
@@ -127,13 +134,10 @@ final class Applier {
         names.add(table.writer.table.name());
       }
     }
-    if (names.size() == ids.size()) {
+    if (!names.isEmpty()) {
+      announce(names.size() == ids.size() ? usually() : Applying.PART_OF_TRUNCATE);
       target.run("TRUNCATE " + String.join(", ", names));
-    } else {
-      // A table that was copied later may refer to these, which forbids TRUNCATE.
-      for (String name : names) {
-        target.run("DELETE FROM " + name);
-      }
+      announce(usually());
     }
   }
 

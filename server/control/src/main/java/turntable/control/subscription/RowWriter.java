@@ -8,10 +8,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +28,12 @@ final class RowWriter {
   private static final int[] LENGTHS = {1, 16, 256};
 
   private static final int MAX_PARAMETERS = 30_000;
+
+  /**
+   * Of a longer list, for a backlog. Each statement costs more the more its transaction has changed
+   * already.
+   */
+  private static final int BACKLOG_PARAMETERS = 8_192;
 
   /** {@code found} has the key that the row has now. */
   record Row(Map<Integer, @Nullable String> found, Map<Integer, @Nullable String> values) {}
@@ -129,9 +133,7 @@ final class RowWriter {
     int width = key.size() + given.size();
     for (int from = 0; from < rows.size(); ) {
       int left = rows.size() - from;
-      int fitting =
-          IntStream.of(LENGTHS).filter(n -> n >= left).min().orElse(LENGTHS[LENGTHS.length - 1]);
-      int length = Math.min(fitting, MAX_PARAMETERS / width);
+      int length = lengthFor(left, width);
       List<Row> part = rows.subList(from, from + Math.min(left, length));
       List<@Nullable String> parameters = new ArrayList<>();
       for (Row row : part) {
@@ -161,6 +163,15 @@ final class RowWriter {
     }
   }
 
+  private static int lengthFor(int rows, int width) {
+    int fitting =
+        IntStream.of(LENGTHS).filter(n -> n >= rows).min().orElse(LENGTHS[LENGTHS.length - 1]);
+    int backlog = BACKLOG_PARAMETERS / width;
+    return rows > Math.max(fitting, backlog / 2) && backlog > fitting
+        ? backlog
+        : Math.min(fitting, MAX_PARAMETERS / width);
+  }
+
   /** Makes one change by a statement of the same kind, as triggers must see it. */
   void write(Output.Change change) throws SQLException {
     Map<Integer, @Nullable String> before = change.before();
@@ -169,32 +180,30 @@ final class RowWriter {
       insert(List.of(new Row(requireNonNull(after), after)));
       return;
     }
-    Row row = new Row(before, after == null ? Map.of() : after);
+    changeOne(new Row(before, after == null ? Map.of() : after), after == null, false);
+  }
+
+  /**
+   * An update sets the columns that are GENERATED ALWAYS AS IDENTITY only if {@code overriding}.
+   */
+  private void changeOne(Row row, boolean deletes, boolean overriding) throws SQLException {
     List<Integer> given =
         row.values().keySet().stream().filter(i -> !columns.get(i).generated()).toList();
-    List<Integer> fixed = fixedAmong(given);
+    List<Integer> fixed = overriding ? List.of() : fixedAmong(given);
     List<Integer> set = given.stream().filter(i -> !fixed.contains(i)).toList();
-    if (key.isEmpty()
-        && !fixed.stream().allMatch(i -> Objects.equals(before.get(i), row.values().get(i)))) {
-      Map<Integer, @Nullable String> whole = new HashMap<>(before);
-      whole.putAll(row.values());
-      write(new Output.Change(change.relation(), before, null));
-      insert(List.of(new Row(whole, whole)));
-      return;
-    }
     List<Integer> by = key.isEmpty() ? all() : key;
     String where = " WHERE " + oneRow() + each(fixed, "", i -> " AND " + equation(i));
     List<@Nullable String> parameters = new ArrayList<>();
     set.forEach(i -> parameters.add(row.values().get(i)));
-    by.forEach(i -> parameters.add(before.get(i)));
+    by.forEach(i -> parameters.add(row.found().get(i)));
     fixed.forEach(i -> parameters.add(row.values().get(i)));
     long changed = 0;
-    if (after == null) {
+    if (deletes) {
       changed = target.run("DELETE FROM " + table.name() + where, parameters.toArray());
     } else if (!set.isEmpty()) {
       changed =
           target.run(
-              "UPDATE " + table.name() + " SET " + each(set, ", ", this::equation) + where,
+              "UPDATE " + table.name() + " SET " + each(set, ", ", this::assignment) + where,
               parameters.toArray());
     }
     // A trigger may have skipped a row that is there.
@@ -206,7 +215,9 @@ final class RowWriter {
                   parameters.subList(set.size(), parameters.size()).toArray())
               .size();
     }
-    if (changed != 1) {
+    if (!fixed.isEmpty() && (changed == 0 || set.isEmpty())) {
+      changeOne(row, false, true);
+    } else if (changed != 1) {
       throw notFound(by, row);
     }
   }
@@ -231,9 +242,15 @@ final class RowWriter {
                 i -> name(i) + "::text IS NOT DISTINCT FROM " + parameter(i) + "::text"));
   }
 
-  /** No statement may set these, so a row in which one has changed is not found. */
+  /** An ordinary update may not set these, so a row in which one has changed is not found. */
   private List<Integer> fixedAmong(List<Integer> given) {
     return given.stream().filter(i -> columns.get(i).alwaysIdentity()).toList();
+  }
+
+  private String assignment(int column) {
+    return columns.get(column).alwaysIdentity()
+        ? "%s = turntable.replicated(%s)".formatted(name(column), parameter(column))
+        : equation(column);
   }
 
   private String equation(int column) {

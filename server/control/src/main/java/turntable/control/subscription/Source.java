@@ -234,31 +234,4 @@ record Source(Sql sql, Subscription subscription) {
       LockSupport.parkNanos(POLL.toNanos());
     }
   }
-
-  /**
-   * Gives this cluster's sequences the states of their namesakes, and returns how many. Only one
-   * that cycles may go back, since a frozen controller may get here after clients have moved.
-   */
-  int copySequences(Sql target) throws SQLException {
-    String all = "SELECT schemaname, sequencename FROM pg_sequences";
-    Sql.Reader<String> name = row -> Table.nameOf(row.getString(1), row.getString(2));
-    List<String> shared = sql.query(name, all);
-    shared.retainAll(target.query(name, all));
-    for (String sequence : shared) {
-      Object[] state =
-          sql.query(
-                  row -> new Object[] {row.getLong(1), row.getBoolean(2), sequence},
-                  "SELECT last_value, is_called FROM " + sequence)
-              .getFirst();
-      target.run(
-          """
-          SELECT setval(seqrelid::regclass, theirs, called)
-          FROM %s, (VALUES (?::int8, ?::bool)) v (theirs, called), pg_sequence WHERE seqrelid = ?::regclass
-            AND (seqcycle OR CASE theirs WHEN last_value THEN called ELSE (theirs > last_value) = (seqincrement > 0) END)
-          """
-              .formatted(sequence),
-          state);
-    }
-    return shared.size();
-  }
 }

@@ -20,6 +20,11 @@ import turntable.sql.SqlState;
 public final class Subscriptions implements AutoCloseable {
   private static final Duration LONGEST_FAULT = Duration.ofSeconds(30);
 
+  private static final Duration BRIEF_ROUND = Duration.ofSeconds(1);
+
+  /** Rounds get no shorter if the source writes as fast as this cluster applies. */
+  private static final int MAX_ROUNDS = 5;
+
   /** Reaches this cluster's proxies. */
   public interface Cluster {
     Connection connect(String role, String database) throws SQLException;
@@ -135,23 +140,38 @@ public final class Subscriptions implements AutoCloseable {
     if (freezes) {
       source.requireFitToFreeze();
     }
-    // Both are done once before the pause, so that it is short and nothing fails in it.
-    source.copySequences(target);
-    catchUp(servers).close();
+
+    SequenceCopy sequences = new SequenceCopy(source.sql(), target);
+    drawNear(servers, sequences);
     long start = System.nanoTime();
     try {
       if (freezes) {
         source.setReadOnly(true);
       }
       catchUp(servers).close();
-      int sequences = source.copySequences(target);
+      int count = sequences.run();
       long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
-      return List.of(List.of(String.valueOf(sequences), String.valueOf(millis)));
+      return List.of(List.of(String.valueOf(count), String.valueOf(millis)));
     } catch (SQLException e) {
       if (freezes) {
         source.setReadOnly(false);
       }
       throw e;
+    }
+  }
+
+  /**
+   * Does the pause's work beforehand, so that it is short and nothing fails in it. Each round
+   * leaves what was written during it.
+   */
+  private static void drawNear(Servers servers, SequenceCopy sequences) throws SQLException {
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      Deadline brief = Deadline.after(BRIEF_ROUND);
+      sequences.run();
+      catchUp(servers).close();
+      if (!brief.passed()) {
+        return;
+      }
     }
   }
 

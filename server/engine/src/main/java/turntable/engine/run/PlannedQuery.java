@@ -19,6 +19,11 @@ public interface PlannedQuery extends PreparedQuery {
   /** Whether one source row may give several rows. It is always safe to say so. */
   boolean joins();
 
+  /** Whether a run may leave a trace, as nextval does. It is always safe to say so. */
+  default boolean hasEffects() {
+    return true;
+  }
+
   /** A plan for these sources that no other run shares, so that it can be profiled. */
   default PreparedQuery plannedAnew(IntFunction<DataSource> slots) {
     return this;

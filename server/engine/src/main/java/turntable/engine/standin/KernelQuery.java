@@ -16,6 +16,7 @@ import turntable.kernel.IndexOffer;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
+import turntable.kernel.operator.Pace;
 import turntable.kernel.planning.Lockstep;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.plan.Plan;
@@ -91,6 +92,11 @@ final class KernelQuery implements PlannedQuery {
   @Override
   public boolean joins() {
     return joins;
+  }
+
+  @Override
+  public boolean hasEffects() {
+    return Plans.anyExpression(plan, Pace::hasEffect);
   }
 
   @Override

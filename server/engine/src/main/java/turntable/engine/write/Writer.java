@@ -78,7 +78,7 @@ public final class Writer {
 
   public CompletableFuture<Reply> write(Job job, KeyedWrite request, Execution execution) {
     TableWriter writer = transactions.writers().ifOpen(request.target());
-    Locking locking = locking(job, request.step(), tableModeOf(execution), writer);
+    Locking locking = lockingOf(job, request, execution, writer);
     boolean keepLocks = false;
     try {
       CompletableFuture<Reply> reply;
@@ -119,7 +119,7 @@ public final class Writer {
 
   private CompletableFuture<Reply> writeShared(
       Job job, SnapshotWrite request, Execution execution, TableWriter writer) {
-    Locking locking = locking(job, request.step(), tableModeOf(execution), writer);
+    Locking locking = lockingOf(job, request, execution, writer);
     boolean mayCommit = request.ending() instanceof Ending.Commit;
     boolean keepLocks = false;
     boolean goesOn = false;
@@ -163,8 +163,15 @@ public final class Writer {
     }
   }
 
-  private static LockMode tableModeOf(Execution execution) {
-    return programOf(execution).command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE;
+  private Locking lockingOf(
+      Job job, Request.Write request, Execution execution, TableWriter writer) {
+    LockMode mode =
+        programOf(execution).command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE;
+    Locking locking = locking(job, request.step(), mode, writer);
+    if (request.ending() instanceof Ending.Commit && !(request instanceof BulkWrite)) {
+      locking.holder().beBrief();
+    }
+    return locking;
   }
 
   /** Locks the table, and tells whether another was in the way. */

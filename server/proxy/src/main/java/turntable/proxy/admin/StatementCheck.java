@@ -79,6 +79,7 @@ public record StatementCheck(DriftGuard guard, ControllerClient controller) {
         entries
             .ofKind(Entry.Kind.ROUTINE)
             .filter(entries::isHere)
+            .filter(each -> each.routine().hasStatements())
             .filter(each ->
                 !PseudoType.isTrigger(each.routine().result())
                     || entries.naming(each).findAny().isPresent())

@@ -71,6 +71,9 @@ public final class CursorCommands {
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "DECLARE CURSOR can only be used in transaction blocks");
     }
+    if (declare.hold()) {
+      session.roles().requireFreeToHoldCursor();
+    }
     context.portals().requireFree(declare.name());
     if (Nodes.all(Query.class, Spelling.components(declare.query().tree()))
         .anyMatch(inner -> !inner.locking().isEmpty())) {

@@ -70,6 +70,7 @@ record EventTriggers(Session session) {
           SchemaChange.AlterDatabase _,
           SchemaChange.DropDatabase _,
           SchemaChange.OfEventTriggers _,
+          SchemaChange.ReassignOwned _,
           SchemaChange.Reindex _ ->
           false;
       case SchemaChange.Alter alter ->

@@ -61,6 +61,8 @@ public record UtilityTrial(Session session, Entries entries) {
   private static boolean removesName(Statement statement) {
     return statement instanceof SchemaChange.Drop
         || statement instanceof AccessChange.DropRole
+        || statement instanceof SchemaChange.DropOwned
+        || statement instanceof SchemaChange.ReassignOwned
         || statement instanceof SchemaChange.OfTriggers(TriggerChange.Drop _)
         || statement instanceof SchemaChange.OfTriggers(TriggerChange.Rename _)
         || (statement instanceof SchemaChange.Alter alter

@@ -14,6 +14,7 @@ import turntable.sql.SqlException;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.type.Environment;
 import turntable.sql.type.TypeCodec;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Turns the bytes of a COPY into rows of values. Each error says where it was. */
@@ -193,6 +194,9 @@ final class RowParser {
     @Nullable Object[] row = new Object[count];
     for (int i = 0; i < count; i++) {
       try {
+        if (columns.get(i).type().kind() == TypeKind.RECORD) {
+          throw SqlException.unsupported("a composite value in binary COPY FROM");
+        }
         int length = readInt();
         row[i] = length == -1 ? null : codecs.get(i).fromBinary(take(length));
       } catch (SqlException error) {

@@ -3,6 +3,7 @@ package turntable.proxy.ddl;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -11,6 +12,7 @@ import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.NewAccess;
 import turntable.proxy.ddl.edit.RoutineSlots;
+import turntable.proxy.ddl.routine.NewAggregate;
 import turntable.proxy.ddl.routine.NewRoutine;
 import turntable.proxy.ddl.routine.RoutineTargets;
 import turntable.proxy.ddl.table.Drops;
@@ -22,17 +24,30 @@ import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.RoutineChange;
 import turntable.sql.syntax.SchemaChange;
 
-/** CREATE, ALTER, COMMENT and DROP, for functions and procedures. */
+/** CREATE, ALTER, COMMENT and DROP, for functions, procedures and aggregates. */
 record RoutineChanges(Editor editor) {
+  /** The first version of a cluster in which every node can read an aggregate. */
+  private static final int AGGREGATES_SINCE = 5;
+
   /** Returns the command tag. */
   String apply(RoutineChange change) {
     return switch (change) {
       case RoutineChange.Create create -> {
-        create(create);
+        Item made =
+            create(create.name(), create.orReplace(), new NewRoutine(create, editor)::define);
+        if ("on".equals(editor.workspace().session().setting("check_function_bodies"))) {
+          editor.workspace().checkBody(made);
+        }
         yield create.procedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION";
+      }
+      case RoutineChange.CreateAggregate create -> {
+        editor.workspace().requireVersion(AGGREGATES_SINCE, "CREATE AGGREGATE");
+        var _ = create(create.name(), create.orReplace(), new NewAggregate(create, editor)::define);
+        yield "CREATE AGGREGATE";
       }
       case RoutineChange.SetOptions(var target, var options) -> {
         if (options.stated().containsKey(RoutineChange.Option.BODY)
@@ -41,6 +56,7 @@ record RoutineChanges(Editor editor) {
               SqlState.SYNTAX_ERROR, "ALTER cannot change a routine's body or language");
         }
         Item item = owned(target);
+        requireNoAggregate(item);
         Routine changed = NewRoutine.withOptions(item.routine(), options, editor);
         requireSameInIndexes(item, changed);
         editor.replace(item, item.rel().with(new Definition.Callable(changed)));
@@ -70,6 +86,12 @@ record RoutineChanges(Editor editor) {
     };
   }
 
+  private static void requireNoAggregate(Item item) {
+    if (item.routine().aggregate() != null) {
+      throw Routine.notForAggregate(item.name());
+    }
+  }
+
   private Item owned(RoutineChange.Target target) {
     Item item = new RoutineTargets(editor).get(target);
     editor.rights().requireOwner(item);
@@ -81,6 +103,9 @@ record RoutineChanges(Editor editor) {
       Item item = new RoutineTargets(editor).get(target);
       if (!editor.rights().actsAs(editor.get(item.parent()).access().owner())) {
         editor.rights().requireOwner(item);
+      }
+      if (target.kind() == RoutineChange.Kind.FUNCTION) {
+        requireNoAggregate(item);
       }
       InstalledExtension.of(item, editor.entries())
           .ifPresent(owner -> {
@@ -113,24 +138,17 @@ record RoutineChanges(Editor editor) {
     }
   }
 
-  private void create(RoutineChange.Create create) {
-    Item schema = editor.schemaFor(create.name(), false);
-    String name = create.name().name();
-    Routine routine = new NewRoutine(create, editor).define();
-    Definition definition = new Definition.Callable(routine);
-    Item old = sameSignature(schema.id(), name, routine);
-    Item made;
-    if (old == null || !create.orReplace()) {
-      made = add(schema, name, routine);
-    } else {
-      editor.rights().requireOwner(old);
-      requireReplaceable(old.routine(), routine);
-      requireSameInIndexes(old, routine);
-      made = editor.replace(old, old.rel().with(definition));
+  private Item create(QualifiedName name, boolean orReplace, Supplier<Routine> define) {
+    Item schema = editor.schemaFor(name, false);
+    Routine routine = define.get();
+    Item old = sameSignature(schema.id(), name.name(), routine);
+    if (old == null || !orReplace) {
+      return add(schema, name.name(), routine);
     }
-    if ("on".equals(editor.workspace().session().setting("check_function_bodies"))) {
-      editor.workspace().checkBody(made);
-    }
+    editor.rights().requireOwner(old);
+    requireReplaceable(old.routine(), routine);
+    requireSameInIndexes(old, routine);
+    return editor.replace(old, old.rel().with(new Definition.Callable(routine)));
   }
 
   Item add(Item schema, String name, Routine routine) {
@@ -165,7 +183,8 @@ record RoutineChanges(Editor editor) {
 
   /** Each stored call of it must go on meaning the same. */
   private static void requireReplaceable(Routine old, Routine next) {
-    if (old.procedure() != next.procedure()) {
+    if (old.procedure() != next.procedure()
+        || (old.aggregate() == null) != (next.aggregate() == null)) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change routine kind");
     }
     if (old.result() != next.result()

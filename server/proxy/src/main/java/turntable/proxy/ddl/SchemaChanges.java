@@ -120,6 +120,14 @@ public final class SchemaChanges {
         Drops.drop(drop, editor);
         yield "DROP " + drop.kind();
       }
+      case SchemaChange.DropOwned drop -> {
+        new OwnedObjects(drop.roles(), editor).drop(drop.cascade());
+        yield "DROP OWNED";
+      }
+      case SchemaChange.ReassignOwned reassign -> {
+        new OwnedObjects(reassign.roles(), editor).reassign(editor.role(reassign.heir()));
+        yield "REASSIGN OWNED";
+      }
       case SchemaChange.Reindex reindex -> {
         Vacuums.check(reindex, editor);
         yield "REINDEX";

@@ -30,7 +30,7 @@ import turntable.sql.SqlException;
  */
 final class Coaching {
   /** A node that still lacks some tables by then is slow, and needs no more work. */
-  private static final Duration LONGEST = Duration.ofSeconds(15);
+  private static final Duration LONGEST = Duration.ofSeconds(30);
 
   /** Over all proxies together. */
   private static final int AT_ONCE = 4;
@@ -84,15 +84,8 @@ final class Coaching {
     if (known.newcomers().isEmpty() || statement.tableIds().length == 0) {
       return null;
     }
-    long table = statement.tableIds()[0];
-    Member coming = fleet.withWholeShares().writer(engine, table);
-    Member present = fleet.writer(engine, table);
-    return known.newcomers().stream()
-        .filter(
-            node -> coming != null && node.name().equals(coming.name()) && !node.equals(present))
-        .filter(node -> !requireNonNull(known.until().get(node)).passed())
-        .findAny()
-        .orElse(null);
+    Member heir = fleet.heir(engine, statement.tableIds()[0]);
+    return heir == null || requireNonNull(known.until().get(heir)).passed() ? null : heir;
   }
 
   private Roll rollOf(Fleet fleet) {

@@ -3,13 +3,11 @@ package turntable.proxy.drift;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -17,26 +15,20 @@ import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
-import turntable.catalog.api.TableHead;
 import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol;
-import turntable.controlapi.DriftReport;
-import turntable.controlapi.Flip;
 import turntable.controlapi.FlipRate;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Runs;
-import turntable.engineapi.Terms;
 import turntable.engineapi.witness.Answer;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
-import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
-import turntable.proxy.dispatch.call.EngineGuard;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.result.Result;
@@ -45,7 +37,6 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.schema.Relation;
 
 /**
  * Stands between sessions and the engines, and keeps off engine B whatever has not been shown to
@@ -55,13 +46,8 @@ public final class DriftGuard implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriftGuard.class);
 
   private static final int REWRITES_BEFORE_REPORT = 500;
-  private static final Duration WAIT_BEFORE_ENGINE_A = Duration.ofSeconds(2);
-
-  private final Catalog catalog;
-  private final Dispatcher dispatcher;
 
   private final Quarantines quarantines;
-  private final RecordWriter records;
   private final Shapes shapes = new Shapes(Runtime.getRuntime().maxMemory() / 16);
   private final RunCounts counts;
   private final NeedNotes needs;
@@ -70,7 +56,7 @@ public final class DriftGuard implements AutoCloseable {
   private final WitnessCheck witnesses;
   private final Bans bans;
   private final ClusterCheck onCluster;
-  private final Shadow shadow;
+  private final Gate gate;
   private final Sampler sampler;
   private final Rehearsal rehearsal;
   private final Coaching coaching;
@@ -88,16 +74,13 @@ public final class DriftGuard implements AutoCloseable {
       Quarantines quarantines,
       RecordWriter records,
       Function<KnownShape, List<Statement>> rebind) {
-    this.catalog = catalog;
-    this.dispatcher = dispatcher;
-    this.records = records;
-
     this.quarantines = quarantines;
     Findings findings = new Findings(quarantines, shapes, catalog);
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
     bans = new Bans(quarantines, witnesses);
     onCluster = new ClusterCheck(transport, catalog, witnesses, findings);
-    shadow = new Shadow(findings, meter);
+    Shadow shadow = new Shadow(findings, meter);
+    gate = new Gate(catalog, dispatcher, quarantines, records, witnesses, bans, shadow);
     Slowdowns slowdowns = new Slowdowns();
     sampler = new Sampler(dispatcher, shadow, meter, slowdowns);
     rehearsal = new Rehearsal(dispatcher, meter);
@@ -122,7 +105,7 @@ public final class DriftGuard implements AutoCloseable {
   }
 
   private boolean maySample(Watch watch) {
-    return runs(Engine.A) && runs(Engine.B) && bans.on(watch).isEmpty();
+    return gate.runs(Engine.A) && gate.runs(Engine.B) && bans.on(watch).isEmpty();
   }
 
   private void every(long pauseMillis, Runnable chore) {
@@ -150,16 +133,12 @@ public final class DriftGuard implements AutoCloseable {
     return quarantines.current();
   }
 
-  private boolean runs(Engine engine) {
-    return catalog.fleet().writer(engine, 0) != null;
-  }
-
   /**
    * Checks shapes while their tables are still on A, so that few statements ever wait for a check.
    */
   private void checkAhead() {
     rewriteFresh(8);
-    Watch next = runs(Engine.B) ? shapes.unchecked.poll() : null;
+    Watch next = gate.runs(Engine.B) ? shapes.unchecked.poll() : null;
     if (next != null) {
       witnesses.ensure(next);
     }
@@ -185,7 +164,7 @@ public final class DriftGuard implements AutoCloseable {
   private KnownShape check(KnownShape shape, Function<KnownShape, List<Statement>> rebind) {
     Optional<Quarantine.Ban> ban = quarantines.confirmed().banOn(shape.key(), List.of());
     if (ban.isPresent()) {
-      return shape.judged(Verdict.DRIFTED, 0, reason(ban.get()));
+      return shape.judged(Verdict.DRIFTED, 0, Gate.reason(ban.get()));
     }
     Watch watch = shapes.find(shape.key());
     try {
@@ -205,26 +184,11 @@ public final class DriftGuard implements AutoCloseable {
           ? shape
           : shape.judged(Verdict.UNCHECKED, 0, gone.getMessage());
     }
-    Optional<String> obstacle = obstacle(watch, witnesses::ensure);
+    Optional<String> obstacle = gate.obstacle(watch, witnesses::ensure);
     return shape.judged(
         obstacle.isPresent() ? Verdict.DRIFTED : watch.known.verdict(),
         watch.known.checkedUnder(),
         obstacle.orElse(watch.known.reason()));
-  }
-
-  /** Why the shape is quarantined, after checking it if need be. */
-  private Optional<String> obstacle(Watch watch, Consumer<Watch> check) {
-    Optional<Quarantine.Ban> ban = bans.on(watch);
-    if (ban.isEmpty()
-        && (watch.known.verdict() == Verdict.DRIFTED || !watch.judgedUnder(witnesses.builds()))) {
-      check.accept(watch);
-      ban = bans.on(watch);
-    }
-    return ban.map(DriftGuard::reason);
-  }
-
-  private static String reason(Quarantine.Ban ban) {
-    return "it is quarantined by drift report " + ban.report();
   }
 
   /**
@@ -248,7 +212,7 @@ public final class DriftGuard implements AutoCloseable {
         watch.known.verdict() != Verdict.PASSED && !notesNeed(watch, statement, caller);
     try {
       return run(
-          new Passage(runner, watch, statement, insisting(statement, invocation, point)),
+          gate.new Passage(runner, watch, statement, gate.insisting(statement, invocation, point)),
           point,
           committedSchema);
     } finally {
@@ -265,33 +229,27 @@ public final class DriftGuard implements AutoCloseable {
     return watch.known.needsEngineA() && needs.note(watch.known, caller.get(), statement);
   }
 
-  /** A statement that must run on the Spark cluster does not fall back on engine A either. */
-  private Invocation insisting(Statement statement, Invocation invocation, ReadPoint point) {
-    return invocation.cancellation().terms().batchRows() == Terms.ALWAYS_BATCH
-            && invocation.forced() == null
-            && mayReachB(statement, invocation, point)
-        ? invocation.guardedBy(invocation.guard(), Engine.B)
-        : invocation;
-  }
-
   /** The statement then runs again. If the batch node was lost meanwhile, it meets that itself. */
   private void checkOnCluster(Watch watch, Statement statement, Invocation invocation) {
     try (RetryBudget budget = RetryBudget.resume()) {
+      long start = System.nanoTime();
       WitnessCheck.awaitAtPaceOfB(
           () -> onCluster.run(watch, statement, invocation.zone()),
           watch,
           budget,
           invocation.cancellation());
+      // A long check would otherwise leave the job too little of its deadline to start.
+      budget.noteWork(System.nanoTime() - start);
     } catch (RpcException e) {
       LOG.debug("a check on the Spark cluster was cut short: {}", e.getMessage());
     }
   }
 
-  private Result run(Passage passage, ReadPoint point, boolean committedSchema) {
+  private Result run(Gate.Passage passage, ReadPoint point, boolean committedSchema) {
     Watch watch = passage.watch;
     Statement statement = passage.statement;
     Invocation invocation = passage.invocation;
-    boolean keptOffB = mayReachB(statement, invocation, point) && !passage.admitsB(point);
+    boolean keptOffB = gate.mayReachB(statement, invocation, point) && !passage.admitsB(point);
     Engine forced = (keptOffB && statement.target() == null) ? Engine.A : invocation.forced();
     Invocation allowed = invocation.guardedBy(passage, forced);
     long start = System.nanoTime();
@@ -332,140 +290,6 @@ public final class DriftGuard implements AutoCloseable {
     }
   }
 
-  /** Decides for one run of a statement, at each read point with which it is about to go to B. */
-  private final class Passage implements EngineGuard {
-    private final Runner runner;
-    private final Watch watch;
-    private final Statement statement;
-    private final Invocation invocation;
-    private long decidedAt = -1;
-    private boolean admitted;
-
-    Passage(Runner runner, Watch watch, Statement statement, Invocation invocation) {
-      this.runner = runner;
-      this.watch = watch;
-      this.statement = statement;
-      this.invocation = invocation;
-    }
-
-    @Override
-    public boolean admitsB(ReadPoint point) {
-      if (decidedAt != point.position()) {
-        admitted = false;
-        quarantines.catchUpTo(point);
-        bans.compare(watch, statement);
-        admitted = admit(point);
-        decidedAt = point.position();
-      }
-      return admitted;
-    }
-
-    private boolean mayUseA() {
-      return (statement.target() == null
-              ? invocation.forced() != Engine.B
-              : invocation.forced() == null)
-          && dispatcher.hasEngineA();
-    }
-
-    private boolean admit(ReadPoint point) {
-      Optional<String> obstacle;
-      try {
-        obstacle = obstacleAt(point);
-      } catch (RpcException e) {
-        if (statement.target() == null && invocation.forced() != Engine.B && runs(Engine.A)) {
-          return false;
-        }
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "this statement could not be checked on engine B: " + e.getMessage());
-      }
-      if (obstacle.isEmpty()) {
-        // Dispatch is about to move the table back, as it cannot rewrite the statement.
-        if (watch.known.verdict() == Verdict.BLOCKED && mayUseA()) {
-          noteMoveBack(statement, point, watch.known.reason());
-        }
-        return true;
-      }
-      String refusal = "engine B may not run this statement: " + obstacle.get();
-      if (!mayUseA()) {
-        throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal);
-      }
-      noteMoveBack(statement, point, refusal);
-      return false;
-    }
-
-    private Optional<String> obstacleAt(ReadPoint point) {
-      Optional<String> obstacle =
-          obstacle(watch, shape -> awaitCheck(shape, statement, invocation))
-              .or(() -> watch.engineLimit(witnesses.builds()));
-      return obstacle.isPresent()
-              || watch.known.verdict() == Verdict.BLOCKED
-              || !verifies(statement)
-          ? obstacle
-          : verify(point);
-    }
-
-    /** What cannot be shown to agree does not run on B. */
-    private Optional<String> verify(ReadPoint point) {
-      Optional<String> unknown =
-          Optional.of(
-              "it uses a verified table, and the engines' answers to it cannot be compared");
-      if (invocation.supplied() != null || !DrawnValues.areOnlyPassedOn(statement.shipped())) {
-        return unknown;
-      }
-      try {
-        return switch (shadow
-            .compare(runner, watch, statement, invocation, point, DriftReport.Layer.VERIFY)
-            .finding()) {
-          case AGREED -> Optional.empty();
-          case DRIFTED -> bans.on(watch).map(DriftGuard::reason).or(() -> unknown);
-          case UNKNOWN -> unknown;
-        };
-      } catch (SqlException e) {
-        if (e.state() == SqlState.BEYOND_ENGINE || e.state() == SqlState.INTERNAL_ERROR) {
-          return unknown;
-        }
-        throw e;
-      }
-    }
-  }
-
-  private boolean mayReachB(Statement statement, Invocation invocation, ReadPoint point) {
-    Relation target = statement.target();
-    if (target != null) {
-      return isOnB(target.id(), point);
-    }
-    if (invocation.forced() != null) {
-      return invocation.forced() == Engine.B;
-    }
-    for (long table : statement.tableIds()) {
-      if (isOnB(table, point)) {
-        return true;
-      }
-    }
-    return !runs(Engine.A);
-  }
-
-  private static boolean isOnB(long table, ReadPoint point) {
-    TableHead head = point.tables().get(table);
-    return head != null && head.route().engine() == Engine.B;
-  }
-
-  private void noteMoveBack(Statement statement, ReadPoint point, String reason) {
-    Relation target = statement.target();
-    if (target != null && isOnB(target.id(), point)) {
-      try (RetryBudget budget = RetryBudget.resume()) {
-        records.noteUnlessThere(
-            Engine.A,
-            target.id(),
-            new Naming(quarantines.entries()).ofAll(target.id()),
-            Flip.AUTOMATIC,
-            "a write needs engine A: " + reason,
-            budget.deadline());
-      }
-    }
-  }
-
   /** Checks a statement that no client is running, as if one had. Nothing is read or written. */
   public ControlProtocol.Logged checkUnsent(
       Statement statement, ZoneId zone, Caller caller, long count) {
@@ -476,25 +300,9 @@ public final class DriftGuard implements AutoCloseable {
         new Runs(watch.key, caller, count, System.currentTimeMillis(), counts.targetOf(statement)));
   }
 
-  /** A read that may run on A waits least. A session that forces B has asked for B's pace. */
-  private void awaitCheck(Watch watch, Statement statement, Invocation invocation) {
-    Duration wait =
-        statement.target() == null && runs(Engine.A)
-            ? WAIT_BEFORE_ENGINE_A
-            : TimeLimits.DRIFT_CHECK;
-    try (RetryBudget budget = RetryBudget.resume()) {
-      if (invocation.forced() == Engine.B) {
-        witnesses.ensureAtPaceOfB(watch, budget, invocation.cancellation());
-      } else {
-        witnesses.ensureWithin(watch, budget.deadline().atMost(wait), invocation.cancellation());
-      }
-    }
-  }
-
   /** Whether one of its tables is set to have every statement compared first. */
   public boolean verifies(Statement statement) {
-    List<Long> verified = quarantines.current().verified();
-    return !verified.isEmpty() && Arrays.stream(statement.tableIds()).anyMatch(verified::contains);
+    return gate.verifies(statement);
   }
 
   @Override

@@ -17,6 +17,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
 import turntable.sql.bind.RowSteps;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.ValueSizes;
@@ -93,6 +94,14 @@ public record NestedRows(
     List<Field> fields = answer.fields();
     if (fields == null) {
       return new NestedRows(null, List.of(), 0, 0);
+    }
+    // The wire's form has no names for its fields, and only a type could give them back.
+    if (!asValues
+        && fields.stream()
+            .anyMatch(
+                field -> field.type().kind() == TypeKind.RECORD && field.type().named() == null)) {
+      throw SqlException.unsupported("a column of type record in this statement of a routine")
+          .with('H', "Select its fields, or cast it to a composite type.");
     }
     return first(
         most,

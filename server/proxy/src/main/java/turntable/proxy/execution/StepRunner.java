@@ -49,6 +49,11 @@ public final class StepRunner {
   private final Confirmed confirmed;
   private final Environment environment;
   private final List<@Nullable Object> parameters;
+
+  /** The parameters of the locks that the statement does not get to, by its snapshot. */
+  private final Set<Integer> skipped = new HashSet<>();
+
+  private boolean locksAll;
   private long bytes;
   private @Nullable Result answer;
 
@@ -64,6 +69,12 @@ public final class StepRunner {
     this.confirmed = confirmed;
     this.environment = new StatementContext(session, confirmed.entries());
     this.parameters = withNoRowsPassed(confirmed.plan(), own);
+  }
+
+  /** With {@code all}, no locking subquery is skipped. */
+  StepRunner locking(boolean all) {
+    locksAll = all;
+    return this;
   }
 
   /** The parameters of a plan's first step. */
@@ -106,13 +117,30 @@ public final class StepRunner {
     List<CachedPlan.Step> steps = confirmed.plan().steps();
     for (int i = 0; i < steps.size(); i++) {
       CachedPlan.Step step = steps.get(i);
-      if (step.plan().callsRoutines()) {
+      if (skipped.contains(step.step().feeds())) {
+        continue;
+      }
+      if (step.step().probes()) {
+        if (!locksAll && !hasRow(step, before, queue)) {
+          skipped.add(step.step().feeds());
+        }
+      } else if (step.plan().callsRoutines()) {
         runUnseenBy(steps.subList(i + 1, steps.size()), () -> runStep(step, before, queue, binary));
       } else {
         runStep(step, before, queue, binary);
       }
     }
     return requireNonNull(answer);
+  }
+
+  private boolean hasRow(CachedPlan.Step step, Runner before, AfterWrites.Queue queue) {
+    boolean found = false;
+    try (Result result = dispatch(step.plan(), before, queue, List.of(true))) {
+      for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
+        found |= chunk.dataRows().length > 0;
+      }
+    }
+    return found;
   }
 
   /** A later step that goes to its writer as it is would see what this one's routines write. */
@@ -174,14 +202,28 @@ public final class StepRunner {
             confirmed.entries());
     List<@Nullable Object> arguments =
         plan.sessionValues().calls().isEmpty()
-            ? new ArrayList<>(parameters)
+            ? passedTo(plan)
             : new StatementContext(session, confirmed.entries())
-                .withSessionValues(parameters, plan.sessionValues(), drawnBetweenRowsOf(plan));
+                .withSessionValues(passedTo(plan), plan.sessionValues(), drawnBetweenRowsOf(plan));
     Invocation invocation = engines.invocation(arguments, binary, null);
     if (!plan.writes()) {
       return engines.dispatch(step, plan.statement(), invocation);
     }
     return writes.stage(step, invocation, queue);
+  }
+
+  /**
+   * A write tests a changed row again, and may then get to a lock that was skipped. That must not
+   * look like one that found no rows.
+   */
+  private List<@Nullable Object> passedTo(CachedPlan plan) {
+    List<@Nullable Object> passed = new ArrayList<>(parameters);
+    if (!skipped.isEmpty()
+        && plan.bound().program() instanceof Program.Write<?> write
+        && write.command() != Program.Command.INSERT) {
+      skipped.forEach(parameter -> passed.set(parameter, null));
+    }
+    return passed;
   }
 
   /** A step has ended before the next begins, so the value that it drew for each row is gone. */

@@ -117,6 +117,9 @@ final class TriggeredWrite {
     if (done != null) {
       count++;
       write.keep(withExtras(withRow(change, done)));
+    } else if (write.confirmed.plan().statement().isCopy()) {
+      // As in PostgreSQL, COPY counts a row whatever the trigger says of it.
+      count++;
     }
   }
 

@@ -18,6 +18,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
+import turntable.sql.bind.WriteSteps;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
@@ -62,16 +63,38 @@ final class Writes {
             ? transaction::discardWork
             : transaction.savepoints().undoPoint();
     try {
-      return inTransaction(
-          call.place(),
-          true,
-          queue ->
-              new StepRunner(session, engines, this, confirmed, arguments)
-                  .run(queue, call.binary()));
+      return confirmed.plan().steps().stream().anyMatch(step -> step.step().probes())
+          ? runNeededSteps(confirmed, arguments, call)
+          : attemptSteps(confirmed, arguments, call, true);
     } catch (RerunException rerun) {
       undo.run();
       throw rerun;
     }
+  }
+
+  private Result runNeededSteps(Confirmed confirmed, List<@Nullable Object> arguments, Call call) {
+    transaction.workForLocks(call.place());
+    Runnable undo = transaction.savepoints().undoPoint();
+    try {
+      return attemptSteps(confirmed, arguments, call, false);
+    } catch (SqlException error) {
+      if (!WriteSteps.needsSkippedLock(error)) {
+        throw error;
+      }
+      undo.run();
+      return attemptSteps(confirmed, arguments, call, true);
+    }
+  }
+
+  private Result attemptSteps(
+      Confirmed confirmed, List<@Nullable Object> arguments, Call call, boolean allLocks) {
+    return inTransaction(
+        call.place(),
+        true,
+        queue ->
+            new StepRunner(session, engines, this, confirmed, arguments)
+                .locking(allLocks)
+                .run(queue, call.binary()));
   }
 
   /** Runs one write in the transaction, and queues what must follow it. */

@@ -1,5 +1,6 @@
 package turntable.proxy.plan;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,8 @@ public record Scope(
   public static final String TEMP_PREFIX = "pg_temp_";
   private static final String CATALOG = "pg_catalog";
 
+  private static final Interner<Scope> SHARED = Interner.newWeakInterner();
+
   public Scope(List<String> searchPath, @Nullable String tempSchema) {
     this(searchPath, tempSchema, Entries.FIRST_DATABASE, false);
   }
@@ -31,6 +34,11 @@ public record Scope(
 
   public Scope asReplica(boolean is) {
     return new Scope(searchPath, tempSchema, database, is);
+  }
+
+  /** The one instance for all equal scopes, which a plan's is then compared with at no cost. */
+  public Scope shared() {
+    return SHARED.intern(this);
   }
 
   /** Adds the implicit schemas to those that a session has named. */

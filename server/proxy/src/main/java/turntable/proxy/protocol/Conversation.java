@@ -48,6 +48,9 @@ final class Conversation {
 
   private boolean idle = true;
 
+  /** Whether the next message begins a transaction, with no lock held meanwhile. */
+  private boolean resting;
+
   private long answeredAt = System.nanoTime();
 
   /** A Parse or Bind stays in memory until its Execute. */
@@ -112,64 +115,81 @@ final class Conversation {
     }
   }
 
+  /**
+   * Keep this loop empty. It lasts as long as its session, so the JVM cannot replace its code: each
+   * session would have to drop it by itself, and would then stay in the interpreter.
+   */
   private void answerMessages() {
-    for (Message message = next(); message.type() != 'X'; message = next()) {
-      tracing.begin();
-      char type = message.type();
-      skipping &= type != 'S';
-      // A Sync, with its commit, and a Flush or a Close belong to the statement before them.
-      boolean follows = !idle && finishedStatement && "QPBDE".indexOf(type) >= 0;
-      if (idle) {
-        budget.begin(message.arrivedAt());
-        session.clock().forgetCancel();
-        beginStatement();
-      } else if (follows) {
-        goOnToNext(this::statementsQueued);
-        beginStatement();
-      }
-      finishedStatement = skipping || (type != 'P' && type != 'B' && type != 'D');
-      if (skipping) {
-        continue;
-      }
-      boolean answeredWithReady = type == 'Q' || type == 'S' || type == 'F';
-      long start = System.nanoTime();
-      try {
-        if (follows) {
-          throwIfCancelWasMissed();
-        }
-        if ((type == 'Q' || type == 'P' || type == 'B' || type == 'E') && !inbox.awaitPlace()) {
-          dropCancel();
-        }
-        awaitRoomForMessages();
-        if (type == 'P' || type == 'B' || type == 'Q') {
-          Foresight.lookAhead(message, connection, session, named, statements, extended);
-        }
-        handle(message);
-      } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-        connection.throwIfAborted();
-        SqlException error = fail(failure);
-        tally.failed(error);
-        session.traceFailure(error);
-        connection.replies().error(error);
-        skipping = !answeredWithReady;
-        if (skipping) {
-          connection.replies().flush();
-        }
-      }
-      if (type == 'Q' || type == 'E') {
-        tally.ran(System.nanoTime() - start);
-      }
-      if (answeredWithReady) {
-        request.end();
-        inbox.leavePlace();
-        statements.endEarlyRead();
-        session.ready(this::sayReady);
-        effect.forget();
-        tracing.answered();
-        answeredAt = System.nanoTime();
-      }
-      idle = answeredWithReady;
+    do {
+      awaitMessage();
+    } while (answerMessage());
+  }
+
+  /** Returns false at the client's goodbye. */
+  private boolean answerMessage() {
+    if (resting) {
+      connection.seat().returnAfter(connection.peek().arrivedAt() - answeredAt);
     }
+    Message message = connection.take();
+    if (message.type() == 'X') {
+      return false;
+    }
+    tracing.begin();
+    char type = message.type();
+    skipping &= type != 'S';
+    // A Sync, with its commit, and a Flush or a Close belong to the statement before them.
+    boolean follows = !idle && finishedStatement && "QPBDE".indexOf(type) >= 0;
+    if (idle) {
+      budget.begin(message.arrivedAt());
+      session.clock().forgetCancel();
+      beginStatement();
+    } else if (follows) {
+      goOnToNext(this::statementsQueued);
+      beginStatement();
+    }
+    finishedStatement = skipping || (type != 'P' && type != 'B' && type != 'D');
+    if (skipping) {
+      return true;
+    }
+    boolean answeredWithReady = type == 'Q' || type == 'S' || type == 'F';
+    long start = System.nanoTime();
+    try {
+      if (follows) {
+        throwIfCancelWasMissed();
+      }
+      if ((type == 'Q' || type == 'P' || type == 'B' || type == 'E') && !inbox.awaitPlace()) {
+        dropCancel();
+      }
+      awaitRoomForMessages();
+      if (type == 'P' || type == 'B' || type == 'Q') {
+        Foresight.lookAhead(message, connection, session, named, statements, extended);
+      }
+      handle(message);
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+      connection.throwIfAborted();
+      SqlException error = fail(failure);
+      tally.failed(error);
+      session.traceFailure(error);
+      connection.replies().error(error);
+      skipping = !answeredWithReady;
+      if (skipping) {
+        connection.replies().flush();
+      }
+    }
+    if (type == 'Q' || type == 'E') {
+      tally.ran(System.nanoTime() - start);
+    }
+    if (answeredWithReady) {
+      request.end();
+      inbox.leavePlace();
+      statements.endEarlyRead();
+      session.ready(this::sayReady);
+      effect.forget();
+      tracing.answered();
+      answeredAt = System.nanoTime();
+    }
+    idle = answeredWithReady;
+    return true;
   }
 
   private void goOnToNext(IntSupplier statementsLeft) {
@@ -191,10 +211,7 @@ final class Conversation {
 
   /** Undoes the failed work, and gives the error that tells the truth about what remains. */
   private SqlException fail(Throwable failure) {
-    SqlException error =
-        effect.explain(
-            PartitionErrors.reworded(
-                Errors.withoutHiddenValues(Errors.forClient(failure), session), session));
+    SqlException error = effect.explain(Errors.asSeenBy(session, Errors.forClient(failure)));
     dropCancel();
     session.transaction().fail();
     return session.transaction().takeBackSessionLocks(error);
@@ -242,7 +259,7 @@ final class Conversation {
     }
   }
 
-  private Message next() {
+  private void awaitMessage() {
     if (finishedStatement) {
       connection.release();
       memory.finish();
@@ -253,7 +270,8 @@ final class Conversation {
     boolean inBlock = session.transaction().inBlock();
     boolean holdsLocks = session.transaction().mayHoldLocks();
     EagerThreads.setCanWait(!inBlock && !holdsLocks);
-    if (idle && !inBlock && !holdsLocks) {
+    resting = idle && !inBlock && !holdsLocks;
+    if (resting) {
       connection.seat().rest();
     }
     connection.setBetweenTransactions(idle && !inBlock);
@@ -268,11 +286,7 @@ final class Conversation {
                   SqlState.IDLE_SESSION_TIMEOUT,
                   "terminating connection due to idle-session timeout"));
     }
-    long arrivedAt = inbox.peek().arrivedAt();
-    if (idle && !inBlock && !holdsLocks) {
-      connection.seat().returnAfter(arrivedAt - answeredAt);
-    }
-    return connection.take();
+    var _ = inbox.peek();
   }
 
   private void handle(Message message) {

@@ -170,7 +170,19 @@ final class Frame implements Variables {
     if (other != null) {
       return other.isWhole() ? other.variable().declared : other.type();
     }
-    return RoutineTypes.resolve(written, session.names(session.transaction().entries(), List.of()));
+    try {
+      return RoutineTypes.resolve(
+          written, session.names(session.transaction().entries(), List.of()));
+    } catch (SqlException error) {
+      if (written instanceof RoutineChange.SameAs(List<String> name)
+          && (error.state() == SqlState.UNDEFINED_COLUMN
+              || error.state() == SqlState.UNDEFINED_TABLE)) {
+        throw new SqlException(
+                SqlState.SYNTAX_ERROR, "invalid type name \"" + String.join(".", name) + "%TYPE\"")
+            .with('D', error.getMessage());
+      }
+      throw error;
+    }
   }
 
   private @Nullable Place placeOf(List<String> name) {
@@ -203,6 +215,17 @@ final class Frame implements Variables {
               SqlState.SYNTAX_ERROR, '"' + String.join(".", name) + "\" is not a known variable");
     }
     return place;
+  }
+
+  /** Null for a field, which the record need not have yet. */
+  @Nullable Variable whole(List<String> name) {
+    for (Level each = level; each != null; each = each.outer()) {
+      boolean here = name.size() == 1 || (name.size() == 2 && name.getFirst().equals(each.label()));
+      if (here && each.variables().containsKey(name.getLast())) {
+        return each.variables().get(name.getLast());
+      }
+    }
+    return null;
   }
 
   Variable variable(List<String> name) {

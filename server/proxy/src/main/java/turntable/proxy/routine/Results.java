@@ -158,10 +158,14 @@ final class Results {
       for (@Nullable Object[] row : rows) {
         Object value =
             Assignments.convert(row[0], given.types().getFirst(), call.result(), environment);
-        keep(
-            value instanceof RowValue record && call.fields() != null
-                ? Assignments.fill(call.fields(), record, record.types(), environment)
-                : value);
+        if (value instanceof RowValue record && call.fields() != null) {
+          requireAlike(
+              RowShape.of(record),
+              call.fields(),
+              "function return row and query-specified return row do not match");
+          value = Assignments.fill(call.fields(), record, record.types(), environment);
+        }
+        keep(value);
       }
       return;
     }

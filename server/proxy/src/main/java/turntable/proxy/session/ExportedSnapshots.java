@@ -6,7 +6,9 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import turntable.net.Secrets;
+import turntable.proxy.spi.Activity;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -48,25 +50,35 @@ public record ExportedSnapshots(Session session) {
           "a snapshot-importing transaction must have isolation level REPEATABLE READ");
     }
     Matcher parts = NAME.matcher(name);
-    if (!parts.matches()
-        || !isOpen(
-            name,
-            HexFormat.fromHexDigitsToLong(parts.group(1)),
-            HexFormat.fromHexDigits(parts.group(2)))) {
+    Activity exporter =
+        parts.matches()
+            ? exporterOf(
+                name,
+                HexFormat.fromHexDigitsToLong(parts.group(1)),
+                HexFormat.fromHexDigits(parts.group(2)))
+            : null;
+    if (exporter == null) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"" + name + '"');
+    }
+    if (exporter.undone()) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "could not import the requested snapshot")
+          .with('D', "The transaction that exported it has failed.");
     }
     transaction.past().readAt(HexFormat.fromHexDigitsToLong(parts.group(1)));
     transaction.modes().noteQueried();
   }
 
-  private boolean isOpen(String name, long position, int exporter) {
+  private @Nullable Activity exporterOf(String name, long position, int exporter) {
     return session.services().sessions().everywhere().stream()
-        .anyMatch(each ->
+        .filter(each ->
             each.processId() == exporter
                 && MessageDigest.isEqual(
                     name.getBytes(UTF_8),
-                    name(position, exporter, each.transactionStart()).getBytes(UTF_8)));
+                    name(position, exporter, each.transactionStart()).getBytes(UTF_8)))
+        .findAny()
+        .orElse(null);
   }
 
   private String name(long position, int exporter, long startTime) {

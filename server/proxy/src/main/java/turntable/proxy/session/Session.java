@@ -201,7 +201,8 @@ public final class Session implements AdvisoryLocks.Holder {
       scope =
           Scope.of(namedSchemas(entries), temporary.name())
               .in(database.id())
-              .asReplica(settings.values().isReplica());
+              .asReplica(settings.values().isReplica())
+              .shared();
     }
     return scope;
   }
@@ -405,7 +406,8 @@ public final class Session implements AdvisoryLocks.Holder {
         stateTime,
         shown,
         transaction.waitsForSequence() ? LockEvents.RELATION : null,
-        text);
+        text,
+        state == State.ABORTED && !transaction.hasWork());
   }
 
   /**

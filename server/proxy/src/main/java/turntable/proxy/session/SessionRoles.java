@@ -26,6 +26,9 @@ public final class SessionRoles {
    */
   private final Map<String, Item> assumed = new HashMap<>();
 
+  /** Few sessions do, and the map would cost each statement several cache misses. */
+  private boolean hasAssumed;
+
   /** The owner on whose behalf a generated statement is running. */
   private @Nullable Item owner;
 
@@ -46,7 +49,15 @@ public final class SessionRoles {
   }
 
   public Item currentUser() {
-    return owner != null ? owner : requireNonNull(assumed.get(currentName()));
+    if (owner != null) {
+      return owner;
+    }
+    return hasAssumed ? requireNonNull(assumed.get(currentName())) : authenticated;
+  }
+
+  private void assume(String name, Item role) {
+    hasAssumed = true;
+    assumed.put(name, role);
   }
 
   /**
@@ -74,8 +85,17 @@ public final class SessionRoles {
   }
 
   public void requireFreeToDefer() {
+    requireUnconfined("fire deferred trigger");
+  }
+
+  /** The rest of a held cursor's query runs at the commit, as the caller. */
+  public void requireFreeToHoldCursor() {
+    requireUnconfined("create a cursor WITH HOLD");
+  }
+
+  private void requireUnconfined(String action) {
     if (confined) {
-      throw Rights.denied("cannot fire deferred trigger within security-restricted operation");
+      throw Rights.denied("cannot " + action + " within security-restricted operation");
     }
   }
 
@@ -116,7 +136,7 @@ public final class SessionRoles {
       if (!new Rights(entries, sessionUser().id()).actsAs(role.id())) {
         throw Rights.denied("permission denied to set role \"" + name + "\"");
       }
-      assumed.put(name, role);
+      assume(name, role);
     }
     settings.put(Settings.ROLE, name, local);
     settings.put(Settings.IS_SUPERUSER, rights(entries).administrator() ? "on" : "off", local);
@@ -129,7 +149,7 @@ public final class SessionRoles {
         && !new Rights(entries, authenticated.id()).administrator()) {
       throw Rights.denied("permission denied to set session authorization");
     }
-    assumed.put(name, role);
+    assume(name, role);
     settings.put(Settings.SESSION_AUTHORIZATION, name, local);
     setRole(Settings.NO_ROLE, local, entries);
   }
@@ -157,6 +177,6 @@ public final class SessionRoles {
   }
 
   void resume(List<Entry> roles) {
-    roles.stream().map(Item::of).forEach(role -> assumed.put(role.name(), role));
+    roles.stream().map(Item::of).forEach(role -> assume(role.name(), role));
   }
 }

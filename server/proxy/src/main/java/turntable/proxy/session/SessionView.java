@@ -172,7 +172,8 @@ public final class SessionView implements SessionInfo {
                     0,
                     "",
                     null,
-                    "<insufficient privilege>"))
+                    "<insufficient privilege>",
+                    false))
         .toList();
   }
 

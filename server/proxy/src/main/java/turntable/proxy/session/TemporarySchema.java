@@ -160,7 +160,6 @@ public final class TemporarySchema {
         drop(services, name);
       }
     } catch (SqlException | RpcException | StalePlanException failure) {
-      LOG.warn("Schema {} could not be dropped yet: {}", name, failure.getMessage());
       try {
         var _ =
             services
@@ -169,8 +168,10 @@ public final class TemporarySchema {
                     () -> Thread.startVirtualThread(() -> abandon(services, name)),
                     RETRY_SECONDS,
                     TimeUnit.SECONDS);
+        LOG.warn("Schema {} could not be dropped yet: {}", name, failure.getMessage());
       } catch (RejectedExecutionException _) {
-        LOG.warn("Schema {} stays until this proxy starts again", name);
+        // The proxy is closing, and may be only that of a rehearsal.
+        LOG.debug("Schema {} stays until this proxy starts again", name);
       }
     }
   }

@@ -22,7 +22,8 @@ public record Activity(
     long stateChange,
     String state,
     @Nullable String awaitedLock,
-    String query) {
+    String query,
+    boolean undone) {
 
   public Activity awaiting(@Nullable String lock) {
     return new Activity(
@@ -40,6 +41,7 @@ public record Activity(
         stateChange,
         state,
         lock,
-        query);
+        query,
+        undone);
   }
 }

@@ -9,7 +9,9 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.InstalledExtension;
+import turntable.metadata.Item;
 import turntable.metadata.Link;
+import turntable.sql.bind.RoutineTypes;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredTree;
@@ -145,9 +147,15 @@ final class Dependencies {
     }
     return user.kind() == 'i' || user.item() == null
         ? Stream.empty()
-        : user.item().rel().typeIds().stream()
+        : typesOf(user.item(), directory)
             .map(id ->
                 new Row(ObjectIds.CLASS_CATALOG, user.id(), ObjectIds.TYPE_CATALOG, id, 0, 'n'));
+  }
+
+  private static Stream<Long> typesOf(Item user, Directory directory) {
+    return user.rel().typeIds().stream()
+        .flatMap(id -> Stream.ofNullable(directory.entries().byId(id)))
+        .map(type -> RoutineTypes.oidOf(type.type()));
   }
 
   private static Stream<Row> ofRelations(Seek seek) {
@@ -280,7 +288,7 @@ final class Dependencies {
                 Stream.ofNullable(item.view())
                     .flatMap(view -> view.dependencies().stream())
                     .flatMap(read -> onRead(StoredRoutines.CATALOG, item.id(), read, directory)),
-                item.rel().typeIds().stream()
+                typesOf(item, directory)
                     .map(type ->
                         new Row(
                             StoredRoutines.CATALOG,
@@ -290,7 +298,7 @@ final class Dependencies {
                             0,
                             'n')),
                 item.routine()
-                    .defaults()
+                    .expressions()
                     .flatMap(
                         value -> onNamed(StoredRoutines.CATALOG, item.id(), value, directory))))
         .flatMap(rows -> rows);

@@ -60,6 +60,7 @@ final class ServerCatalogs {
             .with("evtenabled", t -> t.enabled().charAt(0))
             .with("evttags", t -> t.tags().isEmpty() ? null : t.tags()));
     add.accept("pg_default_acl", DefaultAcl.contents());
+    add.accept("pg_aggregate", AggregateCatalog.contents());
     add.accept(
         "pg_user",
         new Contents<>(Contents.FEW, seek -> roles(seek).filter(r -> r.role().login()))

@@ -108,8 +108,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case FUNCTION_DEFINITION ->
           stored
               .find(a.int8(0))
-              .map(item ->
-                  stored.text(item).definition(stored.qualifiedName(item), stored.parsedBody(item)))
+              .map(stored::definition)
               .orElse(BuiltInFunctions.definition(a.int8(0)));
       case FUNCTION_BODY -> stored.find(a.int8(0)).map(stored::parsedBody).orElse(null);
       case SERIAL_SEQUENCE ->

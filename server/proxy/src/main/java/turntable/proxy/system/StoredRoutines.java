@@ -94,6 +94,13 @@ record StoredRoutines(Directory directory) {
         new Style(Style.Mode.FULL, directory.zone(), names, new RegisteredNames(directory)::shown));
   }
 
+  String definition(Item item) {
+    if (item.routine().aggregate() != null) {
+      throw Routine.notForAggregate(item.name());
+    }
+    return text(item).definition(qualifiedName(item), parsedBody(item));
+  }
+
   @Nullable String parsedBody(Item item) {
     return text(item).parsedBody(item.name(), new ViewText(directory)::source);
   }
@@ -123,7 +130,7 @@ record StoredRoutines(Directory directory) {
             .mapToLong(each -> elementOf(each.type()))
             .sum());
     row.put("prosupport", 0);
-    row.put("prokind", routine.procedure() ? 'p' : 'f');
+    row.put("prokind", routine.procedure() ? 'p' : routine.aggregate() == null ? 'f' : 'a');
     row.put("prosecdef", flag(traits.securityDefiner()));
     row.put("proleakproof", flag(traits.leakproof()));
     row.put("proisstrict", flag(traits.strict()));

@@ -43,7 +43,8 @@ class CarriedStateTest {
             Mailbox.class,
             "since through letters",
             "feed reader databaseId processId memory missedSome"),
-        Arguments.of(SessionRoles.class, "authenticated assumed", "settings owner confined"),
+        Arguments.of(
+            SessionRoles.class, "authenticated assumed", "settings hasAssumed owner confined"),
         Arguments.of(DrawnValues.class, "values cache", "transaction"),
         Arguments.of(TemporarySchema.class, "name", "services processId"),
         Arguments.of(Settings.class, "initial sources declared committed", "state reported"),

@@ -12,7 +12,7 @@ import turntable.net.Address;
  * The nodes that the catalog leader holds to be alive. It guides progress only.
  *
  * @param limping the names of those that are far slower than their peers, and get work only when no
- *     other can
+ *     other can. A process that has a namesake is listed by its {@link Member#key}.
  * @param shares by {@link Member#key}, how many sixteenths of its tables each engine node has that
  *     is taking them over or giving them up. A proxy that is leaving has none.
  * @param homes by id, the tables that share another's writer, or are about to
@@ -62,6 +62,13 @@ public record Fleet(
     return shares.isEmpty() ? this : new Fleet(version, members, limping, Map.of(), homes);
   }
 
+  /** As it will be once that node, too, has joined or replaced its namesake. */
+  public Fleet withSettled(Member newcomer) {
+    Stream<Member> others = members.stream().filter(each -> !each.name().equals(newcomer.name()));
+    return new Fleet(
+        version, Stream.concat(others, Stream.of(newcomer)).toList(), List.of(), Map.of(), homes);
+  }
+
   /** Whether tables may be moving between this engine's nodes. */
   public boolean isSharingOut(Engine engine) {
     return !shares.isEmpty()
@@ -69,7 +76,15 @@ public record Fleet(
   }
 
   public boolean limps(Member member) {
-    return !limping.isEmpty() && limping.contains(member.name());
+    for (int i = 0; i < limping.size(); i++) {
+      String listed = limping.get(i);
+      // Each statement asks about each node, and making a key takes time.
+      if (listed.startsWith(member.name())
+          && (listed.equals(member.name()) || listed.equals(member.key()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean limpsAt(Address address) {
@@ -99,6 +114,28 @@ public record Fleet(
   /** The writer that the table would have if only the usable nodes were alive. */
   public @Nullable Member writer(Engine engine, long tableId, Predicate<Member> usable) {
     return byKey(engine, homeOf(tableId), usable);
+  }
+
+  /** The node that would write the table if its writer's zone were lost. */
+  public @Nullable Member deputy(Engine engine, long tableId) {
+    Member writer = writer(engine, tableId);
+    return writer == null
+        ? null
+        : writer(engine, tableId, node -> !node.zone().equals(writer.zone()));
+  }
+
+  /** The node that is still taking its tables, and has yet to get this one. */
+  public @Nullable Member heir(Engine engine, long tableId) {
+    Member coming = shares.isEmpty() ? null : withWholeShares().writer(engine, tableId);
+    if (coming == null) {
+      return null;
+    }
+    Member present = writer(engine, tableId);
+    return members.stream()
+        .filter(node -> node.name().equals(coming.name()) && !node.equals(present))
+        .filter(node -> shareOf(node) < WHOLE_SHARE)
+        .findAny()
+        .orElse(null);
   }
 
   /** The same for all the tables of a group that shares a writer. */
@@ -137,7 +174,14 @@ public record Fleet(
   }
 
   private boolean isReady(Member member, long tableId) {
-    return Math.floorMod(HashCommon.murmurHash3(tableId), WHOLE_SHARE) < shareOf(member);
+    return waveOf(tableId) < shareOf(member);
+  }
+
+  /**
+   * A node has the tables of this {@link #homeOf home} once its share is larger than the result.
+   */
+  public static int waveOf(long home) {
+    return Math.floorMod(HashCommon.murmurHash3(home), WHOLE_SHARE);
   }
 
   private static Member.Role roleOf(Engine engine) {

@@ -9,6 +9,11 @@ public record Member(String name, Role role, Address address, String zone, long 
     return name + " " + address;
   }
 
+  /** Whether the two are different processes of one node. */
+  public boolean isNamesakeOf(Member other) {
+    return name.equals(other.name) && !address.equals(other.address);
+  }
+
   public enum Role {
     CATALOG,
     RELAY,

@@ -29,10 +29,13 @@ final class Batcher<I, O> {
 
   private static final long MAX_BATCH_WEIGHT = 256 << 10;
 
+  /** On a long way the clock spaces the batches. Waiting for answers as well would bunch them. */
+  private static final int MAX_SPACED_IN_FLIGHT = 64;
+
   interface Exchange<I, O> {
     /**
-     * Gives Unavailable if the batch should be sent again. After the {@code last}, no other can
-     * leave until one is answered.
+     * Gives Unavailable if the batch should be sent again. The {@code last} is all that this caller
+     * means to send in one round trip.
      */
     CompletableFuture<Reply> send(List<I> batch, boolean last);
 
@@ -58,6 +61,8 @@ final class Batcher<I, O> {
     final List<Waiter<I, O>> waiters = new ArrayList<>();
 
     boolean last;
+    long sentAt;
+    long weight;
 
     /** Null unless one of its requests is traced. */
     @Nullable Trace trace;
@@ -132,21 +137,18 @@ final class Batcher<I, O> {
 
   private synchronized @Nullable Batch<I, O> nextBatch() {
     takeArrivals();
-    if (paused
-        || waiting.isEmpty()
-        || inFlight.size() >= maxInFlight
-        || isTooSoon()
-        || !takeSlot()) {
+    if (paused || waiting.isEmpty() || !hasRoom() || isTooSoon() || !takeSlot()) {
       return null;
     }
     lastSent = link.scheduler().nanoTime();
     Batch<I, O> batch = new Batch<>();
     inFlight.add(batch);
-    batch.last = inFlight.size() == maxInFlight;
-    for (long weight = 0; weight < MAX_BATCH_WEIGHT && !waiting.isEmpty(); ) {
+    batch.last = inFlight.size() >= maxInFlight;
+    batch.sentAt = lastSent;
+    while (batch.weight < MAX_BATCH_WEIGHT && !waiting.isEmpty()) {
       Waiter<I, O> waiter = waiting.remove();
       batch.waiters.add(waiter);
-      weight += exchange.weight(waiter.request());
+      batch.weight += exchange.weight(waiter.request());
       if (batch.trace == null && waiter.trace() != null) {
         batch.trace = new Trace();
       }
@@ -161,12 +163,21 @@ final class Batcher<I, O> {
     full = waiting.size() >= MAX_WAITING;
   }
 
+  private synchronized boolean hasRoom() {
+    return inFlight.size() < maxInFlight
+        || (link.slotNanos() > 0
+            && pace.isLongWay()
+            && inFlight.size() < MAX_SPACED_IN_FLIGHT
+            && inFlight.stream().mapToLong(batch -> batch.weight).sum()
+                < maxInFlight * MAX_BATCH_WEIGHT);
+  }
+
   private synchronized boolean isTooSoon() {
     return !inFlight.isEmpty() && link.scheduler().nanoTime() - lastSent < exchange.gapNanos();
   }
 
   private synchronized boolean takeSlot() {
-    long wait = pace.take(link.scheduler().nanoTime(), link.slotNanos());
+    long wait = pace.take(link.scheduler().nanoTime(), pace.spread(link.slotNanos(), maxInFlight));
     if (wait > 0 && !awaitingSlot) {
       awaitingSlot = true;
       link.scheduler().schedule(this::slotBegan, Duration.ofNanos(wait));
@@ -203,6 +214,7 @@ final class Batcher<I, O> {
     }
     synchronized (this) {
       inFlight.remove(batch);
+      pace.answeredAfter(link.scheduler().nanoTime() - batch.sentAt);
     }
     sendWhatFits();
     if (batch.trace != null) {

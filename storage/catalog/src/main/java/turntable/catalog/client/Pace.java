@@ -25,7 +25,13 @@ final class Pace {
 
   private static final long LONGEST_SLOT_FOR_DISTANCE_NANOS = 1_000_000;
 
+  /** A longer wait for an answer is a fault, and says nothing of the next. */
+  private static final long LONGEST_USUAL_NANOS = 50_000_000;
+
+  private static final long LONG_WAY_NANOS = 2_000_000;
+
   private long paidUntil = Long.MIN_VALUE;
+  private long usualNanos;
 
   /** Zero for no limit. */
   static long slotNanos(Fleet fleet) {
@@ -49,6 +55,20 @@ final class Pace {
     return roundTripNanos < FAR_NANOS
         ? 0
         : Math.min(roundTripNanos / 2, LONGEST_SLOT_FOR_DISTANCE_NANOS);
+  }
+
+  void answeredAfter(long nanos) {
+    usualNanos += (Math.min(nanos, LONGEST_USUAL_NANOS) - usualNanos) / 16;
+  }
+
+  boolean isLongWay() {
+    return usualNanos > LONG_WAY_NANOS;
+  }
+
+  /** Lengthens a slot by whole slots, so that about so many batches leave while one is answered. */
+  long spread(long slotNanos, int batches) {
+    long even = usualNanos / batches;
+    return slotNanos == 0 ? 0 : Math.max(1, Math.round((double) even / slotNanos)) * slotNanos;
   }
 
   /**

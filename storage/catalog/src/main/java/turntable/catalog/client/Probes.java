@@ -9,6 +9,7 @@ import turntable.catalog.host.Scheduler;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /**
@@ -19,7 +20,7 @@ final class Probes {
   /**
    * Longer than a busy node takes, and short enough to find another way before the fleet drops us.
    */
-  static final Duration PATIENCE = Duration.ofMillis(400);
+  static final Duration PATIENCE = Duration.ofMillis(400).plus(TimeLimits.PAUSE);
 
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 

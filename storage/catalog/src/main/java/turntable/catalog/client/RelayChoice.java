@@ -14,10 +14,10 @@ import turntable.net.Deadline;
 import turntable.net.Transport;
 
 /**
- * Decides which relay a node's requests go through, if any. Its home is the first of its relays, or
- * the direct way if it has none. When the way in use is blocked, or its relay limps, it takes the
- * first other relay, member or engine node that reaches the leader, and it goes home as soon as it
- * can. Only progress depends on it.
+ * Decides which relay a node's requests go through, if any. Its home is the one that {@link
+ * RelayTimes} prefers, or the direct way if it has none. When the way in use is blocked, or its
+ * relay limps, it takes the first other relay, member or engine node that reaches the leader, and
+ * it goes home as soon as it can. Only progress depends on it.
  */
 final class RelayChoice {
   /** A relay's nodes all ask at once when the leader fails, so each must ask seldom. */
@@ -54,10 +54,11 @@ final class RelayChoice {
 
   private final Scheduler scheduler;
   private final List<Address> relays;
-  private final @Nullable Address home;
+  private final @Nullable RelayTimes times;
   private final Direct direct;
   private final Probes probes;
   private final Runnable onChange;
+  private volatile @Nullable Address home;
   private volatile @Nullable Address chosen;
   private volatile Deadline relaysSilentAt;
   private volatile Fleet fleet = new Fleet(0, List.of());
@@ -79,6 +80,7 @@ final class RelayChoice {
     this.onChange = onChange;
     probes = new Probes(transport, scheduler, SPACING);
     home = relays.isEmpty() ? null : relays.getFirst();
+    times = home == null ? null : new RelayTimes(transport, scheduler, relays);
     chosen = home;
     relaysSilentAt = scheduler.after(MEMBERS_SPARED);
     nextMemberQuestion = scheduler.after(Duration.ZERO);
@@ -88,6 +90,9 @@ final class RelayChoice {
 
   /** {@code troubled} says that a request was slow or failed a moment ago. */
   void tick(boolean troubled) {
+    if (times != null) {
+      home = times.prefer();
+    }
     Address relay = chosen;
     if (troubled && relay != null) {
       ask(relay);
@@ -111,10 +116,11 @@ final class RelayChoice {
     }
     if (relay != null && !relay.equals(home) && scheduler.passed(nextHomeCheck)) {
       nextHomeCheck = scheduler.after(HOME_CHECK);
-      if (home == null) {
+      Address wanted = home;
+      if (wanted == null) {
         direct.probe();
       } else {
-        ask(home);
+        ask(wanted);
       }
     }
   }

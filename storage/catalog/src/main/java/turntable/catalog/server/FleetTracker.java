@@ -144,11 +144,12 @@ final class FleetTracker {
         .filter(beat -> !edition.replacesZoneRules(beat.zoneRulesAt()))
         .forEach(beat -> note(beat, relay));
     if (published == null || homes.haveChanged()) {
+      List<Member> members = alive.values().stream().map(Heard::member).toList();
       published =
           new Fleet(
               (long) term << Integer.SIZE | ++changes,
-              alive.values().stream().map(Heard::member).toList(),
-              limping.names(),
+              members,
+              limping.among(members),
               new TreeMap<>(shares),
               homes.all());
       sharesChanged = false;

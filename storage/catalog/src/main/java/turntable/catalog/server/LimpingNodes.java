@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Request.Beat;
@@ -53,38 +55,44 @@ final class LimpingNodes {
     }
   }
 
+  /** By {@link Member#key}, since a node has two processes while one replaces the other. */
   private final Map<String, Case> cases = new TreeMap<>();
 
-  /** By name, when each node was last in the fleet, and when its own link last seemed at fault. */
+  /** By key, when each node was last in the fleet, and when its own link last seemed at fault. */
   private final Map<String, Long> present = new HashMap<>();
 
   private final Map<String, Long> troubled = new HashMap<>();
 
-  /** Sorted. */
-  List<String> names() {
-    return cases.values().stream()
-        .filter(each -> each.limping)
-        .map(each -> each.member.name())
+  /** For {@link Fleet#limping} of a fleet with these members. Sorted. */
+  List<String> among(List<Member> members) {
+    return limping()
+        .filter(members::contains)
+        .map(slow ->
+            members.stream().anyMatch(other -> other.isNamesakeOf(slow)) ? slow.key() : slow.name())
         .toList();
+  }
+
+  private Stream<Member> limping() {
+    return cases.values().stream().filter(each -> each.limping).map(each -> each.member);
   }
 
   /** Takes over an earlier leader's verdict. */
   void adopt(Member member) {
-    cases.putIfAbsent(member.name(), new Case(member));
+    cases.putIfAbsent(member.key(), new Case(member));
   }
 
-  /** {@code reports} has the last of each live node. True if {@link #names} may have changed. */
+  /** {@code reports} has the last of each live node. True if {@link #among} may have changed. */
   boolean judge(long tick, Leader leader, Collection<Report> reports) {
     boolean changed = false;
     for (Report report : reports) {
-      Case known = cases.get(report.beat().member().name());
+      Case known = cases.get(report.beat().member().key());
       if (known != null && !known.member.equals(report.beat().member())) {
-        cases.remove(known.member.name());
+        cases.remove(known.member.key());
         changed = true;
       }
     }
     for (Beat beat : standingOut(leader, reports)) {
-      troubled.put(beat.member().name(), tick);
+      troubled.put(beat.member().key(), tick);
       changed |=
           noteSlow(
               tick,
@@ -98,7 +106,7 @@ final class LimpingNodes {
     }
     for (Report report : losingPackets(leader, reports)) {
       Beat beat = report.beat();
-      troubled.put(beat.member().name(), tick);
+      troubled.put(beat.member().key(), tick);
       changed |=
           noteSlow(
               tick,
@@ -244,14 +252,14 @@ final class LimpingNodes {
    * an engine, and may be if it is too busy to read its answers.
    */
   private boolean isBelieved(long tick, Beat caller, Collection<Report> reports) {
-    String name = caller.member().name();
-    Long last = present.put(name, tick);
+    String key = caller.member().key();
+    Long last = present.put(key, tick);
     if ((last != null && last < tick - 1)
         || caller.unreachable().stream()
             .anyMatch(far -> missesMost(caller, peersOf(far, reports)))) {
-      troubled.put(name, tick);
+      troubled.put(key, tick);
     }
-    Long trouble = troubled.get(name);
+    Long trouble = troubled.get(key);
     return (trouble == null || tick - trouble > DOUBT_TICKS)
         && caller.queueing().usualMillis() < Lag.NOTICEABLE_MILLIS;
   }
@@ -268,7 +276,7 @@ final class LimpingNodes {
   }
 
   private boolean noteSlow(long tick, Member member, Collection<Report> reports, String why) {
-    Case known = cases.get(member.name());
+    Case known = cases.get(member.key());
     if (known != null && known.limping) {
       known.lastSlowTick = tick;
       known.confirmed = true;
@@ -276,11 +284,11 @@ final class LimpingNodes {
     }
     // An earlier leader may have blamed others for its own zone's links.
     boolean overruled =
-        !canSpareAnother(member.role(), reports)
+        !canSpare(member, reports)
             && cases
                 .values()
                 .removeIf(each -> !each.confirmed && each.member.role() == member.role());
-    if (!canSpareAnother(member.role(), reports)) {
+    if (!canSpare(member, reports)) {
       return overruled;
     }
     Case found = new Case(member);
@@ -289,16 +297,19 @@ final class LimpingNodes {
     if (known != null) {
       found.calmTicks = Math.min(2 * known.calmTicks, LONGEST_CALM_TICKS);
     }
-    cases.put(member.name(), found);
+    cases.put(member.key(), found);
     LOG.warn("{} limps, and its work goes to others: {}", member.name(), why);
     return true;
   }
 
   /** At least half of a role's nodes keep their work. */
-  private boolean canSpareAnother(Member.Role role, Collection<Report> reports) {
-    long limping =
-        cases.values().stream().filter(each -> each.limping && each.member.role() == role).count();
-    return 2 * (limping + 1)
-        <= reports.stream().filter(each -> each.beat().member().role() == role).count();
+  private boolean canSpare(Member member, Collection<Report> reports) {
+    Stream<Member> spared =
+        Stream.concat(Stream.of(member), limping().filter(each -> each.role() == member.role()));
+    return 2 * countNodes(spared) <= countNodes(peersOf(member, reports).stream());
+  }
+
+  private static long countNodes(Stream<Member> processes) {
+    return processes.map(Member::name).distinct().count();
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
@@ -16,6 +17,8 @@ import turntable.net.Address;
 
 class LimpingNodesTest {
   private static final int LEADER = 6;
+  private static final Member SUCCESSOR =
+      new Member("n4", Member.Role.PROXY, new Address("host", 96), "zone", 2);
 
   private final LimpingNodes limping = new LimpingNodes();
   private long tick;
@@ -58,7 +61,45 @@ class LimpingNodesTest {
                       number < 8 ? "" : "n7"))
               .toList());
     }
-    return limping.names();
+    return names();
+  }
+
+  private List<String> names() {
+    return limping.among(IntStream.range(0, 12).mapToObj(LimpingNodesTest::member).toList());
+  }
+
+  /** Those that limp in the fleet after one more tick. */
+  private List<Member> judge(List<Member> members, Set<Member> slow) {
+    limping.judge(
+        ++tick,
+        new LimpingNodes.Leader(member(0).address(), Lag.NONE),
+        members.stream()
+            .map(each -> report(each, slow.contains(each) ? new Lag(200, 400) : new Lag(1, 5), ""))
+            .toList());
+    Fleet fleet = new Fleet(tick, members, limping.among(members), Map.of());
+    return members.stream().filter(fleet::limps).toList();
+  }
+
+  private static List<Member> twoProxiesAnd(Member... more) {
+    return Stream.concat(IntStream.range(0, 6).mapToObj(LimpingNodesTest::member), Stream.of(more))
+        .toList();
+  }
+
+  @Test
+  void aVerdictLastsWhileAnOldProcessLingers() {
+    List<Member> members = twoProxiesAnd(SUCCESSOR);
+    judge(members, Set.of(member(4), SUCCESSOR));
+    for (int calm = 0; calm < 200; calm++) {
+      assertThat(judge(members, Set.of())).containsExactly(member(4), SUCCESSOR);
+    }
+    assertThat(judge(members, Set.of())).isEmpty();
+  }
+
+  @Test
+  void aProcessIsNotBlamedForItsNamesake() {
+    assertThat(judge(twoProxiesAnd(), Set.of(member(4)))).containsExactly(member(4));
+    assertThat(judge(twoProxiesAnd(SUCCESSOR), Set.of(member(4)))).containsExactly(member(4));
+    assertThat(judge(List.of(member(0), member(5), SUCCESSOR), Set.of())).isEmpty();
   }
 
   @Test
@@ -148,7 +189,7 @@ class LimpingNodesTest {
             report(member(1), quick, ""),
             report(member(0), new Lag(200, 400), "c")));
 
-    assertThat(limping.names()).containsExactly("n0");
+    assertThat(names()).containsExactly("n0");
   }
 
   private static LimpingNodes.Report report(Member member, Lag travel, String via) {

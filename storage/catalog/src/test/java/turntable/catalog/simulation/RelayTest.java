@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,25 +69,8 @@ class RelayTest {
     sent.put(address, requests);
     CatalogClient client =
         CatalogClient.connect(
-            new Transport() {
-              @Override
-              public <Q, R> CompletableFuture<R> call(
-                  Address to, Method<Q, R> method, Q request, Deadline deadline) {
-                requests.add(seeds.contains(to) ? request : to);
-                return inner.call(to, method, request, deadline);
-              }
-
-              @Override
-              public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-                inner.send(to, method, request);
-              }
-
-              @Override
-              public <Q, R> void serve(
-                  Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-                inner.serve(method, handler);
-              }
-            },
+            new WatchedTransport(
+                inner, (to, request) -> requests.add(seeds.contains(to) ? request : to)),
             seeds,
             through,
             process);
@@ -255,6 +237,33 @@ class RelayTest {
     leader.process().thaw();
     world.runFor(LONG.multipliedBy(2));
     assertThat(stale).isCompletedExceptionally();
+  }
+
+  @Test
+  void aNodeLeavesItsRelayOnlyWhileAnotherIsLastinglyMuchQuicker() {
+    CatalogClient node = client(nodeAddress, relays);
+    long table = create(bystander);
+    Duration slow = Duration.ofNanos(2 * network.longestLatencyNanos()).plusMillis(10);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(relayOf(node, table)).isEqualTo(relays.getFirst());
+
+    network.delay(relays.getFirst(), slow);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(relayOf(node, table)).as("after a short spell").isEqualTo(relays.getFirst());
+    world.runFor(Duration.ofSeconds(12));
+    assertThat(relayOf(node, table)).isEqualTo(relays.getLast());
+
+    network.delay(relays.getFirst(), Duration.ZERO);
+    world.runFor(Duration.ofSeconds(12));
+    assertThat(relayOf(node, table)).as("soon after a change").isEqualTo(relays.getLast());
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(relayOf(node, table)).isEqualTo(relays.getFirst());
+  }
+
+  private Object relayOf(CatalogClient node, long table) {
+    sent.get(nodeAddress).clear();
+    finish(read(node, table));
+    return sent.get(nodeAddress).getFirst();
   }
 
   @Test

@@ -29,6 +29,7 @@ final class SimulatedNetwork {
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final Map<Link, Long> lastArrivals = new HashMap<>();
   private final Set<Link> cuts = new HashSet<>();
+  private final Map<Address, Long> extraNanos = new HashMap<>();
   private final long latencyNanos;
   private int troubleOneIn;
   private int healings;
@@ -56,6 +57,11 @@ final class SimulatedNetwork {
   void separate(Address one, Address other) {
     cut(one, other);
     cut(other, one);
+  }
+
+  /** Adds to the way of all that this node sends. */
+  void delay(Address from, Duration extra) {
+    extraNanos.put(from, extra.toNanos());
   }
 
   long longestLatencyNanos() {
@@ -88,7 +94,12 @@ final class SimulatedNetwork {
     } else {
       world.at(
           lastArrivals.merge(
-              link, world.now() + 1 + world.random.nextLong(latencyNanos), Math::max),
+              link,
+              world.now()
+                  + 1
+                  + world.random.nextLong(latencyNanos)
+                  + extraNanos.getOrDefault(link.from(), 0L),
+              Math::max),
           arrival);
     }
   }

@@ -25,6 +25,11 @@ public final class RecentVersions implements Weighed {
 
   private static final long RECHECK_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A table is busy if it has this many uses within a second. */
+  private static final int BUSY_USES = 32;
+
+  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** These stay whatever their age: a reader's version is seldom further behind. */
   static final int ALWAYS_KEPT = 4;
 
@@ -53,6 +58,10 @@ public final class RecentVersions implements Weighed {
   private long weighedAt;
   private long recheckedAt = System.nanoTime() - RECHECK_NANOS;
 
+  // Threads race on these, and a lost count does no harm.
+  private int uses;
+  private long countedSince = System.nanoTime();
+
   /** The newest version's number, or -1. */
   public long head() {
     Version head = newest;
@@ -75,6 +84,17 @@ public final class RecentVersions implements Weighed {
         || (version == last.version() && !definition.equals(last.definition()))) {
       seen = new Seen(version, position, definition);
     }
+  }
+
+  /** True now and then while the table is busy. */
+  boolean countUse() {
+    if (++uses < BUSY_USES) {
+      return false;
+    }
+    long since = countedSince;
+    uses = 0;
+    countedSince = System.nanoTime();
+    return countedSince - since < SECOND_NANOS;
   }
 
   synchronized long logPosition() {

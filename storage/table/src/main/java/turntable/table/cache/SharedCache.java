@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
@@ -193,6 +194,10 @@ public final class SharedCache {
       advance(
           trialBytes > budget / TRIAL_PARTS || proven.isEmpty() ? trial.remove() : proven.remove());
     }
+  }
+
+  <K> Stream<K> keys(Class<K> type) {
+    return named.keySet().stream().filter(type::isInstance).map(type::cast);
   }
 
   public long budget() {

@@ -4,8 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableLog;
+import turntable.sql.schema.Definition;
 import turntable.table.TableHistory;
 import turntable.table.format.Checkpoint;
 import turntable.table.format.Edits;
@@ -13,6 +18,8 @@ import turntable.table.layer.Contents;
 
 /** Finds a table's contents at a version: in memory if it can, and otherwise from the catalog. */
 public final class VersionCache {
+  private static final int MAX_BUSY_TABLES = 256;
+
   private record OldKey(long tableId, long version) {}
 
   private record Old(Contents contents) implements Weighed {
@@ -26,6 +33,7 @@ public final class VersionCache {
 
   private final TableHistory history;
   private final SharedCache cache;
+  private final Set<Long> busy = ConcurrentHashMap.newKeySet();
 
   public VersionCache(TableHistory history, SharedCache cache) {
     this.history = history;
@@ -38,6 +46,29 @@ public final class VersionCache {
 
   public @Nullable RecentVersions peek(long tableId) {
     return cache.peek(tableId, RecentVersions.class);
+  }
+
+  public void noteUse(
+      long tableId,
+      RecentVersions recent,
+      long version,
+      long position,
+      Definition.Table definition) {
+    recent.noteSeen(version, position, definition);
+    if (recent.countUse() && busy.size() < MAX_BUSY_TABLES) {
+      busy.add(tableId);
+    }
+  }
+
+  public LongStream cachedTables() {
+    return cache.keys(Long.class).mapToLong(Long::longValue);
+  }
+
+  /** Those that have been busy since the last call. */
+  public LongStream takeBusyTables() {
+    Set<Long> taken = new TreeSet<>(busy);
+    busy.removeAll(taken);
+    return taken.stream().mapToLong(Long::longValue);
   }
 
   public Contents at(long tableId, RecentVersions recent, long version, long position) {

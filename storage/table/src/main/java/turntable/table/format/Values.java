@@ -3,6 +3,7 @@ package turntable.table.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,7 +20,11 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NonFinite;
+import turntable.sql.type.RowShape;
+import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlArrays;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /** Values as bytes that say their own form, so they can be read under any later definition. */
 public final class Values {
@@ -36,6 +41,10 @@ public final class Values {
   private static final byte IDENTIFIER = 10;
   private static final byte INTERVAL = 11;
   private static final byte LIST = 12;
+  private static final byte RECORD = 13;
+
+  /** A column's values would otherwise each keep their own names and types. */
+  private static final Interner<RowShape> SHAPES = Interner.newWeakInterner();
 
   /** Any number of this many digits fits a long. */
   static final int LONG_DIGITS = 18;
@@ -88,6 +97,7 @@ public final class Values {
               .writeInt(span.months())
               .writeInt(span.days())
               .writeLong(span.micros());
+      case RowValue record -> writeRecord(record, out.writeByte(RECORD));
       case List<?> list when SqlArrays.lowerBound(list) != 1 -> throw SqlArrays.unusualLowerBound();
       case List<?> list -> {
         writeSigned(list.size(), out.writeByte(LIST));
@@ -123,6 +133,7 @@ public final class Values {
       case BYTES -> readBytes(in);
       case IDENTIFIER -> new UUID(in.getLong(), in.getLong());
       case INTERVAL -> new Interval(in.getInt(), in.getInt(), in.getLong());
+      case RECORD -> readRecord(in);
       case LIST -> {
         List<@Nullable Object> list = new ArrayList<>();
         for (int left = readCount(in); left > 0; left--) {
@@ -134,6 +145,37 @@ public final class Values {
           throw new SqlException(
               SqlState.DATA_CORRUPTED, "a stored value has the unknown tag " + tag);
     };
+  }
+
+  private static void writeRecord(RowValue record, ByteBuf out) {
+    writeSigned(record.size(), out);
+    for (int i = 0; i < record.size(); i++) {
+      SqlType type = record.types().get(i);
+      if (type.named() != null) {
+        throw SqlException.unsupported("storing a field of type " + Types.displayName(type));
+      }
+      writeBytes(record.names().get(i).getBytes(UTF_8), out);
+      writeSigned(Types.oid(type), out);
+      writeSigned(type.typmod(), out);
+      write(record.get(i), out);
+    }
+  }
+
+  private static RowValue readRecord(ByteBuffer in) {
+    List<String> names = new ArrayList<>();
+    List<SqlType> types = new ArrayList<>();
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int left = readCount(in); left > 0; left--) {
+      names.add(new String(readBytes(in), UTF_8));
+      SqlType type = Types.ofOid(readCount(in));
+      if (type == null) {
+        throw new SqlException(SqlState.DATA_CORRUPTED, "a stored field has an unknown type");
+      }
+      types.add(type.withModifier(readCount(in)));
+      values.add(read(in));
+    }
+    RowShape shape = SHAPES.intern(new RowShape(names, types));
+    return new RowValue(shape.names(), shape.types(), values.toArray());
   }
 
   /** As read, without boxing the common forms. Returns where the next value starts. */

@@ -1,15 +1,23 @@
 package turntable.table.read;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.table.Snapshot;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
 import turntable.table.format.KeyOrder;
 import turntable.table.format.Segment;
+import turntable.table.layer.Chunk;
+import turntable.table.layer.ChunkBuilder;
 import turntable.table.layer.Contents;
 import turntable.table.layer.Layer;
 import turntable.table.layer.Run;
@@ -51,6 +59,37 @@ public record KeyFetcher(FileStore store, Base base, Contents staged) {
               : new SnapshotScan(base, staged, reader, part, Pruner.none(projection.schema())));
     }
     return streams;
+  }
+
+  /** Merges the sorted keys with their rows. */
+  Snapshot.Found findEach(Batch wanted, Projection all) {
+    KeyOrder order = all.order();
+    Chunk keys = new Chunk(wanted, null);
+    int[] sorted = IntStream.range(0, keys.size()).toArray();
+    IntArrays.mergeSort(sorted, (left, right) -> order.compare(keys, left, keys, right));
+    List<Object[]> listed = new ArrayList<>(sorted.length);
+    for (int key : sorted) {
+      listed.add(order.key(keys, key));
+    }
+    List<Chunk> pages =
+        Batches.drain(fetch(listed, all, 1).getFirst()).stream()
+            .map(page -> new Chunk(all.input(page), null))
+            .toList();
+    Chunk rows =
+        pages.isEmpty() ? new ChunkBuilder(all, 0).build() : ChunkBuilder.concat(all, pages);
+
+    BitSet found = new BitSet();
+    int[] rowOf = new int[sorted.length];
+    int row = 0;
+    for (int key : sorted) {
+      while (row < rows.size() && order.compare(rows, row, keys, key) < 0) {
+        row++;
+      }
+      found.set(key, row < rows.size() && order.compare(rows, row, keys, key) == 0);
+      rowOf[key] = row;
+    }
+    int[] picks = found.stream().map(key -> rowOf[key]).toArray();
+    return new Snapshot.Found(found, Batches.gather(all.output(rows), picks, picks.length));
   }
 
   /** Sorts the keys, and gives a range for each distinct one. */

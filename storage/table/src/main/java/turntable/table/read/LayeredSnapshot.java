@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
+import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.schema.Definition;
 import turntable.table.Change;
@@ -135,6 +136,11 @@ public final class LayeredSnapshot implements Snapshot {
     LayerReader reader = new LayerReader(store, Projection.all(schema), true);
     Chunk row = base.read(contents -> reader.find(staged.over(contents), key.toArray()));
     return row == null || row.isDelete(0) ? null : reader.projection().row(row, 0);
+  }
+
+  @Override
+  public Found findEach(Batch keys) {
+    return new KeyFetcher(store, base, staged).findEach(keys, Projection.all(schema));
   }
 
   @Override

@@ -34,6 +34,7 @@ import turntable.table.format.Segment;
 import turntable.table.index.IndexCheck;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Contents;
+import turntable.table.layer.Layer;
 import turntable.table.layer.Run;
 import turntable.table.read.Base;
 import turntable.table.read.LayeredSnapshot;
@@ -47,6 +48,9 @@ import turntable.table.read.Projection;
 public final class TableCheck {
   /** {@code rows} counts those stored in files, in every retained version. */
   public record Report(int tables, long files, long rows, List<String> problems) {}
+
+  private static final String ONLY_PAST =
+      ". The table's present rows do not need it. Reads of the past do, until the retention has passed.";
 
   private static final int TABLES_AT_ONCE = 8;
   private static final long CACHE_BYTES = 16 << 20;
@@ -109,26 +113,35 @@ public final class TableCheck {
 
     private void check(TableLog log, long horizon) {
       Schema schema = new Schema(StoredObject.tableDefinition(log.definition()));
+      Contents newest = Checkpoint.of(log).contents().with(log.tail());
+      for (Layer layer : newest.layers()) {
+        if (layer instanceof Run run) {
+          check(run, schema);
+        }
+      }
+      if (problems.isEmpty() && !schema.definition().uniqueKeys().isEmpty()) {
+        checkUniqueKeys(log, newest, schema);
+      }
       Reachable reachable = new Reachable(store, log, horizon);
+      int ofNewest = problems.size();
       for (History each : reachable.histories()) {
         seen.add(each.file());
         attempt(
             each.file(),
             () -> each.commits(store).forEach(commit -> Edits.fromBytes(commit.change())));
       }
-      for (Run run : reachable.runs()) {
-        // A run from before the primary key changed can be fetched, but not put in order.
-        Schema known = run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
-        check(run.root(), known);
-        run.indexes().forEach(index -> check(run, index, known));
-      }
-      if (problems.isEmpty() && !schema.definition().uniqueKeys().isEmpty()) {
-        checkUniqueKeys(log, schema);
-      }
+      reachable.runs().forEach(run -> check(run, schema));
+      problems.subList(ofNewest, problems.size()).replaceAll(problem -> problem + ONLY_PAST);
     }
 
-    private void checkUniqueKeys(TableLog log, Schema schema) {
-      Contents newest = Checkpoint.of(log).contents().with(log.tail());
+    private void check(Run run, Schema schema) {
+      // A run from before the primary key changed can be fetched, but not put in order.
+      Schema known = run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
+      check(run.root(), known);
+      run.indexes().forEach(index -> check(run, index, known));
+    }
+
+    private void checkUniqueKeys(TableLog log, Contents newest, Schema schema) {
       Base base = new Base(tableId, log.head().version(), newest, () -> newest);
       Duplicates duplicates =
           new Duplicates(new LayeredSnapshot(store, base, schema, Contents.EMPTY), schema);

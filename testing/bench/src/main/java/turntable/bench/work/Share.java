@@ -28,9 +28,15 @@ public record Share(int number, int of) {
     return new Share(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
   }
 
+  /** The last does, since the first has the busiest table. */
+  public boolean sendsPayments() {
+    return number == of;
+  }
+
   /** Deals out the items, heaviest first, each to the share that has the least so far. */
-  <T> List<T> take(List<T> items, ToDoubleFunction<T> weight) {
+  <T> List<T> take(List<T> items, ToDoubleFunction<T> weight, double weightOfPayments) {
     double[] loads = new double[of];
+    loads[of - 1] = weightOfPayments;
     List<T> own = new ArrayList<>();
     for (T item : items.stream().sorted(Comparator.comparingDouble(weight).reversed()).toList()) {
       int lightest = 0;

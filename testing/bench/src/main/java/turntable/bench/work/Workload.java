@@ -62,6 +62,9 @@ public final class Workload {
   private static final int STATEMENTS_PER_PAYMENT = 100;
   private static final int SWEPT_TABLE = 20;
 
+  /** A payment costs its generator about as much as five statements. */
+  private static final int PAYMENTS_WORK_PERCENT = 5;
+
   private final Mix mix;
   private final List<Books> bySize;
   private final List<Books> byPopularity;
@@ -96,7 +99,12 @@ public final class Workload {
     Map<Books, Double> percents = new HashMap<>();
     Zipf.spread(100 - DASHBOARD_PERCENT, byPopularity, percents);
     Zipf.spread(DASHBOARD_PERCENT, largeByPopularity, percents);
-    own = new HashSet<>(share.take(byPopularity, books -> percents.getOrDefault(books, 0.0)));
+    own =
+        new HashSet<>(
+            share.take(
+                byPopularity,
+                books -> percents.getOrDefault(books, 0.0),
+                mix.hasPayments() ? PAYMENTS_WORK_PERCENT : 0));
     if (share.of() > 1) {
       random.setSeed(seed + share.number());
     }

@@ -24,10 +24,4 @@ class RandomSchemasTest extends RandomSchemaRuns {
   void keepsWhatPostgresKeeps(long seed, @TempDir Path directory) throws SQLException {
     compare(seed, (seed - 1) % 16 >= 12 ? Theme.PARTITIONS_KEYS : Theme.ANYTHING, directory);
   }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void definitionsKeepTheirMeaning(long seed, @TempDir Path directory) throws SQLException {
-    compare(seed, Theme.MEANINGS, directory);
-  }
 }

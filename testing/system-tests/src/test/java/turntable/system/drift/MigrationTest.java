@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +36,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.InterceptingTransport;
 import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 
@@ -79,7 +79,7 @@ class MigrationTest {
   }
 
   private Transport gated(Transport network) {
-    return new Transport() {
+    return new InterceptingTransport(network) {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, Method<Q, R> method, Q request, Deadline deadline) {
@@ -99,16 +99,6 @@ class MigrationTest {
           return reply;
         }
         return network.call(to, method, request, deadline);
-      }
-
-      @Override
-      public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-        network.send(to, method, request);
-      }
-
-      @Override
-      public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        network.serve(method, handler);
       }
     };
   }

@@ -52,6 +52,9 @@ class TriggersTest {
       assertThat(copy.copyIn("COPY loaded FROM STDIN", new StringReader("0\n".repeat(5_000))))
           .isEqualTo(5_000);
       assertThat(copy.copyIn("COPY inlet FROM STDIN", new StringReader("0\n0\n"))).isEqualTo(2);
+      sql.run(
+          "CREATE OR REPLACE FUNCTION pour() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'");
+      assertThat(copy.copyIn("COPY inlet FROM STDIN", new StringReader("0\n"))).isEqualTo(1);
     }
     assertThat(sql.answer("SELECT sum(marks) FROM loaded")).isEqualTo("5002");
   }
@@ -126,7 +129,10 @@ class TriggersTest {
         CREATE TRIGGER unfit BEFORE DELETE ON child FOR EACH ROW EXECUTE FUNCTION unfit();
         CREATE TRIGGER fit AFTER INSERT ON child REFERENCING NEW TABLE added EXECUTE FUNCTION fit()
         """);
+    sql.run(
+        "CREATE EXTENSION pgcrypto; CREATE AGGREGATE merged(jsonb) (SFUNC = jsonb_concat, STYPE = jsonb)");
     assertThat(sql.answer("CALL turntable.check_routines()"))
+        .doesNotContain("digest", "merged")
         .contains("public.unfit|refused")
         .contains("public.fit|passed");
     for (String table : List.of("child", "parent")) {

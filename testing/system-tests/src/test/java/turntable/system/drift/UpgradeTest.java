@@ -12,11 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.demo.FaultyEngineB;
 import turntable.engineapi.witness.Trial;
-import turntable.net.Address;
-import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.InterceptingTransport;
 
 /** A pass counts only for the builds of engine B that gave it. */
 class UpgradeTest {
@@ -30,18 +29,7 @@ class UpgradeTest {
       return network;
     }
     Transport faulty = fault.apply(node, network);
-    return new Transport() {
-      @Override
-      public <Q, R> CompletableFuture<R> call(
-          Address to, Method<Q, R> method, Q request, Deadline deadline) {
-        return network.call(to, method, request, deadline);
-      }
-
-      @Override
-      public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-        network.send(to, method, request);
-      }
-
+    return new InterceptingTransport(network) {
       @Override
       public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
         if (method.equals(Trial.BUILD)) {

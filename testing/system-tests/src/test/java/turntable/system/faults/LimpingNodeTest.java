@@ -32,6 +32,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.InterceptingTransport;
 
 final class LimpingNodeTest {
   private static final int TABLES = 16;
@@ -42,11 +43,10 @@ final class LimpingNodeTest {
   private final AtomicInteger statements = new AtomicInteger();
 
   /** Delays the answers that a node gets from others, and counts the statements that it is sent. */
-  private final class SlowLink implements Transport {
-    private final Transport network;
+  private final class SlowLink extends InterceptingTransport {
 
     SlowLink(Transport network) {
-      this.network = network;
+      super(network);
     }
 
     @Override
@@ -54,11 +54,6 @@ final class LimpingNodeTest {
         Address to, Method<Q, R> method, Q request, Deadline deadline) {
       CompletableFuture<R> reply = network.call(to, method, request, deadline);
       return slow.get() ? reply.thenApplyAsync(Function.identity(), LATER) : reply;
-    }
-
-    @Override
-    public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-      network.send(to, method, request);
     }
 
     @Override

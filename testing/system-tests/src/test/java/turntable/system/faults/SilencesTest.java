@@ -22,7 +22,7 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
-import turntable.system.indexes.InterceptingTransport;
+import turntable.system.InterceptingTransport;
 import turntable.system.transactions.Client;
 
 /** What clients are told when some of their proxy's calls get no answer. */

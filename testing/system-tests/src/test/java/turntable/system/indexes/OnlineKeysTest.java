@@ -30,6 +30,7 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.InterceptingTransport;
 import turntable.system.TextRows;
 
 /**

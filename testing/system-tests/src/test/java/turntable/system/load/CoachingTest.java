@@ -19,6 +19,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.InterceptingTransport;
 import turntable.system.TextRows;
 
 class CoachingTest {
@@ -61,7 +62,7 @@ class CoachingTest {
   private Transport watch(String node, Transport network) {
     return !node.equals(NEW_NODE)
         ? network
-        : new Transport() {
+        : new InterceptingTransport(network) {
           @Override
           @SuppressWarnings("unchecked")
           public <Q, R> CompletableFuture<R> call(
@@ -70,11 +71,6 @@ class CoachingTest {
             return method.equals(EngineProtocol.STATEMENTS)
                 ? CompletableFuture.completedFuture((R) (Long) System.nanoTime())
                 : network.call(to, method, request, deadline);
-          }
-
-          @Override
-          public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-            network.send(to, method, request);
           }
 
           @Override

@@ -10,7 +10,6 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.engineapi.Request;
@@ -20,6 +19,7 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.InterceptingTransport;
 
 /** A statement that seems to end each node it reaches. */
 class FatalStatementTest {
@@ -45,12 +45,11 @@ class FatalStatementTest {
   }
 
   /** Drops the connection under clients' statements, and keeps the last victim from coming back. */
-  private final class Dying implements Transport {
-    private final Transport network;
+  private final class Dying extends InterceptingTransport {
     private volatile Object victim = "none";
 
     Dying(Transport network) {
-      this.network = network;
+      super(network);
     }
 
     @Override
@@ -70,16 +69,6 @@ class FatalStatementTest {
     private static boolean isAClients(Request.Work work) {
       return work instanceof Request.Write
           || (work instanceof Request.Read read && read.purpose() == Request.Purpose.CLIENT);
-    }
-
-    @Override
-    public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-      network.send(to, method, request);
-    }
-
-    @Override
-    public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-      network.serve(method, handler);
     }
   }
 }

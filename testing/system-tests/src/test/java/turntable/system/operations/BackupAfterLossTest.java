@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,10 @@ class BackupAfterLossTest {
         }
       }
       assertThat(turntable("backup", "first", "old").output()).contains("no blob node has it");
+      List<String> check = ProcessCluster.command("check", "--dir", root.resolve("old").toString());
+      assertThat(Shell.run(Map.of(), check).output()).contains("Problem").doesNotContain("past");
       Psql.query(cluster, "TRUNCATE t; " + LOAD);
+      assertThat(Shell.run(Map.of(), check).output()).contains("present rows do not need it");
       assertThat(turntable("backup", "second", "old").checked()).contains("Backed up");
     }
   }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,9 @@ class SubscriptionsTest {
             "UPDATE %1$s SET u = 0 WHERE u = 2; UPDATE %1$s SET u = 2 WHERE u = 3; UPDATE %1$s SET u = 3 WHERE u = 0",
             "UPDATE bag SET v = 2 WHERE ctid = '(0,1)'; DELETE FROM bag WHERE v IS NULL; UPDATE keys SET id = id",
             "DELETE FROM keys; INSERT INTO keys VALUES (1), (3); DELETE FROM keys WHERE id = 3",
+            "INSERT INTO child SELECT i, 5 FROM generate_series(1001, 7000) i",
+            "UPDATE child SET parent = 5 + mod(id, 9) WHERE id > 1000",
+            "DELETE FROM child WHERE id > 2000",
             "TRUNCATE child; INSERT INTO child VALUES (5, 5)")) {
       run(source, changes.formatted(odd));
       assertSame();
@@ -156,6 +160,73 @@ class SubscriptionsTest {
     assertThat(ask(cluster, "SELECT string_agg(what, ' ' ORDER BY n) FROM log"))
         .isEqualTo(
             "t(1,1)>(1,2) bag>(1,1) bag>(1,1) t(1,2)>(1,9) t(1,2)> late>(1,1) bag(1,1)>(1,2) bag(1,1)> whole> bag>(5,5)");
+    assertSame();
+  }
+
+  /** The statement trigger on the log shows that a trigger's own writes are ordinary ones. */
+  private void logChangesTo(String... tables) throws SQLException {
+    run(
+        cluster,
+        """
+        CREATE TABLE log (n serial, what text);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO public.log (what) VALUES (concat(tg_op, old, new)); RETURN NULL; END $$;
+        CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE public.log SET what = lower(what); RETURN NULL; END $$;
+        CREATE TRIGGER tidy AFTER INSERT ON log EXECUTE FUNCTION tidy();
+        ALTER TABLE log ENABLE ALWAYS TRIGGER tidy
+        """);
+    for (String table : tables) {
+      run(
+          cluster,
+          """
+          CREATE TRIGGER r AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION note();
+          CREATE TRIGGER s AFTER TRUNCATE ON %1$s EXECUTE FUNCTION note();
+          ALTER TABLE %1$s ENABLE REPLICA TRIGGER r, ENABLE REPLICA TRIGGER s
+          """
+              .formatted(table));
+    }
+  }
+
+  @Test
+  void aNewIdentityArrivesAsAnUpdate() throws Exception {
+    onBoth(
+        """
+        CREATE TABLE bag (id int GENERATED ALWAYS AS IDENTITY, v int);
+        CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)
+        """);
+    run(source, "ALTER TABLE bag REPLICA IDENTITY FULL");
+    logChangesTo("bag", "t");
+    run(cluster, "ALTER TABLE t SET ENGINE b");
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    run(source, "INSERT INTO bag (v) VALUES (7); UPDATE bag SET id = DEFAULT");
+    run(source, "INSERT INTO t DEFAULT VALUES; UPDATE t SET id = DEFAULT");
+    await("SELECT count(*) FROM t", "1");
+    assertThat(ask(cluster, "SELECT string_agg(what, ' ' ORDER BY n) FROM log"))
+        .isEqualTo("insert(1,7) update(1,7)(2,7) insert(1) update(1)(2)");
+    assertSame();
+    assertThatThrownBy(() -> run(cluster, "UPDATE t SET id = turntable.replicated(5)"))
+        .hasFieldOrPropertyWithValue("SQLState", "42883");
+  }
+
+  @Test
+  void aTruncateStaysOneWithoutATableThatWasCopiedAfterIt() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE late (id int REFERENCES t)");
+    run(source, "INSERT INTO t VALUES (1)");
+    logChangesTo("t");
+    subscribe("TABLE t", "");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    run(cluster, "ALTER SUBSCRIPTION s DISABLE");
+    await(source, "SELECT active FROM pg_replication_slots", "f");
+    run(
+        source,
+        "ALTER PUBLICATION p ADD TABLE late",
+        "TRUNCATE t, late; INSERT INTO t VALUES (2); INSERT INTO late VALUES (2)");
+    run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+    await("SELECT sum(id) FROM t", "2");
+    assertThat(ask(cluster, "SELECT string_agg(what, ' ' ORDER BY n) FROM log"))
+        .isEqualTo("insert(1) truncate insert(2)");
     assertSame();
   }
 
@@ -275,6 +346,28 @@ class SubscriptionsTest {
         "ALTER PUBLICATION p SET (publish = 'insert, update, delete, truncate')",
         "CREATE ROLE app; ALTER ROLE app SET default_transaction_read_only = off");
     assertCutOverRefused("role app");
+  }
+
+  @Test
+  void aSequenceThatIsInUseUntilTheCutoverEndsTheSame() throws Exception {
+    onBoth("DO 'BEGIN FOR i IN 1..60 LOOP EXECUTE ''CREATE SEQUENCE s'' || i; END LOOP; END'");
+    run(source, "SELECT setval('s' || i, i) FROM generate_series(1, 60) i");
+    subscribe("");
+    await("SELECT state FROM turntable.subscriptions", "following");
+    // The cutover ends this session.
+    FutureTask<Boolean> drawing =
+        new FutureTask<>(() -> {
+          run(
+              source,
+              "DO $$ BEGIN FOR i IN 1..30000 LOOP PERFORM nextval('s7'), pg_sleep(0.002); COMMIT; END LOOP; END $$");
+          return true;
+        });
+    Thread.startVirtualThread(drawing);
+    run(cluster, "CALL turntable.cut_over('s', true)");
+    assertThatThrownBy(drawing::get).hasCauseInstanceOf(SQLException.class);
+    String states =
+        "SELECT string_agg(last_value::text, ' ' ORDER BY sequencename) FROM pg_sequences";
+    assertThat(ask(cluster, states)).isEqualTo(ask(source, states));
   }
 
   /** A frozen controller may finish its cutover long after another has. */

@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +38,7 @@ import turntable.net.Transport;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.move.Balance;
 import turntable.proxy.settings.ProxySettings;
+import turntable.system.InterceptingTransport;
 import turntable.system.TextRows;
 import turntable.system.ToleratesPauses;
 
@@ -242,7 +242,7 @@ class MovedSessionsTest {
   }
 
   private Transport watchingOffers(Network network) {
-    return new Transport() {
+    return new InterceptingTransport(network) {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, Method<Q, R> method, Q request, Deadline deadline) {
@@ -252,16 +252,6 @@ class MovedSessionsTest {
         }
         offers.incrementAndGet();
         return answerArrives.get().thenCompose(_ -> reply);
-      }
-
-      @Override
-      public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-        network.send(to, method, request);
-      }
-
-      @Override
-      public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        network.serve(method, handler);
       }
     };
   }

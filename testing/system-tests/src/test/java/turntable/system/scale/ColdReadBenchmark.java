@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,6 +32,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.InterceptingTransport;
 
 /**
  * Times the first read of cold Ledgerline tables through the endpoint, with a delay added to each
@@ -162,13 +162,12 @@ public final class ColdReadBenchmark {
     return millis;
   }
 
-  private final class Slow implements Transport {
+  private final class Slow extends InterceptingTransport {
     private final boolean engine;
-    private final Transport network;
 
     Slow(String node, Transport network) {
+      super(network);
       this.engine = node.startsWith("engine");
-      this.network = network;
     }
 
     @Override
@@ -181,16 +180,6 @@ public final class ColdReadBenchmark {
       return CompletableFuture.runAsync(
               () -> {}, CompletableFuture.delayedExecutor(DELAY.toMillis(), TimeUnit.MILLISECONDS))
           .thenCompose(_ -> network.call(to, method, request, deadline));
-    }
-
-    @Override
-    public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-      network.send(to, method, request);
-    }
-
-    @Override
-    public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-      network.serve(method, handler);
     }
   }
 }

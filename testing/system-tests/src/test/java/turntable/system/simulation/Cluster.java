@@ -240,8 +240,10 @@ final class Cluster {
       journal.count("waits for the catalog");
     }
     // As in a new cluster. If it is lost, the nodes go on as they do before an upgrade is final.
-    var _ =
-        catalog.raiseVersion(Versions.THIS_BUILD.newest(), Deadline.after(Duration.ofSeconds(1)));
+    if (!Boolean.getBoolean(UpgradeSeeds.NOT_FINAL)) {
+      var _ =
+          catalog.raiseVersion(Versions.THIS_BUILD.newest(), Deadline.after(Duration.ofSeconds(1)));
+    }
     return catalog;
   }
 

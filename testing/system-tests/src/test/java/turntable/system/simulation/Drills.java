@@ -41,11 +41,17 @@ public final class Drills {
     RELAY,
     /** The leader's whole zone, which later comes back at once. Its proxy does not limp. */
     ZONE,
-    /** The same, and its proxy limps too. */
-    ZONE_AND_PROXY;
+    /** The same, and its proxy limps too. That proxy's clients stay, and go on taking locks. */
+    ZONE_AND_PROXY,
+    /** The same again, but the proxy ends its sessions, and a balancer sends them to another. */
+    ZONE_BEHIND_BALANCER;
 
     boolean isZone() {
       return compareTo(ZONE) >= 0;
+    }
+
+    boolean hasLimpingProxy() {
+      return compareTo(ZONE_AND_PROXY) >= 0;
     }
   }
 
@@ -84,7 +90,7 @@ public final class Drills {
   }
 
   private static boolean applies(Fault fault, Victim victim) {
-    if (victim == Victim.ZONE_AND_PROXY) {
+    if (victim.hasLimpingProxy()) {
       return fault == Fault.SLOW_LINKS;
     }
     return switch (fault) {
@@ -98,7 +104,7 @@ public final class Drills {
 
   private static void drill(World world, Cluster cluster, Fault fault, Victim which) {
     world.runFor(SETTLING.plusMillis(world.random.nextInt(100)));
-    if (which == Victim.ZONE_AND_PROXY) {
+    if (which == Victim.ZONE_BEHIND_BALANCER) {
       cluster.proxies.forEach(
           proxy -> proxy.process.start(() -> proxy.standBehindBalancerWith(cluster.proxies)));
     }
@@ -109,7 +115,7 @@ public final class Drills {
             cluster.boxes.stream()
                 .filter(
                     switch (which) {
-                      case LEADER, ZONE, ZONE_AND_PROXY -> leads;
+                      case LEADER, ZONE, ZONE_AND_PROXY, ZONE_BEHIND_BALANCER -> leads;
                       case FOLLOWER -> follows;
                       case ENGINE_A, ENGINE_B, PROXY, RELAY ->
                           box -> box.role == Role.valueOf(which.name());
@@ -121,7 +127,7 @@ public final class Drills {
                 .filter(box ->
                     box.zone.equals(victim.zone)
                         && (box.role != Role.PROXY
-                            || which == Victim.ZONE_AND_PROXY
+                            || which.hasLimpingProxy()
                             || applies(fault, Victim.PROXY)))
                 .toList()
             : List.of(victim);
@@ -153,7 +159,7 @@ public final class Drills {
         case STUTTER -> stutter(world, each, fault, 280, 300);
         case QUICK_STUTTER -> stutter(world, each, fault, 90, 100);
       }
-      if (fault.compareTo(Fault.ISOLATE) <= 0 || which == Victim.ZONE_AND_PROXY) {
+      if (fault.compareTo(Fault.ISOLATE) <= 0 || which.hasLimpingProxy()) {
         each.process().excuse();
       }
     }

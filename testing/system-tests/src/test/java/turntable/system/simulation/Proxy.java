@@ -26,6 +26,7 @@ final class Proxy {
 
   final Address address;
   final Catalog catalog;
+  final Transport transport;
   final Threads.Group process;
   private final ProxyNode node;
   private final ChannelHandler acceptor;
@@ -38,6 +39,7 @@ final class Proxy {
     this.process = process;
     address = self.address();
     this.catalog = catalog;
+    this.transport = transport;
     node =
         new ProxyNode(
             transport,

@@ -24,7 +24,7 @@ public final class RoundTrips {
   /** What the simulated threads take, on average, for the two messages of a trip. */
   private static final double THREADS_NANOS = 180_000;
 
-  private static final double TRIP_NANOS = 2e6 * ONE_WAY_MILLIS + THREADS_NANOS;
+  static final double TRIP_NANOS = 2e6 * ONE_WAY_MILLIS + THREADS_NANOS;
 
   /** The driver prepares a statement at its fifth run. */
   private static final int UNPREPARED = 5;
@@ -136,7 +136,7 @@ public final class RoundTrips {
       Scenarios.createCounter(owner, "other_" + i);
       owner.run("ALTER TABLE other_" + i + " SET ENGINE b");
     }
-    slowLinks();
+    slowLinks(bed);
     AtomicInteger sent = new AtomicInteger();
     Supplier<List<String>> steps =
         () -> {
@@ -158,15 +158,15 @@ public final class RoundTrips {
 
   private String count() {
     createTables();
-    slowLinks();
+    slowLinks(bed);
     List<Double> cold = runs(UNPREPARED + RUNS);
     // Tables that are written together get one writer, and the definitions settle.
     bed.pause(2_000);
     List<Double> settled = runs(UNPREPARED + RUNS);
-    syncIn((long) TRIP_NANOS);
+    syncIn(bed, (long) TRIP_NANOS);
     // The least, since now and then a member syncs a new file of its log too.
     double syncs = prepared(runs(UNPREPARED + RUNS)).getMin() - prepared(settled).getMin();
-    syncIn(1);
+    syncIn(bed, 1);
     double crowded = besideWriters(() -> prepared(runs(UNPREPARED + CROWDED_RUNS)).getAverage());
     String trips =
         String.format(
@@ -187,7 +187,7 @@ public final class RoundTrips {
     return runs.stream().skip(UNPREPARED).mapToDouble(each -> each).summaryStatistics();
   }
 
-  private void syncIn(long nanos) {
+  private static void syncIn(Testbed bed, long nanos) {
     bed.cluster().members.values().forEach(member -> member.syncIn(nanos));
   }
 
@@ -201,9 +201,9 @@ public final class RoundTrips {
         "CREATE TABLE entries (id bigserial PRIMARY KEY, account bigint REFERENCES accounts, amount bigint)");
   }
 
-  private void slowLinks() {
+  static void slowLinks(Testbed bed) {
     Cluster cluster = bed.cluster();
-    syncIn(1);
+    syncIn(bed, 1);
     for (Box from : cluster.boxes) {
       cluster.boxes.forEach(to -> bed.delay(from.address, to.address, ONE_WAY_MILLIS));
     }
@@ -282,7 +282,7 @@ public final class RoundTrips {
             .toList());
   }
 
-  private static void requireDone(List<CompletableFuture<String>> tasks) {
+  static void requireDone(List<CompletableFuture<String>> tasks) {
     for (CompletableFuture<String> task : tasks) {
       if (!task.join().equals("done")) {
         throw new IllegalStateException("a statement failed with " + task.join());

@@ -33,7 +33,7 @@ import turntable.system.Server;
 /**
  * The generated statements, with real Spark as engine B. It runs with -Pspark and {@code
  * -Dturntable.spark.statements}; {@code .seed} and {@code .threads} are optional. With {@code
- * .workers}, the queries run on a Spark cluster.
+ * .workers}, the queries run on a Spark cluster, beside compactions.
  */
 @EnabledIfSystemProperty(named = "turntable.spark.statements", matches = "[0-9]+")
 class GeneratedOnSparkTest {
@@ -79,7 +79,8 @@ class GeneratedOnSparkTest {
                     "--catalogs=1",
                     "--blobs=1",
                     "--spark-workers=" + WORKERS);
-        Node _ = cluster instanceof ProcessCluster processes ? proxyHere(processes, root) : null) {
+        Node _ = cluster instanceof ProcessCluster processes ? proxyHere(processes, root) : null;
+        Churn _ = WORKERS == 0 ? null : new Churn(cluster)) {
       sideBySide(
           postgres,
           cluster,
@@ -89,6 +90,9 @@ class GeneratedOnSparkTest {
               ThreeWays.Result result = ways.attempt(statement.text());
               Outcome outcome = judge(ways, statement, result);
               counts.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
+              if (i % 250 == 0) {
+                System.out.println("so far: " + counts);
+              }
               if (outcome != Outcome.SAME && outcome != Outcome.OTHER_LEGAL_ORDER) {
                 System.out.println(outcome + " " + i + " as first seen: " + result.report());
                 toExplain.add(i);

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +23,7 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.InterceptingTransport;
 
 /** A node that stops limping gets its tables back with their locks, whoever hears of it first. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -38,15 +38,14 @@ class EndOfLimpTest {
   private int round;
 
   /** Gives one node the fleet of the round that it has heard of. In odd rounds a node limps. */
-  private static final class News implements Transport {
+  private static final class News extends InterceptingTransport {
     private record Told(int round, CompletableFuture<Void> heard) {}
 
-    private final Transport network;
     private volatile Told told = new Told(0, new CompletableFuture<>());
     private volatile Told given = told;
 
     News(Transport network) {
-      this.network = network;
+      super(network);
     }
 
     CompletableFuture<Void> tell(int round) {
@@ -82,16 +81,6 @@ class EndOfLimpTest {
                   real.homes()),
               alive.nextHeartbeatMillis(),
               alive.edition());
-    }
-
-    @Override
-    public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-      network.send(to, method, request);
-    }
-
-    @Override
-    public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-      network.serve(method, handler);
     }
   }
 

@@ -371,11 +371,4 @@ class LargeWritesTest extends TwoClients {
         .hasSize(900_004);
     assertThat(other.must("SELECT count(*) FROM t")).isEqualTo("3");
   }
-
-  private void awaitLockWaitOf(CompletableFuture<String> statement) {
-    String waits = "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
-    while (other.must(waits).equals("0")) {
-      assertThat(statement).isNotDone();
-    }
-  }
 }

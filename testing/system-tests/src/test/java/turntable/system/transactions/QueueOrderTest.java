@@ -17,6 +17,7 @@ import turntable.net.Deadline;
 /** Waiters get a lock in the order that they came, also if its table gets another writer. */
 class QueueOrderTest extends TappedCluster {
   private static final String APPEND = "UPDATE t SET v = v * 10 + %d WHERE id = 1";
+  private static final String PIECE = "BEGIN; " + APPEND + "; COMMIT";
 
   private final List<Client> clients = new ArrayList<>();
   private final List<CompletableFuture<String>> answers = new ArrayList<>();
@@ -136,6 +137,57 @@ class QueueOrderTest extends TappedCluster {
     one.must("ALTER TABLE t SET ENGINE b");
     two.must(end);
     assertThat(valueAtTheEnd()).isEqualTo("12345678");
+  }
+
+  /** Leaves these pieces waiting for the row, as all that remains of a crowd. */
+  private void leaveWaitingAsPieces(String... proxies) throws SQLException {
+    two.must("BEGIN", "UPDATE t SET v = 0 WHERE id = 1");
+    List<Runnable> cancels = new ArrayList<>();
+    for (int place = 1; place <= 4; place++) {
+      clients.add(new Client(cluster.connect("proxy-1"), schema));
+      String pid = clients.getLast().must("SELECT pg_backend_pid()");
+      CompletableFuture<String> other = clients.getLast().start(APPEND.formatted(9));
+      awaitWaiters(place, other);
+      cancels.add(() -> {
+        one.must("SELECT pg_cancel_backend(" + pid + ")");
+        other.join();
+      });
+    }
+    for (int place = 1; place <= proxies.length; place++) {
+      awaitWaiters(4 + place, start(proxies[place - 1], PIECE.formatted(place)));
+    }
+    cancels.forEach(Runnable::run);
+  }
+
+  @Test
+  void aFlipDoesNotScatterWhatIsLeftOfACrowd() throws SQLException {
+    leaveWaitingAsPieces("proxy-1", "proxy-2");
+    Tap.Trap slow = holdAfterFlip();
+    one.must("ALTER TABLE t SET ENGINE b");
+    two.must("SELECT FROM t WHERE id = 2 FOR UPDATE", "SELECT pg_sleep(0.7)", "COMMIT");
+    answers.getLast().join();
+    slow.disarm();
+    assertThat(valueAtTheEnd()).isEqualTo("12");
+  }
+
+  @Test
+  void aPieceKeepsItsPlaceIfTheRowComesFreeDuringItsBatch() throws SQLException {
+    String slow = "BEGIN; UPDATE t SET v = v + 1 WHERE id = 2 RETURNING v; COMMIT";
+    String pause = "SELECT pg_sleep(0.2)";
+    leaveWaitingAsPieces("proxy-1");
+    Tap.Trap firstBatch = holdAnswersOfPiece();
+    var _ = start("proxy-2", slow);
+    firstBatch.awaitSprung();
+    Tap.Trap secondBatch = holdAnswersOfPiece();
+    var _ = start("proxy-1", PIECE.formatted(2));
+    var _ = start("proxy-2", slow);
+    one.must(pause);
+    firstBatch.open();
+    secondBatch.awaitSprung();
+    var _ = start("proxy-1", PIECE.formatted(3));
+    two.must("COMMIT", pause);
+    secondBatch.open();
+    assertThat(valueAtTheEnd()).isEqualTo("123");
   }
 
   @ParameterizedTest

@@ -30,6 +30,12 @@ final class Tap implements Transport {
       opened.complete(null);
     }
 
+    /** For one that may not have sprung, and would catch a later test's request. */
+    void disarm() {
+      sprung.complete(null);
+      open();
+    }
+
     /** The message fails, as when its connection is reset. */
     void lose() {
       opened.completeExceptionally(new RpcException(RpcException.Reason.DISCONNECTED, "reset"));
@@ -49,6 +55,11 @@ final class Tap implements Transport {
 
   Trap holdRequest(Predicate<Object> matches) {
     return set(requestTraps, matches);
+  }
+
+  /** Has another node's trap catch this node's request too, if that comes first. */
+  void share(Trap trap) {
+    requestTraps.add(trap);
   }
 
   /** Counts the requests that match from now on, and holds none back. */

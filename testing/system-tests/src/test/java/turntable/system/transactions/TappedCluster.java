@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.engineapi.Piece;
 import turntable.system.EmbeddedCluster;
 
 /** A test of two sessions on different proxies, in a cluster of its own with a tap on each node. */
@@ -49,6 +50,13 @@ abstract class TappedCluster {
   void disconnect() throws SQLException {
     one.close();
     two.close();
+  }
+
+  /** Holds the next answers that any writer sends ahead of a piece's commit. */
+  Tap.Trap holdAnswersOfPiece() {
+    Tap.Trap trap = tap("engine-a-1").holdRequest(Piece.Foretold.class::isInstance);
+    taps.values().forEach(tap -> tap.share(trap));
+    return trap;
   }
 
   Tap tap(String node) {

@@ -1,7 +1,10 @@
 package turntable.system.transactions;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import turntable.system.EmbeddedCluster;
@@ -23,5 +26,12 @@ abstract class TwoClients {
     one.close();
     other.must("ROLLBACK", "DROP SCHEMA " + schema + " CASCADE");
     other.close();
+  }
+
+  void awaitLockWaitOf(CompletableFuture<String> statement) {
+    String waits = "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
+    while (other.must(waits).equals("0")) {
+      assertThat(statement).isNotDone();
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.chain.Head;
+import turntable.engine.write.lock.RightOfWay;
 import turntable.engine.write.rows.Expectations;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
@@ -106,6 +107,10 @@ public final class LockedRows {
     Map<RowKey, LockMode> taken = new HashMap<>();
     slots.forEach((key, slot) -> taken.put(key, slot.held));
     return taken;
+  }
+
+  RightOfWay rightOfWay() {
+    return locking == null ? new RightOfWay() : locking.writer().rightOfWay();
   }
 
   public Head.Sight sight() {
@@ -258,6 +263,30 @@ public final class LockedRows {
     }
     busy.removeIf(key -> !key.primary() || slots.containsKey(key) || run.hasWritten(key));
     return busy;
+  }
+
+  /** By id, the last state of each row that others have written since the last call. */
+  public Map<Long, Row> newlyCommitted() {
+    Map<Long, Row> last = new HashMap<>();
+    if (locking == null) {
+      return last;
+    }
+    Version version = locking.writer().head().version();
+    run.changes().visitBetween(busyThrough, version, row -> last.merge(row.id(), row, this::later));
+    busyThrough = Math.max(busyThrough, version.number());
+    last.values()
+        .removeIf(row ->
+            slots.containsKey(layout.primaryKey(row)) || run.hasWritten(layout.primaryKey(row)));
+    return last;
+  }
+
+  /** A row that gets a new key is deleted at its old one, before or after. */
+  private Row later(Row first, Row second) {
+    return second.deleted()
+            && !first.deleted()
+            && !layout.primaryKey(first).equals(layout.primaryKey(second))
+        ? first
+        : second;
   }
 
   /** Whether {@link #busyKeys} has met commits after the read point. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
+import turntable.engine.write.lock.RightOfWay;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.Proposal;
 import turntable.engine.write.rows.RowKey;
@@ -32,6 +33,12 @@ import turntable.table.Snapshot;
  * READ COMMITTED does.
  */
 final class ProposalLocks {
+  /**
+   * For so many rounds a query locks each row that drops out, as PostgreSQL does. But a round costs
+   * a whole query, so in that way it would never catch up with the other workers on a queue.
+   */
+  private static final int ROUNDS_IN_STEP = 16;
+
   private final WriteRun run;
   private final Layout layout;
   private final LockedRows rows;
@@ -266,8 +273,11 @@ final class ProposalLocks {
    */
   List<Proposal> lockPicked(List<Proposal> atReadPoint) {
     boolean skips = command == Program.Command.LOCK_SKIP_LOCKED;
-    Snapshot table = run.view().own();
-    for (List<Proposal> proposals = atReadPoint; ; proposals = run.changesOver(table)) {
+    Round round = new Round(run.view().own(), atReadPoint);
+    RightOfWay rightOfWay = rows.rightOfWay();
+    for (int lost = 0; ; lost++) {
+      rightOfWay.giveWay(run.program());
+      List<Proposal> proposals = round.proposals();
       Set<RowKey> hidden = lockEach(proposals);
       List<Proposal> revised = revise(proposals);
       if (!stale.isEmpty()) {
@@ -292,7 +302,46 @@ final class ProposalLocks {
         // few at a time, it would never catch up with the other workers on a queue.
         hidden.addAll(rows.busyKeys(run.strength()));
       }
-      table = run.without(hidden, table);
+      Snapshot table = round.table();
+      round =
+          skips || lost < ROUNDS_IN_STEP || run.strength() == LockMode.FOR_KEY_SHARE
+              ? roundWithout(hidden, table)
+              : rightOfWay.during(
+                  run.program(),
+                  () -> {
+                    hidden.addAll(droppedOut(table));
+                    return roundWithout(hidden, table);
+                  });
     }
+  }
+
+  private record Round(Snapshot table, List<Proposal> proposals) {}
+
+  private Round roundWithout(Set<RowKey> hidden, Snapshot table) {
+    Snapshot rest = run.without(hidden, table);
+    return new Round(rest, run.changesOver(rest));
+  }
+
+  /** The keys of the table's rows that commits since the last call have put out of the query. */
+  private Set<RowKey> droppedOut(Snapshot table) {
+    Map<Long, Row> newest = rows.newlyCommitted();
+    Map<RowKey, Row> changed = new HashMap<>();
+    for (Row row : newest.values()) {
+      RowKey key = layout.primaryKey(row);
+      Row read = key.findIn(table);
+      if (read != null && read.id() == row.id()) {
+        changed.put(key, row);
+      }
+    }
+    // The query's LIMIT lets it show only a few at a time of the rows that it still wants.
+    for (int tries = 0; tries < ROUNDS_IN_STEP; tries++) {
+      List<Row> live = changed.values().stream().filter(row -> !row.deleted()).toList();
+      List<Proposal> wanted = run.changesOver(run.changes().only(live));
+      if (wanted.isEmpty()) {
+        return changed.keySet();
+      }
+      wanted.forEach(each -> changed.remove(each.oldKey()));
+    }
+    return Set.of();
   }
 }

@@ -6,18 +6,21 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.apply.LockedRows;
 import turntable.engine.write.apply.RowWrite;
 import turntable.engine.write.apply.WriteRun;
+import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Expectations;
 import turntable.engine.write.rows.Proposal;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.rows.RowMemory;
 import turntable.engine.write.rows.Version;
 import turntable.engine.write.table.Locking;
+import turntable.engine.write.table.StagedRegion;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.BulkWrite;
 import turntable.engineapi.Draft;
@@ -32,13 +35,14 @@ import turntable.kernel.vector.Batches;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Program;
 import turntable.table.Change;
+import turntable.table.Row;
 import turntable.table.Snapshot;
 
 /**
  * A write whose rows bear on each other, as in an upsert, and are too many to hold. It is applied
- * in chunks, each on top of the files of those before. A chunk locks its rows one by one, and then
- * trades those locks for a claim. If its rows were spooled, that claim passes on at a flip, and the
- * next writer goes on with the next chunk.
+ * in chunks, each on top of the files of those before. A {@link MergedChunk} claims its rows at
+ * once. Any other locks them one by one, and then trades those locks for a claim. If its rows were
+ * spooled, that claim passes on at a flip, and the next writer goes on with the next chunk.
  */
 public final class ChunkedWrite {
   public static final int CHUNK_ROWS = 16_384;
@@ -48,17 +52,22 @@ public final class ChunkedWrite {
 
   private static final long CHUNK_BYTES = 8 << 20;
 
+  /** Merged chunks take no memory for each row, and double up to this size while they succeed. */
+  private static final int MAX_MERGED_ROWS = 1 << 19;
+
+  private static final long MERGED_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 100, CHUNK_BYTES, 64 << 20);
+
   private final WriteRun run;
   private final RowMemory memory;
   private final @Nullable Locking locking;
-  private final List<@Nullable Object[]> waiting = new ArrayList<>();
+  private final boolean mayMerge;
 
   /** The rows changed so far, if a join can meet one again. */
   private final @Nullable MetRows met;
 
-  private long waitingBytes;
-  private int waitingBatches;
   private int chunkRows;
+  private int mergedRows;
 
   // What the finished chunks did. The first three leave out those of earlier requests.
   private final List<Batch> returned = new ArrayList<>();
@@ -94,6 +103,8 @@ public final class ChunkedWrite {
         run.request() instanceof SnapshotWrite write && write.overtaken()
             ? FIRST_RESUMED_ROWS
             : CHUNK_ROWS;
+    this.mergedRows = chunkRows;
+    this.mayMerge = MergedChunk.suits(run);
   }
 
   /** Whether no query of the write needs all its rows at once. */
@@ -106,11 +117,12 @@ public final class ChunkedWrite {
       if (run.request() instanceof BulkWrite bulk && bulk.progress().applied() != null) {
         continueFrom(bulk.progress().applied(), requireNonNull(locking));
       }
-      first.forEach(this::add);
-      for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
-        add(batch);
+      Chunks proposals = new Chunks(first, rest);
+      if (mayMerge) {
+        applyMerging(proposals);
+      } else {
+        applyRowByRow(proposals, true);
       }
-      applyWaiting(true);
       return written();
     } catch (AgainException again) {
       if (again.why() != Reply.Why.OVERTAKEN || batches == 0 || !canResume()) {
@@ -179,27 +191,63 @@ public final class ChunkedWrite {
     table = run.view().own().with(change);
   }
 
-  private void add(Batch proposals) {
-    for (int row = 0; row < proposals.size(); row++) {
-      waiting.add(Batches.row(proposals, row));
-    }
-    waitingBytes += Batches.bytes(proposals);
-    waitingBatches++;
-    if (waiting.size() >= chunkRows || waitingBytes >= CHUNK_BYTES) {
-      applyWaiting(false);
-      chunkRows = Math.min(CHUNK_ROWS, 2 * chunkRows);
-    }
+  private void applyMerging(Chunks proposals) {
+    do {
+      List<Batch> chunk = proposals.next(mergedRows, MERGED_BYTES);
+      WorkMemory.expect(Chunks.bytes(chunk));
+      if (merges(chunk, proposals.haveEnded())) {
+        mergedRows = Math.min(MAX_MERGED_ROWS, 2 * mergedRows);
+      } else {
+        applyRowByRow(new Chunks(chunk, () -> null), proposals.haveEnded());
+        mergedRows = chunkRows;
+      }
+    } while (!proposals.haveEnded());
   }
 
-  private void applyWaiting(boolean last) {
-    WorkMemory.expect(waitingBytes + (long) RowMemory.ROW_OVERHEAD_BYTES * waiting.size());
-    WriteRun chunk = run.against(table);
-    LockedRows rows = new LockedRows(chunk, locking);
-    List<Proposal> proposals =
-        run.toProposals(waiting).stream().filter(this::isFirstForItsRow).toList();
-    waiting.clear();
-    RowWrite write = new RowWrite(chunk, rows);
-    finish(rows, write, run.returned(rows.unlessFailing(() -> write.apply(proposals))), last);
+  /** Has no effect if it returns false. */
+  private boolean merges(List<Batch> proposals, boolean last) {
+    long readAt = run.view().committed().version();
+    // Going through a longer history would cost more than locking each row.
+    if (locking != null && locking.writer().head().version().number() - readAt > mergedRows) {
+      return false;
+    }
+    MergedChunk chunk = MergedChunk.of(run.against(table), proposals, met);
+    if (chunk == null) {
+      return false;
+    }
+    if (locking != null) {
+      StagedRegion keys =
+          new StagedRegion(locking.writer(), chunk.footprint(), table, locksForUpdate());
+      Version base = locking.claimUntouched(keys, readAt);
+      if (base == null) {
+        return false;
+      }
+      Taken taken = new Taken(base, Map.of(), _ -> null, chunk.lockedRows(), false, false);
+      fold(chunk.change(), chunk.rowDelta(), taken, locking, last);
+    }
+    if (met != null) {
+      chunk.metIds().longStream().forEach(met::add);
+    }
+    advance(chunk.change(), chunk.rowDelta(), chunk.count());
+    batches += proposals.size();
+    return true;
+  }
+
+  private void applyRowByRow(Chunks all, boolean last) {
+    do {
+      List<Batch> some = all.next(chunkRows, CHUNK_BYTES);
+      List<@Nullable Object[]> values = Batches.rows(Batches.stream(some));
+      WorkMemory.expect(Chunks.bytes(some) + (long) RowMemory.ROW_OVERHEAD_BYTES * values.size());
+      WriteRun chunk = run.against(table);
+      LockedRows rows = new LockedRows(chunk, locking);
+      List<Proposal> proposals =
+          run.toProposals(values).stream().filter(this::isFirstForItsRow).toList();
+      RowWrite write = new RowWrite(chunk, rows);
+      List<Batch> answer = run.returned(rows.unlessFailing(() -> write.apply(proposals)));
+      finish(rows, write, answer, last && all.haveEnded());
+      batches += some.size();
+      chunkRows = Math.min(CHUNK_ROWS, 2 * chunkRows);
+    } while (!all.haveEnded());
   }
 
   private void finish(LockedRows rows, RowWrite write, List<Batch> answer, boolean last) {
@@ -208,65 +256,87 @@ public final class ChunkedWrite {
     }
     answer.forEach(batch -> memory.require(0, Batches.bytes(batch)));
     LockedRows.Effect effect = rows.effect();
-    List<Change> changes = List.of(change, new Change.Rows(effect.rows()));
-    change =
-        locking == null
-            ? run.changes().merge(changes, run.position())
-            : fold(changes, rows, effect, locking, last || canResume());
-
-    // Only now is the chunk sure to count.
-    rowDelta += effect.rowDelta();
-    count += write.changed().size();
+    Change chunk = new Change.Rows(effect.rows());
+    if (locking != null) {
+      boolean sawNewer = (held != null && held.grant().sawNewer()) || rows.sawNewer();
+      Taken taken =
+          new Taken(
+              rows.confirm(),
+              effect.locks(),
+              rows::peek,
+              Changes.NONE,
+              effect.beyondRows(),
+              sawNewer);
+      fold(chunk, effect.rowDelta(), taken, locking, last);
+    }
+    advance(chunk, effect.rowDelta(), write.changed().size());
     returned.addAll(answer);
     run.keyLog().reportOnlyThese();
-    batches += waitingBatches;
-    waitingBatches = 0;
-    waitingBytes = 0;
+  }
+
+  /** Only now is the chunk sure to count. */
+  private void advance(Change chunk, long addedRows, long changedRows) {
+    change =
+        held != null
+            ? held.fold().change()
+            : run.changes().merge(List.of(change, chunk), run.position());
+    rowDelta += addedRows;
+    count += changedRows;
     table = run.view().own().with(change);
   }
 
-  /** With {@code passesOn}, the next writer will take the locks over. */
-  private Change fold(
-      List<Change> changes,
-      LockedRows rows,
-      LockedRows.Effect effect,
-      Locking locks,
-      boolean passesOn) {
+  /**
+   * The locks of one chunk.
+   *
+   * @param base a version at which they were all held
+   */
+  private record Taken(
+      Version base,
+      Map<RowKey, LockMode> keys,
+      Function<RowKey, @Nullable Row> rowAt,
+      Change lockedRows,
+      boolean beyondRows,
+      boolean sawNewer) {}
+
+  private void fold(Change chunk, long addedRows, Taken taken, Locking locks, boolean last) {
     TableWriter writer = locks.writer();
-    boolean sawNewer = (held != null && held.grant().sawNewer()) || rows.sawNewer();
-    boolean beyondRows = (held != null && held.grant().beyondRows()) || effect.beyondRows();
-    Version base = rows.confirm();
-    requireUnrivalledThrough(base);
+    boolean sawNewer = (held != null && held.grant().sawNewer()) || taken.sawNewer();
+    boolean beyondRows = (held != null && held.grant().beyondRows()) || taken.beyondRows();
+    requireUnrivalledThrough(taken.base());
     Map<RowKey, LockMode> keys =
         new LinkedHashMap<>(held == null ? Map.of() : held.fold().listed());
     int listedBefore = keys.size();
-    effect.locks().forEach((key, mode) -> keys.merge(key, mode, LockMode::and));
+    taken.keys().forEach((key, mode) -> keys.merge(key, mode, LockMode::and));
+    List<Change> lockedRows = new ArrayList<>(held == null ? List.of() : held.fold().lockedRows());
+    if (!taken.lockedRows().equals(Changes.NONE)) {
+      lockedRows.add(taken.lockedRows());
+    }
     // A claim covers only rows whose stamps differ from the table's.
     long stamp = run.services().ids().next();
     Fold fold =
         Fold.of(
             writer,
-            changes,
-            held == null ? List.of() : held.fold().lockedRows(),
+            List.of(change, chunk),
+            lockedRows,
             keys,
-            base,
+            taken.base(),
             run.position(),
             locksForUpdate(),
-            key -> Fold.restamped(rows.peek(key), stamp));
+            key -> Fold.restamped(taken.rowAt().apply(key), stamp));
     memory.require(Math.max(0, fold.listed().size() - listedBefore), 0);
     StagedPart part =
         run.stage(
                 StagedPart.Kind.BULK,
-                base,
+                taken.base(),
                 fold.change(),
                 new Expectations(),
-                rowDelta + effect.rowDelta())
+                rowDelta + addedRows)
             .with(fold.grant(locks, writer.locks().tenureOf(locks.holder()), beyondRows, sawNewer));
     Held next = new Held(fold, part);
     int firstStep = held == null ? locks.step() : held.grant().step();
-    locks.trade(firstStep, fold.region(), fold.listed(), passesOn ? part : null);
+    // With a part, the next writer will take the locks over.
+    locks.trade(firstStep, fold.region(), fold.listed(), last || canResume() ? part : null);
     held = next;
-    return fold.change();
   }
 
   /** An upsert that sets a key column does, whatever the value. */

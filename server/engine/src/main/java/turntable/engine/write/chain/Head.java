@@ -1,7 +1,5 @@
 package turntable.engine.write.chain;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -173,19 +171,6 @@ public final class Head {
 
   public boolean quiet() {
     return pending.isEmpty();
-  }
-
-  /**
-   * A version that has all that the chain has written at a locked key. Unlike {@link #settle}, it
-   * waits for nothing if the chain has not touched the key.
-   */
-  public Version versionWith(RowKey key) {
-    Seen written = overlay.get(key);
-    if (written != null) {
-      requireNonNull(written.link()).awaitCommit();
-      settle();
-    }
-    return version();
   }
 
   /** The rows of the chain's links. */

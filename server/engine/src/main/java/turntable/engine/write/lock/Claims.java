@@ -239,6 +239,10 @@ public final class Claims {
     version.incrementAndGet();
   }
 
+  public void giveUp(Region region) {
+    withdraw(claim -> claim.region.equals(region));
+  }
+
   private void withdraw(Predicate<Claim> which) {
     try (var _ = locks.guard.hold()) {
       List<Claim> gone = claims.isEmpty() ? claims : claims.stream().filter(which).toList();

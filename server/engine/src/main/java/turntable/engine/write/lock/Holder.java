@@ -47,7 +47,11 @@ public final class Holder {
   volatile boolean borrowed;
 
   volatile boolean keepsWritersOff;
+  volatile boolean brief;
   boolean ended;
+
+  /** Whether it has been given its turn at a busy row, together with the other brief waiters. */
+  boolean called;
 
   /** That of its latest wait. */
   int session;
@@ -82,6 +86,16 @@ public final class Holder {
   public void borrow() {
     borrowed = true;
     leave();
+  }
+
+  /** It keeps its rows only until its commit is on the chain, and waits for no client. */
+  public void beBrief() {
+    brief = true;
+  }
+
+  /** Pieces that wait would stand aside in their turn, and so on for ever. */
+  boolean passesThoseAside() {
+    return called || (brief && waitsFor.isEmpty());
   }
 
   /**

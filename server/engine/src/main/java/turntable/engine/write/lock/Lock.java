@@ -1,6 +1,7 @@
 package turntable.engine.write.lock;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +15,23 @@ import turntable.net.TimeLimits;
  * The holders of one key, or of the table, and the queue for it. As in PostgreSQL, a request for
  * the table or for an advisory lock also waits behind earlier requests that conflict with it, and
  * one for a row does not. The guard of the table's {@link Locks} covers it.
+ *
+ * <p>A client's transaction that follows a {@linkplain Holder#beBrief brief} holder must wait for
+ * that one's commit. So at a busy row, all the brief waiters take their turns together. In
+ * PostgreSQL too, those who wait for a row go on in any order once it has been changed.
  */
 final class Lock {
   private static final int LONG_QUEUE = 16;
+
+  /** A row is busy once this many have joined its queue while that was moving. */
+  private static final int BUSY_ARRIVALS = 4;
+
+  /**
+   * Brief waiters stand behind no more turns than this. If clients' transactions come faster than
+   * the row can take them, only they pile up.
+   */
+  private static final int TURNS_BETWEEN_CALLS = 12;
+
   private static final long LEAST_TURN_NANOS = 100_000;
 
   /** About what a flip takes. */
@@ -29,6 +44,10 @@ final class Lock {
     final LockMode mode;
     private final int changesBefore;
     private int uses;
+
+    /** See {@link Lock#standAside}. */
+    private boolean aside;
+
     private @Nullable Hold previous;
     private @Nullable Hold next;
     private @Nullable CompletableFuture<Void> gone;
@@ -38,6 +57,10 @@ final class Lock {
       this.holder = holder;
       this.mode = mode;
       this.changesBefore = lock.changes;
+    }
+
+    private boolean keepsOff(Holder other, LockMode wanted) {
+      return holder != other && mode.blocks(wanted) && !(aside && other.passesThoseAside());
     }
 
     /** Whether the row has been locked for a change under this hold. */
@@ -76,6 +99,12 @@ final class Lock {
   private long firstQueuedAt;
   private boolean lastTurnWasLong;
 
+  /** How many have joined the queue since it began to move, or last stood still. */
+  private long arrivals;
+
+  /** Those of clients' transactions, since the brief waiters were last called. */
+  private int turnsSinceCall;
+
   /** How often it has been granted for a change. */
   private int changes;
 
@@ -96,8 +125,10 @@ final class Lock {
     return first == null && waiters.isEmpty();
   }
 
+  /** Of a busy row this is never said, as its brief waiters go together anyway. */
   boolean hasWaitersBehind(Holder holder) {
-    return waiters.stream().anyMatch(waiter -> waiter.holder() == holder)
+    return !isBusy()
+        && waiters.stream().anyMatch(waiter -> waiter.holder() == holder)
         && waiters.getLast().holder() != holder;
   }
 
@@ -136,6 +167,7 @@ final class Lock {
       turnNanos =
           Math.max(LEAST_TURN_NANOS, turnNanos + (turn > turnNanos ? turnNanos : -turnNanos) / 16);
     }
+    arrivals = lastPassedAt != 0 && turn < TimeLimits.LOCK_KEPT.toNanos() ? arrivals : 0;
     lastTurnWasLong = turn > LONG_TURN_NANOS && !lent;
     lastPassedAt = now;
   }
@@ -145,7 +177,51 @@ final class Lock {
    * since} does not count.
    */
   boolean hasJustResumed(long since) {
-    return lastTurnWasLong && lastPassedAt - since > LONG_TURN_NANOS && !waiters.isEmpty();
+    return lastTurnWasLong
+        && lastPassedAt - since > LONG_TURN_NANOS
+        && !waiters.isEmpty()
+        && !isBusy();
+  }
+
+  boolean isBusy() {
+    return key != null
+        && lastPassedAt != 0
+        && arrivals >= BUSY_ARRIVALS
+        && System.nanoTime() - lastPassedAt < TimeLimits.LOCK_KEPT.toNanos();
+  }
+
+  /**
+   * The holder's locks on the row go on keeping clients' transactions off, but no longer guard it.
+   * The holder must lock it again before it looks at it.
+   */
+  void standAside(Holder holder) {
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      hold.aside |= hold.holder == holder;
+    }
+    admit();
+  }
+
+  /** Whether a busy row is free, and its brief waiters are due. */
+  private boolean isTimeToCall() {
+    Waiter next = waiters.isEmpty() ? null : waiters.getFirst();
+    if (next == null
+        || next.holder().called
+        || (!next.holder().brief && turnsSinceCall < TURNS_BETWEEN_CALLS)) {
+      return false;
+    }
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      if (hold.mode.blocks(next.mode())) {
+        return false;
+      }
+    }
+    return isBusy();
+  }
+
+  /** Those who come later wait for the next call. */
+  private void callBriefWaiters() {
+    turnsSinceCall = 0;
+    waiters.forEach(waiter -> waiter.holder().called = waiter.holder().brief);
+    waiters.sort(Comparator.comparing(waiter -> !waiter.holder().brief));
   }
 
   /** Leaves the time so far out of the present turn. */
@@ -168,7 +244,7 @@ final class Lock {
     }
     int blocked = 0;
     for (Hold hold = first; hold != null; hold = hold.next) {
-      if (hold.holder != holder && hold.mode.blocks(mode)) {
+      if (hold.keepsOff(holder, mode)) {
         return hold;
       }
       blocked |= hold.mode.blocked();
@@ -181,7 +257,7 @@ final class Lock {
   @Nullable Hold oldestObstacle(Holder holder, LockMode mode) {
     Hold oldest = null;
     for (Hold hold = first; hold != null; hold = hold.next) {
-      if (hold.holder != holder && hold.mode.blocks(mode)) {
+      if (hold.keepsOff(holder, mode)) {
         oldest = hold;
       }
     }
@@ -202,7 +278,7 @@ final class Lock {
   List<Holder> blockers(Holder holder, LockMode mode) {
     List<Holder> blockers = new ArrayList<>(1);
     for (Hold hold = first; hold != null; hold = hold.next) {
-      if (hold.holder != holder && hold.mode.blocks(mode)) {
+      if (hold.keepsOff(holder, mode)) {
         blockers.add(hold.holder);
       }
     }
@@ -266,7 +342,7 @@ final class Lock {
   void grant(Holder holder, LockMode mode, int step) {
     lent = holder.borrowed && mode == LockMode.CHANGE;
     Hold hold = first;
-    if (hold == null || hold.holder != holder || hold.mode != mode) {
+    if (hold == null || hold.holder != holder || hold.mode != mode || hold.aside) {
       hold = new Hold(this, holder, mode);
       hold.next = first;
       if (first != null) {
@@ -304,6 +380,11 @@ final class Lock {
     admit();
   }
 
+  /** For a waiter that has not just followed a flip. */
+  void noteArrival() {
+    arrivals++;
+  }
+
   /** One who strengthens a lock goes first, as the others may be waiting for it. */
   void enqueue(Waiter waiter) {
     if (lastPassedAt == 0 && waiters.isEmpty()) {
@@ -339,6 +420,9 @@ final class Lock {
   }
 
   private void admit() {
+    if (isTimeToCall()) {
+      callBriefWaiters();
+    }
     int blockedByEarlier = 0;
     int blockedByAdmitted = 0;
     for (Iterator<Waiter> queue = waiters.iterator(); queue.hasNext(); ) {
@@ -350,6 +434,7 @@ final class Lock {
           && obstacle(waiter.holder(), mode) == null) {
         queue.remove();
         noteTurn();
+        turnsSinceCall += waiter.holder().brief ? 0 : 1;
         grant(waiter.holder(), mode, waiter.step());
         waiter.holder().noteKeptFor(0);
         // A request that was sent again may be further back, and must not wait for itself.

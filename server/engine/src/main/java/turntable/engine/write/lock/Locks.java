@@ -128,6 +128,24 @@ public final class Locks {
     }
   }
 
+  /** Whether newcomers keep joining the row's queue as it moves. */
+  public boolean isBusy(@Nullable RowKey key) {
+    try (var _ = guard.hold()) {
+      Lock lock = keys.get(key);
+      return lock != null && lock.isBusy();
+    }
+  }
+
+  /** See {@link Lock#standAside}. */
+  public void standAside(Holder holder, @Nullable RowKey key) {
+    try (var _ = guard.hold()) {
+      Lock lock = keys.get(key);
+      if (lock != null) {
+        lock.standAside(holder);
+      }
+    }
+  }
+
   /** Whether the holder could lock the key at once. */
   public boolean isFree(Holder holder, RowKey key, LockMode mode) {
     if (claims.over(key, mode, holder, 0) != null) {
@@ -295,6 +313,9 @@ public final class Locks {
                   seniority.take(waiting.session(), key),
                   new CompletableFuture<>());
           lock.enqueue(waiter);
+          if (!places.has(waiting.session())) {
+            lock.noteArrival();
+          }
           holder.waits.add(waiter.granted());
           holder.session = waiting.session();
           places.take(waiting.session(), key, mode);

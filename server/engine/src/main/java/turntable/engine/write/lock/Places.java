@@ -122,6 +122,10 @@ public final class Places {
     }
   }
 
+  public boolean has(int session) {
+    return !of(session).isEmpty();
+  }
+
   public void takeAll(int session) {
     of(session).forEach(place -> take(session, place.key(), place.mode()));
   }

@@ -1,5 +1,6 @@
 package turntable.engine.write.lock;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.net.Transport;
+import turntable.sql.memory.Futures;
 
 /** How one request waits for other transactions. */
 public interface Waiting {
@@ -16,6 +18,14 @@ public interface Waiting {
         event.completeExceptionally(AgainException.overtaken());
         Transport.await(event);
       };
+
+  /** As {@link #NEVER}, after a short wait that nobody looks into. */
+  static Waiting atMost(Duration time) {
+    return (event, cause) -> {
+      Futures.awaitFor(event, time.toNanos());
+      NEVER.until(event, cause);
+    };
+  }
 
   /**
    * Whom a request waits for.

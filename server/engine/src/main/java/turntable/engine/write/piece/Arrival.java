@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -20,6 +21,7 @@ import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.net.Address;
 import turntable.sql.plan.Program;
 
 /** A piece, from its arrival to its reply. One thread has it at a time. */
@@ -36,6 +38,7 @@ final class Arrival {
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private final List<Need> waitedFor = new ArrayList<>(0);
   private boolean foretold;
+  private boolean hadPlace;
 
   /** Does all that needs no lock. {@code atPartner} says which of its two writers this node is. */
   Arrival(Job job, Request request, Workshop shop, boolean atPartner) {
@@ -84,6 +87,10 @@ final class Arrival {
     return work.piece();
   }
 
+  boolean hasPartner(@Nullable Address node) {
+    return Objects.equals(piece().partner(), node);
+  }
+
   boolean isHere(boolean ofPartner) {
     return ofPartner == atPartner;
   }
@@ -93,6 +100,18 @@ final class Arrival {
     writers
         .values()
         .forEach(writer -> action.accept(writer.locks().places(), job.terms().session()));
+  }
+
+  /** Waits for those who stood before it at its tables' last writers. */
+  void awaitPlaces() {
+    forEachPlaces((places, session) -> {
+      hadPlace |= places.has(session);
+      places.awaitEarlierThan(session);
+    });
+  }
+
+  boolean hadPlace() {
+    return hadPlace;
   }
 
   boolean has(long tableId) {
@@ -145,11 +164,6 @@ final class Arrival {
   boolean mustForetell(Reply.Ran answers) {
     foretold |= !answers.areUsual();
     return foretold;
-  }
-
-  /** How often it has had to wait, this time included. */
-  int waits() {
-    return waitedFor.size();
   }
 
   /**

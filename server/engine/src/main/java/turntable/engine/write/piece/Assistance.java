@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
@@ -45,7 +46,7 @@ final class Assistance {
 
   Assistance(Workshop shop, long id) {
     this.shop = shop;
-    this.batch = new BatchRuns(shop, new Loan(shop, id, null), false);
+    this.batch = new BatchRuns(shop, Loan.atPartner(shop, id));
   }
 
   /** It takes no monitor, so that the batch's end can interrupt it. */
@@ -69,6 +70,9 @@ final class Assistance {
     }
     if (turn.drawn()) {
       batch.loan().noteDraw();
+    }
+    if (turn.draws()) {
+      batch.serials().leaveNoneToCommits();
     }
     boolean runsAgain =
         !turn.draws()
@@ -132,7 +136,7 @@ final class Assistance {
     return new Partnership.Seal(
         parts,
         run.tables().stream().map(PieceTable::trace).toList(),
-        run.requirements(),
+        Stream.concat(run.requirements().stream(), batch.serials().leftTo(run).stream()).toList(),
         run.tables().stream().anyMatch(table -> !table.isWritten() && table.restsOnBatch()));
   }
 
@@ -144,6 +148,9 @@ final class Assistance {
     long position = runs.isEmpty() ? 0 : EngineProtocol.Finish.IN_DOUBT;
     Map<Long, EngineProtocol.Made> newest = new HashMap<>();
     try {
+      if (end.worst() != null) {
+        batch.serials().noteOutcome(end.worst());
+      }
       takeIn(end.commits())
           .forEach((writer, version) ->
               newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));

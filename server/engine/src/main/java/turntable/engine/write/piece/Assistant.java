@@ -3,6 +3,7 @@ package turntable.engine.write.piece;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import turntable.catalog.api.Outcome;
 import turntable.engine.run.AgainException;
 import turntable.engineapi.Partnership;
 import turntable.engineapi.Reply;
@@ -55,7 +56,8 @@ public final class Assistant {
   public void sweep() {
     batches.forEach((id, open) -> {
       if (open.busy() == 0 && open.silentAfter().passed() && batches.remove(id, open)) {
-        Thread.startVirtualThread(() -> open.work().end(new Partnership.End(id, List.of(), true)));
+        Thread.startVirtualThread(
+            () -> open.work().end(new Partnership.End(id, List.of(), true, new Outcome.Unknown())));
       }
     });
   }

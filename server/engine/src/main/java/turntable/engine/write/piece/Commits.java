@@ -3,9 +3,11 @@ package turntable.engine.write.piece;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.EntryChange;
@@ -30,6 +32,8 @@ final class Commits {
   /** Of the pieces that write. */
   private final SequencedMap<Arrival, CompletableFuture<Outcome>> writes = new LinkedHashMap<>();
 
+  private boolean leftSomeOut;
+
   Commits(Services services, Loan loan, Serials serials) {
     this.serials = serials;
     this.services = services;
@@ -51,6 +55,7 @@ final class Commits {
           outcomes.add(CompletableFuture.completedFuture(new Outcome.Unknown()));
         }
         serials.noteLost(new Outcome.Unknown());
+        leftSomeOut = true;
         // The later ones ran on this one's rows.
         runs.subList(i, runs.size())
             .forEach(run -> run.arrival().reply().completeExceptionally(failure));
@@ -151,7 +156,7 @@ final class Commits {
         CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
     if (loan.partner().exists()) {
       ended.join();
-      loan.partner().end(writes, isInDoubt());
+      loan.partner().end(writes, isInDoubt(), worst());
     }
     var _ = ended.thenRun(this::endLoan);
   }
@@ -160,12 +165,30 @@ final class Commits {
     return outcomes.stream().anyMatch(outcome -> outcome.join() instanceof Outcome.Unknown);
   }
 
-  private void endLoan() {
-    outcomes.stream()
+  private Optional<Outcome> firstLost() {
+    return outcomes.stream()
         .map(CompletableFuture::join)
         .filter(outcome -> !(outcome instanceof Outcome.Committed))
-        .findFirst()
-        .ifPresent(serials::noteLost);
+        .findFirst();
+  }
+
+  private @Nullable Outcome worst() {
+    Outcome any = outcomes.isEmpty() ? null : outcomes.getFirst().join();
+    return firstLost().orElse(leftSomeOut ? new Outcome.Unknown() : any);
+  }
+
+  /** After a flip, the pieces that are still queued here go to the new writer at once. */
+  private void noteLost(Outcome outcome) {
+    for (BorrowedTable table : loan.tables()) {
+      if (outcome.equals(new Outcome.Rejected(Outcome.Reason.FENCE, table.writer().tableId()))) {
+        table.writer().locks().retireEarly();
+      }
+    }
+    serials.noteLost(outcome);
+  }
+
+  private void endLoan() {
+    firstLost().ifPresent(this::noteLost);
     loan.tables().forEach(table -> table.writer().head().settleSoon());
     if (isInDoubt() && loan.tables().stream().anyMatch(BorrowedTable::keepsLocks)) {
       loan.endInDoubt();

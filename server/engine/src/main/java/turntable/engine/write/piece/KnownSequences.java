@@ -1,10 +1,15 @@
 package turntable.engine.write.piece;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.EntryChange;
@@ -16,6 +21,7 @@ import turntable.engine.run.Services;
 import turntable.engineapi.Piece;
 import turntable.engineapi.SequenceClient;
 import turntable.net.Deadline;
+import turntable.net.Transport;
 import turntable.sql.type.SequenceRef;
 
 /** What a node's batches guess their serial values from. The catalog checks every guess. */
@@ -41,13 +47,14 @@ final class KnownSequences {
     }
   }
 
-  private record Question(Lead lead, CompletableFuture<SequenceReply> reply) {}
+  private record Question(long sequenceId, Lead lead) {}
 
   private final Cache<Long, Standing> standings = newCache();
   private final Cache<Long, Deadline> sharedUntil = newCache();
 
   private final Cache<Long, SequenceRef> lastByTable = newCache();
-  private final Cache<Long, Question> askedAhead = newCache();
+  private final Map<Question, CompletableFuture<Optional<Standing>>> questions =
+      new ConcurrentHashMap<>();
   private final Catalog catalog;
 
   KnownSequences(Catalog catalog) {
@@ -58,25 +65,51 @@ final class KnownSequences {
     return Caffeine.newBuilder().maximumSize(MOST).executor(Runnable::run).build();
   }
 
-  @Nullable Standing find(long id, Lead lead) {
+  /** It asks the catalog if need be. Null if another transaction has the sequence. */
+  @Nullable Standing find(SequenceRef sequence, Lead lead) {
+    Standing known = known(sequence.id(), lead);
+    if (known != null) {
+      return known;
+    }
+    Standing told = Transport.await(ask(sequence, lead)).orElse(null);
+    return told == null ? null : requireNonNullElse(known(sequence.id(), lead), told);
+  }
+
+  private @Nullable Standing known(long id, Lead lead) {
     Standing known = standings.getIfPresent(id);
     return known != null && known.lead().equals(lead) ? known : null;
   }
 
   /** While a flipped table's writer opens, starts to find where its last sequence stands. */
   void askAhead(Lead lead) {
-    SequenceRef sequence = lastByTable.asMap().remove(lead.tableId());
-    if (sequence != null) {
-      askedAhead.put(sequence.id(), new Question(lead, draw(sequence, 0, List.of())));
+    SequenceRef sequence = lastByTable.getIfPresent(lead.tableId());
+    if (sequence != null && known(sequence.id(), lead) == null) {
+      var _ = ask(sequence, lead);
     }
   }
 
-  CompletableFuture<SequenceReply> ask(SequenceRef sequence, Lead lead) {
+  /** All who want to know at one time share one question. */
+  private CompletableFuture<Optional<Standing>> ask(SequenceRef sequence, Lead lead) {
     lastByTable.put(lead.tableId(), sequence);
-    Question asked = askedAhead.asMap().remove(sequence.id());
-    return asked != null && asked.lead().equals(lead)
-        ? asked.reply()
-        : draw(sequence, 0, List.of());
+    Question question = new Question(sequence.id(), lead);
+    CompletableFuture<Optional<Standing>> answer =
+        questions.computeIfAbsent(
+            question, _ -> draw(sequence, 0, List.of()).thenApply(reply -> learn(question, reply)));
+    return answer.whenComplete((_, _) -> questions.remove(question, answer));
+  }
+
+  /** The answer lacks any commit that was sent after the question, so it replaces no standing. */
+  private Optional<Standing> learn(Question question, SequenceReply reply) {
+    if (!(reply instanceof SequenceReply.Done done)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        standings
+            .asMap()
+            .merge(
+                question.sequenceId(),
+                new Standing(done.state(), done.alterations(), question.lead()),
+                (old, told) -> old.lead().equals(told.lead()) ? old : told));
   }
 
   CompletableFuture<SequenceReply> draw(

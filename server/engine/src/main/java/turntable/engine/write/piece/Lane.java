@@ -4,10 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Outcome;
@@ -36,6 +37,11 @@ final class Lane {
   /** The locks that vigils have got since the last batch began. */
   private final Deque<Loan> granted = new ArrayDeque<>(0);
 
+  /** The pieces whose vigils have ended since then. They go first in the next batch. */
+  private final Map<List<Need>, List<Arrival>> called = new LinkedHashMap<>(0);
+
+  private final Crowd crowd = new Crowd();
+  private int batchesBeside;
   private boolean running;
   private boolean closed;
   private volatile boolean waitsForStorage;
@@ -52,6 +58,7 @@ final class Lane {
         return false;
       }
       queue.add(piece);
+      crowd.noteArrival();
     }
     wake();
     return true;
@@ -80,9 +87,11 @@ final class Lane {
       synchronized (this) {
         loans = List.copyOf(granted);
         granted.clear();
+        called.values().forEach(pieces -> pieces.reversed().forEach(queue::addFirst));
+        called.clear();
         if (queue.isEmpty() && loans.isEmpty()) {
           running = false;
-          closed = vigils.isEmpty();
+          closed = vigils.isEmpty() && batchesBeside == 0;
           if (closed) {
             onIdle.accept(this);
           }
@@ -92,34 +101,33 @@ final class Lane {
             loans.isEmpty()
                 ? queue.getFirst().piece().partner()
                 : loans.getFirst().partner().address();
-        queue.removeIf(piece ->
-            batch.size() < MAX_BATCH
-                && Objects.equals(piece.piece().partner(), partner)
-                && batch.add(piece));
+        queue.removeIf(
+            piece -> batch.size() < MAX_BATCH && piece.hasPartner(partner) && batch.add(piece));
       }
-      try {
-        // A batch has one owner, and would have to wait for the locks of any other.
-        loans.stream().skip(1).forEach(Loan::end);
-        if (partner == null
-            && loans.isEmpty()
-            && !waitsForStorage
-            && batch.size() > Conveyor.SLICE) {
-          Conveyor conveyor = new Conveyor(shop);
-          conveyor.play(batch, this::setAside);
-          waitsForStorage = conveyor.waitedForStorage();
-          if (batch.isEmpty()) {
-            continue;
-          }
+      if (loans.size() > 1) {
+        loans.getFirst().adopt(loans.subList(1, loans.size()));
+      }
+      play(batch, partner, loans.isEmpty() ? null : loans.getFirst());
+    }
+  }
+
+  private void play(List<Arrival> batch, @Nullable Address partner, @Nullable Loan loan) {
+    try {
+      if (partner == null && loan == null && !waitsForStorage && batch.size() > Conveyor.SLICE) {
+        Conveyor conveyor = new Conveyor(shop);
+        conveyor.play(batch, this::setAside);
+        waitsForStorage = conveyor.waitedForStorage();
+        if (batch.isEmpty()) {
+          return;
         }
-        Round round =
-            new Round(shop, loans.isEmpty() ? new Loan(shop, partner) : loans.getFirst(), batch);
-        round.play().forEach(this::setAside);
-        waitsForStorage = round.waitedForStorage();
-      } catch (RuntimeException | Error failure) {
-        LOG.warn("A batch of pieces failed", failure);
-        // The lane must go on. Each proxy finds out from the catalog whether its piece committed.
-        batch.forEach(piece -> piece.reply().complete(Commits.replyTo(new Outcome.Unknown())));
       }
+      Round round = new Round(shop, loan == null ? new Loan(shop, partner) : loan, batch);
+      round.play().forEach(this::setAside);
+      waitsForStorage = round.waitedForStorage();
+    } catch (RuntimeException | Error failure) {
+      LOG.warn("A batch of pieces failed", failure);
+      // The lane must go on. Each proxy finds out from the catalog whether its piece committed.
+      batch.forEach(piece -> piece.reply().complete(Commits.replyTo(new Outcome.Unknown())));
     }
   }
 
@@ -130,9 +138,15 @@ final class Lane {
       piece.sendBack(Reply.Why.WOULD_WAIT);
       return;
     }
+    List<Arrival> fellows = called.get(path);
+    if (fellows != null) {
+      // Their turn came during its batch. In a new vigil, later pieces would pass it.
+      fellows.add(piece);
+      return;
+    }
     Vigil vigil = vigils.get(path);
     if (vigil == null || !vigil.join(piece)) {
-      Vigil fresh = new Vigil(shop, path, piece);
+      Vigil fresh = new Vigil(shop, path, piece, crowd);
       vigils.put(path, fresh);
       Thread.startVirtualThread(() -> keep(fresh));
     }
@@ -140,17 +154,36 @@ final class Lane {
 
   private void keep(Vigil vigil) {
     Loan loan = vigil.awaitLocks();
-    if (loan != null && vigil.isBetterWithoutLocks()) {
-      loan.end();
-      loan = null;
-    }
-    synchronized (this) {
-      vigils.remove(vigil.path(), vigil);
-      vigil.dismiss().reversed().forEach(queue::addFirst);
-      if (loan != null) {
-        granted.add(loan);
+    List<Arrival> urgent = dismiss(vigil, loan);
+    if (loan != null && !urgent.isEmpty()) {
+      play(urgent, loan.partner().address(), loan);
+      synchronized (this) {
+        batchesBeside--;
       }
     }
     wake();
+  }
+
+  /**
+   * Gives a vigil's pieces to the next batch. If a busy row's queue waits for them, it returns them
+   * instead, as the lane may be waiting for a commit.
+   */
+  private synchronized List<Arrival> dismiss(Vigil vigil, @Nullable Loan loan) {
+    vigils.remove(vigil.path(), vigil);
+    List<Arrival> pieces = vigil.dismiss();
+    if (loan != null
+        && loan.partner().exists()
+        && loan.hasStoodAside()
+        && !pieces.isEmpty()
+        && pieces.size() <= MAX_BATCH
+        && pieces.stream().allMatch(piece -> piece.hasPartner(loan.partner().address()))) {
+      batchesBeside++;
+      return pieces;
+    }
+    called.computeIfAbsent(vigil.path(), _ -> new ArrayList<>()).addAll(pieces);
+    if (loan != null) {
+      granted.add(loan);
+    }
+    return List.of();
   }
 }

@@ -1,9 +1,14 @@
 package turntable.engine.write.piece;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Waiting;
@@ -32,20 +37,32 @@ final class Loan {
   /** It leaves room for the time that is excused. */
   private static final long ENDLESS_NANOS = Long.MAX_VALUE / 2;
 
+  /** Long enough for several holders that each wait for one round trip. */
+  private static final Duration TAKING_BACK = Duration.ofMillis(50);
+
   private final Workshop shop;
   private final OpenTransaction owner;
   private final Partner partner;
   private final Map<TableWriter, BorrowedTable> tables = new ConcurrentHashMap<>(4);
 
+  private final boolean leads;
+  private final Map<Need.Here, Holder> got = new LinkedHashMap<>(0);
+  private final List<Need.Here> leftToOthers = new ArrayList<>(0);
+  private final List<Loan> adopted = new ArrayList<>(0);
   private Reach reach = Reach.ALL;
 
   Loan(Workshop shop, @Nullable Address partner) {
-    this(shop, shop.services().ids().next(), partner);
+    this(shop, shop.services().ids().next(), partner, true);
   }
 
   /** A batch has the same id on both its writers, so that a deadlock through it can be found. */
-  Loan(Workshop shop, long id, @Nullable Address partner) {
+  static Loan atPartner(Workshop shop, long id) {
+    return new Loan(shop, id, null, false);
+  }
+
+  private Loan(Workshop shop, long id, @Nullable Address partner, boolean leads) {
     this.shop = shop;
+    this.leads = leads;
     this.partner = new Partner(shop.services().transport(), partner, id);
     shop.borrowers().add(id);
     this.owner = shop.transactions().of(id, shop.self());
@@ -89,9 +106,54 @@ final class Loan {
     writer.locks().acquire(holderIn(writer), need.key(), need.mode(), STEP, true, waiting);
   }
 
+  /** Notes a lock that it has waited for, before its batch. */
+  void noteGot(Need.Here need) {
+    got.put(need, holderIn(need.writer()));
+  }
+
+  /** Lets other pieces and lone writes use the rows that it has got, until {@link #takeBack}. */
+  void standAside() {
+    got.forEach((need, holder) -> need.writer().locks().standAside(holder, need.key()));
+    leftToOthers.addAll(got.keySet());
+    got.clear();
+  }
+
+  boolean hasStoodAside() {
+    return !leftToOthers.isEmpty();
+  }
+
+  /** A batch has one owner, so the rows that the others have got pass to this one. */
+  void adopt(List<Loan> others) {
+    adopted.addAll(others);
+    for (Loan other : others) {
+      other.partner.dismiss();
+      other.standAside();
+      leftToOthers.addAll(other.leftToOthers);
+    }
+  }
+
+  /** The locks now come out of the client's order, so each wait must be short. */
+  void takeBack() {
+    try {
+      leftToOthers.forEach(need -> await(need, Waiting.atMost(TAKING_BACK)));
+    } catch (AgainException _) {
+      // The run will meet the lock, and its piece is set aside.
+    } finally {
+      endAdopted();
+    }
+  }
+
+  void endAdopted() {
+    adopted.forEach(Loan::end);
+    adopted.clear();
+  }
+
   Holder holderIn(TableWriter writer) {
     Holder holder = owner.holderIn(writer);
     holder.borrow();
+    if (leads) {
+      holder.beBrief();
+    }
     return holder;
   }
 

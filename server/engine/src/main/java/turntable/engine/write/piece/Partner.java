@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Outcome;
 import turntable.engine.run.AgainException;
 import turntable.engineapi.Partnership;
@@ -98,7 +100,15 @@ final class Partner {
     return answer.ranAgain();
   }
 
-  /** Whether any of its runs rests on guessed values. */
+  /** Whether any of its seals has the commit draw. */
+  boolean leavesDraws(List<PieceRun> runs) {
+    return runs.stream()
+        .flatMap(run -> Stream.ofNullable(accountOf(run.arrival()).seal()))
+        .flatMap(seal -> seal.conditions().stream())
+        .anyMatch(EntryChange.Draw.class::isInstance);
+  }
+
+  /** Whether it has guessed values that it must draw before it seals. */
   boolean hasGuessed(List<PieceRun> runs) {
     return exists()
         && runs.stream()
@@ -132,7 +142,8 @@ final class Partner {
   }
 
   /** Tells it the outcomes, and waits until its locks are free. */
-  void end(Map<Arrival, CompletableFuture<Outcome>> outcomes, boolean inDoubt) {
+  void end(
+      Map<Arrival, CompletableFuture<Outcome>> outcomes, boolean inDoubt, @Nullable Outcome worst) {
     List<Partnership.Made> made = new ArrayList<>();
     outcomes.forEach((piece, outcome) -> {
       if (outcome.join() instanceof Outcome.Committed(long position, long[] versions)) {
@@ -144,21 +155,22 @@ final class Partner {
                 Arrays.copyOfRange(versions, first, versions.length)));
       }
     });
-    Futures.awaitFor(tellEnd(made, inDoubt), TimeLimits.RELEASE.toNanos());
+    Futures.awaitFor(tellEnd(made, inDoubt, worst), TimeLimits.RELEASE.toNanos());
   }
 
   /** For a batch that commits nothing. It does not block, and any thread may call it. */
   void dismiss() {
-    var _ = tellEnd(List.of(), false);
+    var _ = tellEnd(List.of(), false, null);
   }
 
   /** If the message is lost, the partner soon frees its locks as after a failure. */
-  private CompletableFuture<?> tellEnd(List<Partnership.Made> made, boolean inDoubt) {
+  private CompletableFuture<?> tellEnd(
+      List<Partnership.Made> made, boolean inDoubt, @Nullable Outcome worst) {
     return open.getAndSet(false)
         ? transport.call(
             requireNonNull(address),
             Partnership.END,
-            new Partnership.End(batch, made, inDoubt),
+            new Partnership.End(batch, made, inDoubt, worst),
             Deadline.after(TimeLimits.SILENCE))
         : CompletableFuture.completedFuture(null);
   }

@@ -51,7 +51,7 @@ public final class Pieces {
     if (lane != null ? lane.waitsForStorage() : piece.mayFetchUnderLock()) {
       fetchRowsOf(piece);
     }
-    piece.forEachPlaces(Places::awaitEarlierThan);
+    piece.awaitPlaces();
     do {
       lane = lanes.computeIfAbsent(key, _ -> new Lane(shop, idle -> lanes.remove(key, idle)));
     } while (!lane.offer(piece));
@@ -63,7 +63,7 @@ public final class Pieces {
   private void fetchRowsOf(Arrival piece) {
     Loan loan = Loan.ofNoLocks(shop);
     try {
-      var _ = new BatchRuns(shop, loan, false).next(piece, Counterpart.UNHEARD);
+      var _ = new BatchRuns(shop, loan).next(piece, Counterpart.UNHEARD);
     } finally {
       loan.end();
     }

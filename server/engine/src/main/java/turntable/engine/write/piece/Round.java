@@ -39,7 +39,7 @@ final class Round {
   Round(Workshop shop, Loan loan, List<Arrival> pieces) {
     this.shop = shop;
     this.services = shop.services();
-    this.batch = new BatchRuns(shop, loan, !loan.partner().exists());
+    this.batch = new BatchRuns(shop, loan);
     this.partner = loan.partner();
     this.pieces = pieces;
   }
@@ -51,6 +51,7 @@ final class Round {
       if (partner.exists() && !pieces.isEmpty()) {
         askPartnerFirst();
       }
+      batch.loan().takeBack();
       runTimed(batch);
       int draws = 0;
       do {
@@ -68,6 +69,7 @@ final class Round {
       pieces.forEach(piece -> piece.reply().completeExceptionally(failure));
       return List.of();
     } finally {
+      batch.loan().endAdopted();
       commits.giveBack();
     }
   }
@@ -83,7 +85,7 @@ final class Round {
   private void askPartnerFirst() {
     Loan none = Loan.ofNoLocks(shop);
     try {
-      runTimed(new BatchRuns(shop, none, false));
+      runTimed(new BatchRuns(shop, none));
     } finally {
       none.end();
     }
@@ -161,9 +163,13 @@ final class Round {
 
   /** False if the batch has had to run again. */
   private boolean drawAndForetell() {
-    boolean partnerDraws = partner.hasGuessed(runs);
-    if (partnerDraws || batch.serials().hasGuessed()) {
+    boolean ahead = partner.hasGuessed(runs) || batch.serials().hasGuessed();
+    boolean partnerDraws = partner.hasGuessed(runs) || (ahead && partner.leavesDraws(runs));
+    if (ahead) {
+      // It throws if a table has flipped, which spares the wait for a draw that would be refused.
+      batch.loan().tables().forEach(BorrowedTable::tenure);
       batch.loan().noteDraw();
+      batch.serials().leaveNoneToCommits();
     }
     BooleanSupplier guessedRight = batch.serials().drawGuessed(batch.premisesOfDraws(runs));
     BooleanSupplier heard = Foretelling.start(services.transport(), runs);

@@ -64,9 +64,8 @@ final class Serials {
   private boolean mayLeaveToCommits;
   private boolean drawsAhead;
 
-  /** Commits draw only if one writer has all their tables. */
-  Serials(Workshop shop, boolean oneWriter) {
-    this.mayLeaveToCommits = oneWriter && areConditionsKnown(shop.services());
+  Serials(Workshop shop) {
+    this.mayLeaveToCommits = areConditionsKnown(shop.services());
     this.shop = shop;
   }
 
@@ -88,10 +87,8 @@ final class Serials {
 
   private Supply open(SequenceRef sequence, KnownSequences.Lead lead) {
     Supply supply = new Supply(sequence, lead);
-    supply.known = shop.sequences().find(sequence.id(), lead);
-    if (supply.known == null) {
-      takeIn(supply, Transport.await(shop.sequences().ask(sequence, lead)));
-    } else {
+    supply.known = shop.sequences().find(sequence, lead);
+    if (supply.known != null) {
       supply.state = supply.known.state();
       supply.alterations = supply.known.alterations();
     }
@@ -222,6 +219,13 @@ final class Serials {
     }
   }
 
+  /** For a partner, which learns only now whether its last runs were those that counted. */
+  void noteOutcome(Outcome worst) {
+    if (!(worst instanceof Outcome.Committed) || !reserve()) {
+      noteLost(worst);
+    }
+  }
+
   /** Leaves the last piece's values to the next. */
   void backToMark() {
     guessesFar = false;
@@ -238,6 +242,11 @@ final class Serials {
   void catchUp() {
     knownWrong = true;
     supplies.values().forEach(supply -> takeIn(supply, Transport.await(ask(supply, 0, List.of()))));
+  }
+
+  /** For when the other writer draws. A wrong guess here would waste its values. */
+  void leaveNoneToCommits() {
+    mayLeaveToCommits = false;
   }
 
   /** Starts to draw the values that were guessed. The result waits, and tells if all were right. */

@@ -31,15 +31,14 @@ final class Vigil {
   /**
    * While no more than this wait, a piece does not wait long here. It runs statement by statement,
    * and so holds its earlier locks as in PostgreSQL. A crowd that did so would take seconds to
-   * clear.
+   * clear. In a stream of pieces, each that did so would hold up others until they did too.
    */
   private static final int FEW = 4;
-
-  private static final int WAITS_WITHOUT_KEEPING = 2;
 
   private final Workshop shop;
   private final List<Need> path;
   private final Arrival first;
+  private final Crowd crowd;
   private final Map<Arrival, CompletableFuture<Void>> members = new LinkedHashMap<>();
   private boolean over;
 
@@ -55,7 +54,8 @@ final class Vigil {
 
   private volatile Waiting.Cause cause = () -> new Waiting.Blockers(List.of(), List.of());
 
-  Vigil(Workshop shop, List<Need> path, Arrival first) {
+  Vigil(Workshop shop, List<Need> path, Arrival first, Crowd crowd) {
+    this.crowd = crowd;
     this.shop = shop;
     this.path = path;
     this.first = first;
@@ -75,7 +75,11 @@ final class Vigil {
     CompletableFuture<Void> dismissed = new CompletableFuture<>();
     members.put(piece, dismissed);
     sessions.add(piece.job().terms().session());
-    Thread.startVirtualThread(() -> attend(piece, dismissed));
+    Thread.startVirtualThread(() -> {
+      try (Crowd.Wait wait = crowd.join()) {
+        attend(piece, dismissed, wait);
+      }
+    });
     return true;
   }
 
@@ -104,6 +108,8 @@ final class Vigil {
       Job job = standInFor(loan);
       boolean holdsOthers = false;
       for (Need need : needs) {
+        // Pieces that met its earlier rows would keep theirs in turn, and so on.
+        loan.standAside();
         awaited = need;
         switch (need) {
           case Need.AtPartner there -> loan.partner().await(there, first.request(), holdsOthers);
@@ -129,6 +135,11 @@ final class Vigil {
           cause = inTheWay;
           waiting.until(event, inTheWay);
         });
+    holder.waitFor(List.of());
+    loan.noteGot(need);
+    if (need.writer().locks().isBusy(need.key())) {
+      loan.standAside();
+    }
   }
 
   private synchronized Job standInFor(Loan loan) {
@@ -144,17 +155,6 @@ final class Vigil {
     return job;
   }
 
-  /**
-   * A piece that kept its row while it asked its partner would make the next one wait, and so on
-   * for ever. So one that is alone first tries as if it had just arrived.
-   */
-  synchronized boolean isBetterWithoutLocks() {
-    return members.size() == 1
-        && first.piece().partner() != null
-        && first.waits() <= WAITS_WITHOUT_KEEPING
-        && path.stream().allMatch(Need.Here.class::isInstance);
-  }
-
   /** Returns the members that are left, in the order in which they came. */
   synchronized List<Arrival> dismiss() {
     over = true;
@@ -165,7 +165,7 @@ final class Vigil {
   }
 
   /** Waits as the piece's own request, which may be cancelled or run out of time. */
-  private void attend(Arrival piece, CompletableFuture<Void> dismissed) {
+  private void attend(Arrival piece, CompletableFuture<Void> dismissed, Crowd.Wait wait) {
     long since = System.nanoTime();
     boolean timed = piece.job().terms().lockTimeoutMillis() != 0;
     long brief =
@@ -174,7 +174,9 @@ final class Vigil {
       return;
     }
     try {
-      if (!isCrowded() || timed) {
+      // A crowd follows a flip one by one. The rest would pass a piece that left it then.
+      boolean crowded = waiters() > (piece.hadPlace() ? 1 : FEW);
+      if (timed || (!crowded && wait.company() <= FEW)) {
         if (awaited instanceof Need.Here need) {
           need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), since);
         }
@@ -188,11 +190,11 @@ final class Vigil {
     }
   }
 
-  private boolean isCrowded() {
+  private int waiters() {
     int others =
         awaited instanceof Need.Here need ? need.writer().locks().queueLength(need.key()) - 1 : 0;
     synchronized (this) {
-      return members.size() + others > FEW;
+      return members.size() + others;
     }
   }
 

@@ -30,7 +30,7 @@ public record Proposal(
   private static final List<Program.Action> ACTIONS = List.of(Program.Action.values());
 
   public static Proposal of(@Nullable Object[] row, Layout layout) {
-    Program.Action action = ACTIONS.get(((Long) requireNonNull(row[0])).intValue());
+    Program.Action action = actionOf((Long) requireNonNull(row[0]));
     int start = firstColumn(layout);
     @Nullable Object[] changed = Arrays.copyOfRange(row, start, row.length);
     if (action == Program.Action.INSERT) {
@@ -41,6 +41,10 @@ public record Proposal(
         layout.hasPrimaryKey() ? List.of(Arrays.copyOfRange(row, OLD_KEY, start)) : List.of(id);
     return new Proposal(
         action, id, (Long) requireNonNull(row[2]), layout.key(RowKey.PRIMARY, key), changed);
+  }
+
+  public static Program.Action actionOf(long code) {
+    return ACTIONS.get((int) code);
   }
 
   public static int firstColumn(Layout layout) {

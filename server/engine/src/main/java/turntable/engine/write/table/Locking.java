@@ -50,6 +50,23 @@ public record Locking(
     return writer.head().version();
   }
 
+  /**
+   * As {@link #claim}, if no other has any of its keys locked, or has written one since a version.
+   * Otherwise it waits for no one, locks nothing, and returns null.
+   */
+  public @Nullable Version claimUntouched(StagedRegion region, long since) {
+    if (!writer.locks().claims().claim(holder, region, step, false, waiting)) {
+      return null;
+    }
+    writer.head().drain();
+    Version base = writer.head().version();
+    if (region.writtenBetween(since, base)) {
+      writer.locks().claims().giveUp(region);
+      return null;
+    }
+    return base;
+  }
+
   /** Of the keys that the step has locked, leaves only these. */
   public void keepOnly(Map<RowKey, LockMode> keys) {
     writer.locks().weaken(holder, step, keys);

@@ -39,11 +39,16 @@ public final class StagedRegion implements WrittenRegion {
 
   /** At {@code base}, the keys must have been locked already. */
   public StagedRegion(TableWriter writer, Change change, Version base, boolean forUpdate) {
+    this(writer, change, writer.changes().at(base), forUpdate);
+  }
+
+  /** The keys at which the change differs from {@code before}. */
+  public StagedRegion(TableWriter writer, Change change, Snapshot before, boolean forUpdate) {
     this.forUpdate = forUpdate;
     this.changes = writer.changes();
     this.layout = writer.layout();
     this.change = change;
-    this.before = changes.at(base);
+    this.before = before;
     this.after = before.with(change);
   }
 

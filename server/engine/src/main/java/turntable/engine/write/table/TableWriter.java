@@ -9,6 +9,7 @@ import turntable.engine.run.Services;
 import turntable.engine.write.chain.Gate;
 import turntable.engine.write.chain.Head;
 import turntable.engine.write.lock.Locks;
+import turntable.engine.write.lock.RightOfWay;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Expectations;
 import turntable.engine.write.rows.Layout;
@@ -36,6 +37,7 @@ public final class TableWriter {
   private final Changes changes;
   private final Head head;
   private final Locks locks;
+  private final RightOfWay rightOfWay = new RightOfWay();
   private final Gate gate = new Gate();
 
   /** Completes once it has the locks of the writer before it. */
@@ -125,6 +127,10 @@ public final class TableWriter {
 
   public Head head() {
     return head;
+  }
+
+  public RightOfWay rightOfWay() {
+    return rightOfWay;
   }
 
   public Locks locks() {

@@ -52,6 +52,10 @@ public final class Defaults {
   public static @Nullable StoredTree stored(
       Sourced<Expression> written, Definition.TableColumn column, Editor editor) {
     Workspace workspace = editor.workspace();
+    if (column.type().kind() == TypeKind.RECORD
+        && !isPlainNull(written.tree(), column.type(), workspace.names())) {
+      throw CompositeColumns.refusal("with a default");
+    }
     // A domain is checked when the default is used.
     SqlType type = column.type().plain();
     BoundStatement bound =

@@ -434,7 +434,11 @@ public final class Editor {
   }
 
   private StoredObject withTypeIds(StoredObject object) {
-    return object instanceof StoredObject.Rel rel ? UsedTypes.recordedIn(rel, entries()) : object;
+    if (!(object instanceof StoredObject.Rel rel)) {
+      return object;
+    }
+    CompositeColumns.requireFit(rel, this);
+    return UsedTypes.recordedIn(rel, entries());
   }
 
   public void drop(Item item) {

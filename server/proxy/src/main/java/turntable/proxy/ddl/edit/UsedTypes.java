@@ -21,18 +21,19 @@ import turntable.sql.type.Types;
 public final class UsedTypes {
   private UsedTypes() {}
 
-  /** Returns the type, if a column can have it. */
+  /** Returns the type, if a column can have it. {@link CompositeColumns} judges the row types. */
   public static SqlType storable(String column, SqlType type) {
     if (type.element().equals(SqlType.REFCURSOR)) {
       throw SqlException.unsupported("a column of type refcursor");
     }
+    if (type.named() instanceof NamedType.Row) {
+      return type;
+    }
     return switch (type.kind()) {
       case VOID, RECORD, UNKNOWN ->
-          throw type.named() instanceof NamedType.Row
-              ? SqlException.unsupported("a column of a composite or row type")
-              : new SqlException(
-                  SqlState.INVALID_TABLE_DEFINITION,
-                  "column \"" + column + "\" has pseudo-type " + Types.displayName(type));
+          throw new SqlException(
+              SqlState.INVALID_TABLE_DEFINITION,
+              "column \"" + column + "\" has pseudo-type " + Types.displayName(type));
       case REGCLASS, REGPROC, REGPROCEDURE, REGNAMESPACE, REGTYPE ->
           throw SqlException.unsupported("a column of type " + Types.displayName(type));
       default -> type;
@@ -59,10 +60,18 @@ public final class UsedTypes {
             Stream.ofNullable(view).map(Definition.View::query));
     return rel.withTypeIds(
         Stream.concat(ofColumns, trees.flatMap(tree -> namedIn(tree, entries)))
-            .flatMap(type -> type.declared().stream())
-            .map(NamedType::entryId)
+            .filter(type ->
+                !(type.named() instanceof NamedType.Row row) || entries.type(row.oid()) != null)
+            .flatMap(UsedTypes::entriesOf)
             .distinct()
             .toList());
+  }
+
+  /** The ids of the entries that a type is made of. */
+  public static Stream<Long> entriesOf(SqlType type) {
+    return type.named() instanceof NamedType.Row row
+        ? Stream.of(row.entryId())
+        : type.declared().stream().map(NamedType::entryId);
   }
 
   /** In casts, as the types of constants, and as values of the type regtype. */

@@ -175,7 +175,8 @@ public final class LateDependents {
     Entries entries = editor.entries();
     return entries
         .ofKind(Entry.Kind.TYPE)
-        .anyMatch(
-            type -> !type.type().declared().getFirst().schema().equals(entries.schemaName(type)));
+        .anyMatch(type ->
+            !type.isComposite()
+                && !type.type().declared().getFirst().schema().equals(entries.schemaName(type)));
   }
 }

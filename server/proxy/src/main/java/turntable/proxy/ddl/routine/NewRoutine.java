@@ -55,8 +55,7 @@ public record NewRoutine(RoutineChange.Create create, Editor editor) {
           SqlState.TOO_MANY_ARGUMENTS,
           "functions cannot have more than " + MAX_ARGUMENTS + " arguments");
     }
-    if (routine.types().anyMatch(PseudoType::isPolymorphic)
-        && routine.signature().stream().noneMatch(PseudoType::isPolymorphic)) {
+    if (!routine.types().allMatch(type -> PseudoType.followsFrom(type, routine.signature()))) {
       throw invalid("cannot determine result data type");
     }
     if (routine.types().anyMatch(PseudoType::isTrigger)

@@ -61,7 +61,11 @@ public record RoutineTargets(Editor editor) {
     }
     Item routine = found.getFirst();
     if (!isOf(target.kind(), routine)) {
-      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, shown + " is not a " + noun);
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          shown
+              + (target.kind() == RoutineChange.Kind.AGGREGATE ? " is not an " : " is not a ")
+              + noun);
     }
     editor.rights().require(editor.get(routine.parent()), Access.Privilege.USAGE);
     return routine;
@@ -76,7 +80,11 @@ public record RoutineTargets(Editor editor) {
 
   public static boolean isOf(RoutineChange.Kind kind, Item item) {
     return item.kind() == Entry.Kind.ROUTINE
-        && (kind == RoutineChange.Kind.ROUTINE
-            || item.routine().procedure() == (kind == RoutineChange.Kind.PROCEDURE));
+        && switch (kind) {
+          case ROUTINE -> true;
+          case PROCEDURE -> item.routine().procedure();
+          case FUNCTION -> !item.routine().procedure();
+          case AGGREGATE -> item.routine().aggregate() != null;
+        };
   }
 }

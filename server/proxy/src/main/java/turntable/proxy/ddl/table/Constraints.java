@@ -31,6 +31,7 @@ import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.SchemaChange.CheckConstraint;
 import turntable.sql.syntax.SchemaChange.Constraint;
 import turntable.sql.syntax.SchemaChange.KeyConstraint;
+import turntable.sql.type.TypeKind;
 
 /**
  * Adds constraints to a table that may hold rows, and takes them away. Rows are checked under the
@@ -222,7 +223,9 @@ public final class Constraints {
   }
 
   void requireNoNulls(Item table, String column) {
-    if (anyRow(table, Identifiers.quote(column) + " IS NULL")) {
+    // A record whose fields are all NULL also "IS NULL".
+    boolean record = Editor.column(table, column).type().kind() == TypeKind.RECORD;
+    if (anyRow(table, Identifiers.quote(column) + (record ? "::text" : "") + " IS NULL")) {
       throw new SqlException(
           SqlState.NOT_NULL_VIOLATION,
           "column \"" + column + "\" of relation \"" + table.name() + "\" contains null values");

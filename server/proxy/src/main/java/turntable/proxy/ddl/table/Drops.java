@@ -1,5 +1,6 @@
 package turntable.proxy.ddl.table;
 
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -49,9 +50,14 @@ public final class Drops {
         }
       }
     }
+    dropIdle(named, drop.cascade(), editor);
+  }
+
+  /** Refuses a relation that the session's own cursors or statements are using. */
+  public static void dropIdle(Collection<Item> named, boolean cascade, Editor editor) {
     DropSet set = new DropSet(named.stream().<Part>map(Part.Whole::new).toList(), editor);
     lock(set, editor);
-    set.requireCascade(drop.cascade());
+    set.requireCascade(cascade);
     Stream.concat(named.stream(), set.entries(Entry.Kind.TABLE).stream())
         .forEach(item -> {
           if (item.kind() != Entry.Kind.INDEX) {

@@ -400,6 +400,9 @@ public final class ForeignKeys {
   /** The tables of a TRUNCATE, with those that refer to them. */
   public List<Item> withChildren(List<Item> named, boolean cascade) {
     List<Item> tables = new ArrayList<>(named);
+    if (editor.workspace().truncatesInPart()) {
+      return tables;
+    }
     Set<Item> seen = new HashSet<>(named);
     for (int i = 0; i < tables.size(); i++) {
       Item parent = tables.get(i);

@@ -11,6 +11,7 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.proxy.ddl.edit.CompositeColumns;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.GeneratedNames;
 import turntable.proxy.ddl.edit.UsedTypes;
@@ -313,11 +314,12 @@ public final class Indexes {
       SqlType type = immutable(key.value(), false, table).value().type();
       if (type.kind() == TypeKind.RECORD) {
         UsedTypes.storable("expr", type);
+        throw CompositeColumns.inIndex();
       }
       EqualNulls.requireFit(shape, type);
       IndexMethods.checkKey(shape.method(), key, type, editor.entries());
     }
-    shape.included().forEach(column -> bind(column, false, table));
+    shape.included().forEach(column -> immutable(column, false, table));
     if (shape.where() != null) {
       immutable(shape.where(), true, table);
     }
@@ -343,6 +345,9 @@ public final class Indexes {
 
   private RowExpression immutable(Expression part, boolean condition, Item table) {
     RowExpression bound = bind(part, condition, table);
+    if (bound.columns().stream().anyMatch(column -> column.type().kind() == TypeKind.RECORD)) {
+      throw CompositeColumns.inIndex();
+    }
     if (!bound.immutable()) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION, "functions in an index must be marked IMMUTABLE");

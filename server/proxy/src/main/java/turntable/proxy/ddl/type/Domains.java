@@ -57,6 +57,9 @@ public final class Domains {
                     SqlState.DATATYPE_MISMATCH,
                     "\"" + Types.displayName(base) + "\" is not a valid base type for a domain");
               }
+              if (base.named() instanceof NamedType.Row) {
+                throw SqlException.unsupported("a domain over a composite or row type");
+              }
               if (base.named() instanceof NamedType.Domain && !base.isDomain()) {
                 throw SqlException.unsupported("a domain over an array of a domain");
               }

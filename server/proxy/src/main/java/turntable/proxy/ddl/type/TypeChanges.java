@@ -22,6 +22,7 @@ record TypeChanges(List<TypeChange> steps) {
     then.ofKind(Entry.Kind.TYPE)
         .filter(type ->
             then.isHere(type)
+                && !type.isComposite()
                 && now.byId(type.id()) instanceof Item newer
                 && !newer.equals(type)
                 && !newer.type().equals(type.type()))
@@ -55,8 +56,8 @@ record TypeChanges(List<TypeChange> steps) {
 
   /** Whether no value that was fit for the older form has become unfit. */
   public static boolean admitsAsMuch(Item older, Item newer) {
-    return !(declared(older) instanceof NamedType.Domain was
-            && declared(newer) instanceof NamedType.Domain now)
+    return !(older.type().named() instanceof NamedType.Domain was
+            && newer.type().named() instanceof NamedType.Domain now)
         || ((was.notNull() || !now.notNull()) && was.checks().containsAll(now.checks()));
   }
 

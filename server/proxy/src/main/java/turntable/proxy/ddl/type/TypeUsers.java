@@ -51,7 +51,7 @@ final class TypeUsers {
   }
 
   public static boolean isMadeOf(SqlType type, Item declared) {
-    return type.declared().stream().anyMatch(each -> each.entryId() == declared.id());
+    return UsedTypes.entriesOf(type).anyMatch(id -> id == declared.id());
   }
 
   /** Whether a stored expression names a type, or a domain over it. */

@@ -120,6 +120,11 @@ public final class UserTypes {
   public void place(Item type, Item schema, String name) {
     requireFree(schema, name);
     if (type.isComposite()) {
+      if (!name.equals(type.name())
+          && new TypeUsers(editor)
+              .of(type).stream().anyMatch(user -> user.kind() != Entry.Kind.VIEW)) {
+        throw SqlException.unsupported("renaming a composite type that a column has");
+      }
       editor.replace(type, Editor.relationName(schema.id(), name), type.rel());
       return;
     }

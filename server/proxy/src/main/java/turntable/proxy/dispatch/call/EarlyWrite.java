@@ -47,9 +47,7 @@ public final class EarlyWrite implements Runner {
       Links links, Statement statement, Premises premises, Sender sender) {
     Request.Target target =
         statement.isKeyedInTransaction() ? links.written().of(statement.tableIds()[0]) : null;
-    return target != null
-            && links.positions().keepFresh() != 0
-            && statement.earlyOdds().worthTrying()
+    return target != null && links.positions().fresh() != 0 && statement.earlyOdds().worthTrying()
         ? new EarlyWrite(
             new ReadPoint(
                 target.position(),

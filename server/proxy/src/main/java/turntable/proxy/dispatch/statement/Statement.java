@@ -122,6 +122,10 @@ public final class Statement {
         bound);
   }
 
+  public boolean isCopy() {
+    return form instanceof StatementText.CopyInto;
+  }
+
   /** For what Binder.bindInsertInto made of this table and the query with this text. */
   public static Statement insertInto(
       Relation table, String query, List<String> searchPath, BoundStatement bound) {

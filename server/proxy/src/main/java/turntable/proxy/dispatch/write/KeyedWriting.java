@@ -51,8 +51,12 @@ final class KeyedWriting {
     KeyedWrite request =
         new KeyedWrite(attempt.begin(target), conditions(), attempt.commitIfLone());
     write.links.open().noteSnapshot(write.owner.id(), work == null && isInsert());
-    if (work == null && !isInsert()) {
-      askForOwnPoint();
+    // A transaction's write is about to take a read point, which would queue behind these.
+    if (work == null) {
+      write.links.positions().keepFresh();
+      if (!isInsert()) {
+        askForOwnPoint();
+      }
     }
     Exchange exchange = attempt.send(request);
     try {

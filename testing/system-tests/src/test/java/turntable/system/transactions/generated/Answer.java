@@ -15,7 +15,6 @@ record Answer(String text, TransactionState state, String message) {
   static final String ALREADY_FAILED = "25P02";
   static final String CHECK_VIOLATION = "23514";
   static final String UNIQUE_VIOLATION = "23505";
-  static final String NO_SUCH_COLUMN = "42703";
   static final String IN_USE = "55006";
   static final String CANCELLED = "57014";
 

@@ -8,18 +8,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 import turntable.system.ToleratesPauses;
 import turntable.system.cases.RandomSchema.Theme;
 
-/** Random schemas with functions and triggers. */
+/** Random schemas with functions. */
 @ToleratesPauses
-class RandomStoredCodeTest extends RandomSchemaRuns {
+class RandomRoutinesTest extends RandomSchemaRuns {
   @ParameterizedTest
   @MethodSource("seeds")
   void routinesAreCalledAndKept(long seed, @TempDir Path directory) throws SQLException {
     compare(seed, Theme.ROUTINES, directory);
-  }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void triggersFireAndAreKept(long seed, @TempDir Path directory) throws SQLException {
-    compare(seed, Theme.TRIGGERS, directory);
   }
 }

@@ -1,17 +1,24 @@
-package turntable.system.indexes;
+package turntable.system;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import turntable.net.Address;
+import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 
-/** A node's network, whose calls a test steps into. */
+/** A node's network, which passes on whatever a test does not step into. */
 public abstract class InterceptingTransport implements Transport {
-  private final Transport network;
+  protected final Transport network;
 
   protected InterceptingTransport(Transport network) {
     this.network = network;
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Address to, Method<Q, R> method, Q request, Deadline deadline) {
+    return network.call(to, method, request, deadline);
   }
 
   @Override
