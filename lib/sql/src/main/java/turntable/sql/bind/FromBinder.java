@@ -137,6 +137,10 @@ final class FromBinder {
             binding.hasVersions()
                 ? RowVersions.scan(slot, columns, binding)
                 : Slots.scan(slot, columns);
+        if (binding.hasVersions()) {
+          // The key determines the row's version too.
+          noteKey(stored, stored.uniqueKeys(), scan.output(), scope.block());
+        }
         yield rows(
             scan,
             storedRange(relation, table.alias(), columns, scope.block())

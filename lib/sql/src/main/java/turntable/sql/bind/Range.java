@@ -7,6 +7,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression.ColumnId;
 import turntable.sql.syntax.FromItem;
@@ -140,6 +141,13 @@ record Range(
 
   Range optional() {
     return with(new WholeRow(wholeRow.witness(), true, wholeRow.scalar(), wholeRow.relation()));
+  }
+
+  /** In PostgreSQL, where every relation but a view has them. */
+  boolean hasSystemColumns() {
+    Relation relation = wholeRow.relation();
+    return relation != null
+        && !(relation.definition() instanceof Definition.View view && view.partition() == null);
   }
 
   List<Field> readAll() {

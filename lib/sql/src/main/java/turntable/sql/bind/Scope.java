@@ -222,11 +222,26 @@ record Scope(
   private @Nullable Field visible(String name, int position) {
     for (Scope level = this; level != null; level = level.parent) {
       Field found = level.local(name, position);
+      if (level.lacksSystemColumn(name, found)) {
+        return null;
+      }
       if (found != null) {
         return found;
       }
     }
     return null;
+  }
+
+  /**
+   * Whether PostgreSQL would find a system column at this level that Turntable does not have. The
+   * name must then not pass for that of another table, here or further out.
+   */
+  private boolean lacksSystemColumn(String name, @Nullable Field found) {
+    return SYSTEM_COLUMNS.contains(name)
+        && ranges.stream()
+            .anyMatch(
+                range -> range.bare() && range.hasSystemColumns() && range.find(name, 0) == null)
+        && (found == null || ranges.stream().noneMatch(range -> range.fields().contains(found)));
   }
 
   /** The column of this level that has a bare name. */
