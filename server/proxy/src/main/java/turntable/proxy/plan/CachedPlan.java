@@ -229,6 +229,11 @@ public final class CachedPlan {
     return callsRoutines;
   }
 
+  /** Whether it has neither steps nor pieces, which the proxy would run one by one. */
+  public boolean runsWholeAtAnEngine() {
+    return steps.isEmpty() && !callsRoutines;
+  }
+
   /** Such a write also {@link #callsRoutines}. */
   public boolean firesTriggers() {
     return bound().program().fires() != null;
@@ -257,8 +262,12 @@ public final class CachedPlan {
 
   /** Stands for this plan, and for any made in the same way, without keeping it alive. */
   Object stamp() {
-    List<Object> parts = new ArrayList<>(3);
+    List<Object> parts = new ArrayList<>(4);
     parts.add(stamp);
+    // The look-ups of a plan and of those made from it are in different orders. Their slots agree.
+    for (Relation relation : bound().relations()) {
+      parts.add(relation.id());
+    }
     for (Names.Lookup lookup : lookups) {
       if (lookup.found() != null) {
         parts.add(lookup.found().id());

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -17,7 +16,6 @@ import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.rows.RowSource;
 import turntable.sql.function.ScalarFunction;
-import turntable.sql.type.IntervalStyle;
 
 /**
  * Small answers to plain reads. An entry holds the versions that a confirmed read point gave, and
@@ -32,13 +30,14 @@ public final class ResultCache {
 
   private record Key(
       Object plan,
-      List<@Nullable Object> parameters,
+      Invocation.Question question,
       @Nullable Engine forced,
       long roleId,
-      Quarantine quarantine,
-      ZoneId zone,
-      IntervalStyle intervalStyle,
-      List<Boolean> binary) {}
+      Quarantine quarantine) {
+    int bytes() {
+      return question.parameters().remaining();
+    }
+  }
 
   /** {@code changing} says that its last reader found an older answer in its place. */
   private record Entry(List<Long> versions, List<Chunk> chunks, boolean changing) {}
@@ -52,17 +51,19 @@ public final class ResultCache {
             .maximumWeight(maxBytes)
             .weigher((Key key, Entry entry) ->
                 ENTRY_BYTES
-                    + (int) size(key.parameters())
+                    + key.bytes()
                     + entry.chunks().stream().mapToInt(chunk -> chunk.dataRows().length).sum())
             .build();
   }
 
   /**
-   * Whether the answer depends on nothing that a key leaves out, provided that nothing is staged.
+   * Whether the answer depends on nothing that a key leaves out, provided that nothing is staged. A
+   * routine may read tables and settings, whatever it is declared to be.
    */
   public static boolean suits(CachedPlan plan) {
     ScalarFunction.Volatility volatility = plan.bound().volatility();
     return !plan.writes()
+        && plan.runsWholeAtAnEngine()
         && (volatility == ScalarFunction.Volatility.IMMUTABLE
             || volatility == ScalarFunction.Volatility.ZONED);
   }
@@ -108,24 +109,7 @@ public final class ResultCache {
 
   private static Key key(
       CachedPlan plan, Invocation invocation, long roleId, Quarantine quarantine) {
-    return new Key(
-        plan.stamp(),
-        invocation.parameters(),
-        invocation.forced(),
-        roleId,
-        quarantine,
-        invocation.zone(),
-        invocation.intervalStyle(),
-        invocation.binary());
-  }
-
-  private static long size(@Nullable Object value) {
-    return switch (value) {
-      case String text -> 2L * text.length();
-      case byte[] bytes -> bytes.length;
-      case List<?> values -> values.stream().mapToLong(each -> 24 + size(each)).sum();
-      case null, default -> 0;
-    };
+    return new Key(plan.stamp(), invocation.question(), invocation.forced(), roleId, quarantine);
   }
 
   private final class Recording implements RowSource {
@@ -139,7 +123,7 @@ public final class ResultCache {
       this.entry = entry;
       this.key = key;
       this.rows = rows;
-      this.bytes = size(key.parameters());
+      this.bytes = key.bytes();
     }
 
     @Override

@@ -1,9 +1,11 @@
 package turntable.proxy.dispatch.call;
 
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.engineapi.Values;
 import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.sequence.Draws;
@@ -59,6 +61,23 @@ public record Invocation(
         EngineGuard.NONE,
         WatchedKeys.NONE,
         false);
+  }
+
+  /**
+   * All of it that shapes the rows of a read that uses no clock, sequence or routine. The
+   * parameters are encoded, as values that are equal may yet be shown differently.
+   */
+  public record Question(
+      ByteBuffer parameters,
+      List<Boolean> binary,
+      ZoneId zone,
+      IntervalStyle intervalStyle,
+      boolean asValues) {}
+
+  /** One such read may be given another's rows only if these are equal. */
+  public Question question() {
+    return new Question(
+        ByteBuffer.wrap(Values.encode(parameters)), binary, zone, intervalStyle, asValues);
   }
 
   public Invocation guardedBy(EngineGuard other, @Nullable Engine forcedTo) {

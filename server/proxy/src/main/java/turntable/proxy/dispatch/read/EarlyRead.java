@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch.read;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
@@ -9,7 +8,6 @@ import turntable.engineapi.Call;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
-import turntable.engineapi.Values;
 import turntable.engineapi.witness.Sample;
 import turntable.net.Method;
 import turntable.proxy.dispatch.call.Invocation;
@@ -74,10 +72,7 @@ public final class EarlyRead implements Runner, AutoCloseable {
   @Override
   public Result run(Statement asked, Invocation given, ReadPoint point) {
     return asked.equals(statement)
-            && Arrays.equals(Values.encode(given.parameters()), call.parameters())
-            && given.binary().equals(invocation.binary())
-            && given.zone().equals(invocation.zone())
-            && given.intervalStyle() == invocation.intervalStyle()
+            && given.question().equals(invocation.question())
             && given.cancellation().terms().equals(invocation.cancellation().terms())
         ? new Reading(links, asked, given, Scope.of(point)).after(this).run()
         : dispatcher.run(asked, given, point);
