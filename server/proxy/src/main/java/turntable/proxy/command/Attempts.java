@@ -6,6 +6,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.ddl.edit.DefinitionLock;
 import turntable.proxy.dispatch.retry.Cancellation;
+import turntable.proxy.session.Nesting;
+import turntable.proxy.session.Session;
+import turntable.proxy.transaction.Conflicts;
 import turntable.proxy.transaction.TransactionState;
 
 /**
@@ -13,16 +16,22 @@ import turntable.proxy.transaction.TransactionState;
  * ends, so that those who queued behind it do not get ahead.
  */
 final class Attempts implements AutoCloseable {
+  private final Nesting nesting;
+
   private final TransactionState transaction;
   private final boolean alone;
   private final List<Runnable> releases = new ArrayList<>(0);
+
+  private long callsBefore;
 
   /** Undoes the present run, and gives what frees its locks. Null once it has tried to commit. */
   private @Nullable Supplier<Runnable> undo;
 
   /** {@code alone} says that the statement is its whole transaction. */
-  Attempts(TransactionState transaction, boolean alone) {
-    this.transaction = transaction;
+  Attempts(Session session, boolean alone) {
+    this.nesting = session.nesting();
+    this.callsBefore = nesting.calls();
+    this.transaction = session.transaction();
     this.alone = alone;
   }
 
@@ -47,8 +56,21 @@ final class Attempts implements AutoCloseable {
     transaction.commitWork();
   }
 
-  /** Undoes the present run for another. */
+  /** For calls that can have had no effect. */
+  void forgetCalls() {
+    callsBefore = nesting.calls();
+  }
+
+  /** Whether the statement has entered a routine. */
+  boolean haveCalled() {
+    return nesting.calls() != callsBefore;
+  }
+
+  /** Undoes the present run for another. Refuses if that would call a routine again. */
   void undo() {
+    if (haveCalled()) {
+      throw Conflicts.definitionChanged();
+    }
     if (undo == null || (alone && transaction.view().hasSnapshot())) {
       transaction.discardWork();
     } else {

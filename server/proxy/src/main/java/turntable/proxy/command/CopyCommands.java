@@ -25,6 +25,7 @@ import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.settings.Options;
+import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
@@ -52,7 +53,7 @@ final class CopyCommands {
     this.executor = context.executor();
   }
 
-  long load(Statement.CopyFrom copy, Call call) {
+  long load(Statement.CopyFrom copy) {
     lock(copy.table(), LockMode.ROW_EXCLUSIVE);
     Editor editor = new Editor(workspace());
     Item item = editor.relation(copy.table());
@@ -105,7 +106,8 @@ final class CopyCommands {
       return executor.count(
           Execution.of(
               insert,
-              new Call(List.of(), null, call.place()),
+              // Its rows cannot be read again, so it gains nothing by committing by itself.
+              new Call(List.of(), null, Place.FOLLOWED),
               new Execution.Load(file == null ? rows : file, false)));
     } catch (SqlException error) {
       throw rows.explain(error);

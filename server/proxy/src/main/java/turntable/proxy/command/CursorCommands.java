@@ -22,6 +22,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
@@ -72,6 +73,11 @@ public final class CursorCommands {
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     context.portals().requireFree(declare.name());
+    if (Nodes.all(Modification.class, declare.query().tree()).findAny().isPresent()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "DECLARE CURSOR must not contain data-modifying statements in WITH");
+    }
     if (Nodes.all(Query.class, Spelling.components(declare.query().tree()))
         .anyMatch(inner -> !inner.locking().isEmpty())) {
       throw SqlException.unsupported("a locking subquery in a cursor");

@@ -64,20 +64,20 @@ final class Explanation {
   Answer explain(Statement.Explain explain, List<SqlType> types, Call call) {
     boolean analyze = analyze(explain.options());
     Planned statement;
-    List<@Nullable Object> parameters = call.parameters();
+    Call inner = call;
     if (explain.statement().tree() instanceof Statement.Execute execute) {
       SessionCommands commands = new SessionCommands(context);
       statement = commands.prepared(execute);
-      parameters = commands.arguments(execute, statement);
+      inner = commands.callOf(execute, statement, call);
     } else if (explain.statement().tree() instanceof Statement.Plannable tree) {
       statement = planning.plan(explain.statement().text(), tree, types);
     } else {
       throw SqlException.unsupported("EXPLAIN of a statement that is not a query or a write");
     }
-    Confirmed confirmed = executor.authorize(statement, call.place());
-    describe(confirmed, executor.engines().arguments(statement, confirmed, parameters));
+    Confirmed confirmed = executor.authorize(statement, inner.place());
+    describe(confirmed, executor.engines().arguments(statement, confirmed, inner.parameters()));
     if (analyze) {
-      measure(statement, new Call(parameters, null, call.place()));
+      measure(statement, new Call(inner.parameters(), null, inner.place()));
     }
     return Answer.of(FIELDS, lines, call, new StatementContext(session), "EXPLAIN");
   }

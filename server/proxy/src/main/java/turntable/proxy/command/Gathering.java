@@ -25,6 +25,7 @@ public final class Gathering {
   private final List<Sent> sent = new ArrayList<>();
   private final List<Prepared> prepared = new ArrayList<>();
   private boolean complete;
+  private boolean oneString;
 
   Gathering(Session session, Planning planning, Statements statements) {
     this.planning = planning;
@@ -62,7 +63,7 @@ public final class Gathering {
   /** False if it can be no part of a piece. */
   public boolean add(Prepared statement, Call call) {
     if (statement instanceof Planned planned) {
-      sent.add(new Sent(planned, call));
+      sent.add(new Sent(planned, call, !oneString));
       return sent.size() <= OnePiece.MAX_STATEMENTS;
     }
     complete = statement instanceof Prepared.Utility utility && commits(utility.tree());
@@ -80,6 +81,7 @@ public final class Gathering {
 
   /** For what is left of a string of several statements. */
   void runString(List<Sourced<Statement>> rest) {
+    oneString = true;
     List<Sourced<Statement>> own =
         rest.stream()
             .limit(OnePiece.MAX_STATEMENTS)

@@ -120,7 +120,7 @@ final class IndexCommand {
   Answer create(CreateIndex create) {
     if (create.concurrently()) {
       transaction.requireAlone("CREATE INDEX CONCURRENTLY");
-    } else if (!transaction.isAlone(call.place())) {
+    } else if (!call.place().isAlone()) {
       return schema.change(create, List.of(), call);
     }
     Candidate candidate = propose(create);
@@ -200,7 +200,7 @@ final class IndexCommand {
   private boolean anyRow(String query, Candidate candidate) {
     try {
       Planning.Confirmed confirmed =
-          planning.confirm(planning.plan(Recipe.of(query, List.of())), Place.LAST);
+          planning.confirm(planning.plan(Recipe.of(query, List.of())), Place.ALONE);
       Relation read = confirmed.plan().bound().relations().getFirst();
       if (!(read.definition() instanceof Definition.Table table)
           || !table.indexes().contains(candidate.index())) {
@@ -257,7 +257,7 @@ final class IndexCommand {
 
   /** Stages a change and commits it, again whenever another session's has come first. */
   private <T extends @Nullable Object> T commit(boolean concurrently, Function<Editor, T> change) {
-    try (Attempts attempts = new Attempts(transaction, true)) {
+    try (Attempts attempts = new Attempts(session, true)) {
       return commit(concurrently, change, attempts);
     }
   }
@@ -277,7 +277,13 @@ final class IndexCommand {
       try {
         attempts.begin();
         SessionWorkspace workspace = schema.workspace(List.of(), call, tableMode);
-        T result = change.apply(new Editor(workspace));
+        T result;
+        try {
+          result = change.apply(new Editor(workspace));
+        } finally {
+          // An index calls only immutable functions.
+          attempts.forgetCalls();
+        }
         if (!attempts.lockChanges(workspace, cancellation)) {
           continue;
         }
@@ -285,6 +291,8 @@ final class IndexCommand {
         if (result instanceof Candidate) {
           Effect.aside(attempts::commit);
         } else {
+          // The short waits are only for the table's own lock.
+          cancellation.limitLockWaits(0);
           beforeCommit.run();
           attempts.commit();
         }
@@ -293,7 +301,9 @@ final class IndexCommand {
         reruns.allow(stale);
         attempts.undo();
       } catch (SqlException failure) {
-        if (!concurrently || failure.state() != SqlState.LOCK_NOT_AVAILABLE) {
+        if (!concurrently
+            || attempts.haveCalled()
+            || failure.state() != SqlState.LOCK_NOT_AVAILABLE) {
           throw failure;
         }
         transaction.discardWork();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.session.Session;
@@ -92,6 +93,7 @@ final class ProcedureCall {
       }
     }
     List<@Nullable Object[]> rows = procedure.body().call(values, context.session());
+    Effect.notePossible();
     List<Field> fields = fields();
     return fields == null ? Answer.done("CALL") : Answer.of(fields, rows, call, context, "CALL");
   }

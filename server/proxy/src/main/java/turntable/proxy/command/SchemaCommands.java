@@ -22,7 +22,7 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Conflicts;
+import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.StagedChanges;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
@@ -47,12 +47,12 @@ public final class SchemaCommands {
 
   Answer change(SchemaChange change, List<SqlType> types, Call call) {
     transaction.modes().requireWritable("a schema change");
-    if (change instanceof SchemaChange.CreateDatabase
-        || change instanceof SchemaChange.DropDatabase) {
-      transaction.requireAlone("CREATE or DROP DATABASE");
-    }
+    Call placed =
+        change instanceof SchemaChange.CreateDatabase || change instanceof SchemaChange.DropDatabase
+            ? call.at(transaction.requireAlone("CREATE or DROP DATABASE"))
+            : call;
     return stage(
-        types, call, TableLocks.modeFor(change), editor -> SchemaChanges.apply(change, editor));
+        types, placed, TableLocks.modeFor(change), editor -> SchemaChanges.apply(change, editor));
   }
 
   Answer change(AccessChange change, Call call) {
@@ -61,15 +61,13 @@ public final class SchemaCommands {
   }
 
   Answer alterSystem(Statement.AlterSystem alter, Call call) {
-    transaction.requireAlone("ALTER SYSTEM");
-    return stage(List.of(), call, editor -> ClusterSettings.alter(alter, editor));
+    Call alone = call.at(transaction.requireAlone("ALTER SYSTEM"));
+    return stage(List.of(), alone, editor -> ClusterSettings.alter(alter, editor));
   }
 
   Answer vacuum(Statement.Vacuum vacuum, Call call) {
-    if (!vacuum.analyzeOnly()) {
-      transaction.requireAlone("VACUUM");
-    }
-    boolean alone = !vacuum.analyzeOnly() || !transaction.sharesWork(call.place());
+    Place place = vacuum.analyzeOnly() ? call.place() : transaction.requireAlone("VACUUM");
+    boolean alone = !transaction.sharesWork(place);
     if (alone) {
       Vacuums.each(vacuum)
           .forEach(one -> {
@@ -115,10 +113,9 @@ public final class SchemaCommands {
     return transaction.modes().evenIfReadOnly(() -> stage(List.of(), call, dropAll));
   }
 
-  /** Commits, with what was put off until then. */
-  void commit() {
-    List<StagedChanges.Deferred> deferred = List.copyOf(transaction.staged().atCommit());
-    for (StagedChanges.Deferred action : deferred) {
+  /** Stages the changes that were put off until the commit. */
+  void prepareCommit() {
+    for (StagedChanges.Deferred action : List.copyOf(transaction.staged().atCommit())) {
       if (action.flipTo() == null) {
         dropAtCommit(action.tableId());
       }
@@ -130,6 +127,11 @@ public final class SchemaCommands {
         new Enums(editor).releaseNewLabels();
       });
     }
+  }
+
+  /** Commits what has been prepared, and then moves new tables and waits for new indexes. */
+  void commit() {
+    List<StagedChanges.Deferred> deferred = List.copyOf(transaction.staged().atCommit());
     List<Long> indexed = transaction.staged().newlyIndexed();
     transaction.commit();
     for (StagedChanges.Deferred action : deferred) {
@@ -212,11 +214,10 @@ public final class SchemaCommands {
    */
   private Answer stage(
       List<SqlType> types, Call call, LockMode tableMode, Function<Editor, String> change) {
-    boolean alone =
-        (call.place().isLast() || transaction.endsWithStatement()) && transaction.untouched();
+    boolean alone = call.place().isAlone();
     transaction.staged().thinOut();
-    long fired = session.nesting().triggers();
-    try (Attempts attempts = new Attempts(transaction, alone)) {
+
+    try (Attempts attempts = new Attempts(session, alone)) {
       for (Reruns reruns = new Reruns(); ; ) {
         attempts.begin();
         try {
@@ -228,13 +229,13 @@ public final class SchemaCommands {
           SessionWorkspace workspace = workspace(types, call, tableMode);
           String tag = change.apply(new Editor(workspace).alone(alone));
           if (!attempts.lockChanges(workspace, session.cancellation())) {
-            requireNoTriggerSince(fired);
             continue;
           }
           // It may have waited for a lock.
           transaction.view().requireReadsIntact();
           // A routine may have left work for the commit, which then comes in the ordinary way.
           if (alone
+              && !attempts.haveCalled()
               && transaction.staged().atCommit().isEmpty()
               && transaction.checks().waiting().isEmpty()) {
             List<Long> indexed = transaction.staged().newlyIndexed();
@@ -243,18 +244,10 @@ public final class SchemaCommands {
           }
           return Answer.done(tag);
         } catch (RerunException rerun) {
-          requireNoTriggerSince(fired);
           reruns.allow(rerun);
           attempts.undo();
         }
       }
-    }
-  }
-
-  /** A second run would call it again. */
-  private void requireNoTriggerSince(long fired) {
-    if (session.nesting().triggers() != fired) {
-      throw Conflicts.definitionChanged();
     }
   }
 }

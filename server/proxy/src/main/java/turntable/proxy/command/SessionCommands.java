@@ -72,8 +72,7 @@ final class SessionCommands {
       }
       case Statement.Execute execute -> {
         Planned planned = prepared(execute);
-        yield executor.run(
-            planned, new Call(arguments(execute, planned), call.formats(), call.place()));
+        yield executor.run(planned, callOf(execute, planned, call));
       }
       case Statement.Deallocate(String name) -> {
         if (name == null) {
@@ -94,9 +93,16 @@ final class SessionCommands {
     throw SqlException.unsupported("EXECUTE of a statement that is not a query or a write");
   }
 
-  List<@Nullable Object> arguments(Statement.Execute execute, Planned planned) {
+  /** The arguments run first, and what they do must outlast a new start of the statement. */
+  Call callOf(Statement.Execute execute, Planned planned, Call call) {
+    List<@Nullable Object> arguments = arguments(execute, planned);
+    return new Call(
+        arguments, call.formats(), session.transaction().placeOfNext(call.place().isLast()));
+  }
+
+  private List<@Nullable Object> arguments(Statement.Execute execute, Planned planned) {
     if (planned.parameters().stream().anyMatch(type -> type.named() != null)) {
-      planning.confirm(planned, Place.LAST);
+      planning.confirm(planned, session.transaction().placeOfNext(true));
     }
     List<SqlType> types = planned.parameters();
     if (!types.isEmpty() && types.size() != execute.arguments().size()) {
@@ -123,9 +129,9 @@ final class SessionCommands {
   /** Plans are shared and never stale, so they need no discarding. */
   private Answer discard(Statement.Discarded what, Call call) {
     if (what == Statement.Discarded.ALL) {
-      session.transaction().requireAlone("DISCARD ALL");
+      Place alone = session.transaction().requireAlone("DISCARD ALL");
       if (session.temporary().isNeededOutside()) {
-        new SchemaCommands(context).discardTemporary(call);
+        new SchemaCommands(context).discardTemporary(call.at(alone));
       }
       session.temporary().discard();
     }

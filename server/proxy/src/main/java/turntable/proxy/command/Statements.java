@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.constraint.ForeignKeys;
 import turntable.proxy.cursor.Portal;
+import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.EarlyReads;
@@ -107,8 +108,9 @@ public final class Statements {
     return piece.mayStart() && context.portals().toHold().isEmpty();
   }
 
-  public boolean pieceIsCommitted() {
-    return piece.isCommitted();
+  /** For each statement of a piece, whose commit has come before its turn. */
+  public void recallEffectOfPiece() {
+    piece.recallEffect();
   }
 
   public Gathering gather() {
@@ -276,7 +278,7 @@ public final class Statements {
       session.clock().forgetCancel();
       session.clock().start(session.settings().values());
       transaction.touch(Session.now());
-      schema.discardTemporary(new Call(List.of(), null, Place.LAST));
+      schema.discardTemporary(new Call(List.of(), null, Place.ALONE));
     }
   }
 
@@ -303,13 +305,7 @@ public final class Statements {
 
   private void commitUnderTimeout() {
     try {
-      executor.runDeferred(true);
-      for (Portal held : context.portals().toHold()) {
-        session.alsoRunning(held.cancellation());
-        held.readAll();
-      }
-      // Their functions may have written.
-      executor.runDeferred(true);
+      prepareCommit();
       schema.commit();
     } catch (RuntimeException | Error failure) {
       transaction.rollback();
@@ -317,12 +313,33 @@ public final class Statements {
     }
   }
 
+  /** Does all that the transaction's statements and routines have put off until its commit. */
+  private void prepareCommit() {
+    executor.runDeferred(true);
+    for (Portal held : context.portals().toHold()) {
+      session.alsoRunning(held.cancellation());
+      held.readAll();
+    }
+    // Their functions may have written.
+    executor.runDeferred(true);
+    schema.prepareCommit();
+  }
+
+  /** A block that may have committed as a piece must not be answered with ROLLBACK. */
+  private Answer control(Statement.TransactionControl command) {
+    boolean mayMislead = transaction.failed() && piece.mayHaveCommitted();
+    String tag = new TransactionCommands(session, this::commit).execute(command);
+    if (mayMislead) {
+      throw Effect.outcomeUnknown();
+    }
+    return Answer.done(tag);
+  }
+
   private Answer execute(Prepared.Utility utility, Call call) {
     List<SqlType> types = utility.parameters();
     return switch (utility.tree()) {
       case Statement.Plannable _ -> throw new IllegalArgumentException("not a utility statement");
-      case Statement.TransactionControl control ->
-          Answer.done(new TransactionCommands(session, this::commit).execute(control));
+      case Statement.TransactionControl control -> control(control);
       case Statement.Discard(var what) when what == Statement.Discarded.TEMP ->
           schema.discardTemporary(call);
       case Statement.SessionCommand command ->
@@ -330,7 +347,7 @@ public final class Statements {
       case Statement.CursorCommand command ->
           new CursorCommands(context).execute(command, utility, call);
       case Statement.CopyFrom copy ->
-          Answer.done("COPY " + new CopyCommands(context, connection).load(copy, call));
+          Answer.done("COPY " + new CopyCommands(context, connection).load(copy));
       case Statement.CopyTo copy ->
           Answer.done("COPY " + new CopyCommands(context, connection).unload(copy, call));
       case Statement.Explain explain -> new Explanation(context).explain(explain, types, call);
@@ -358,17 +375,22 @@ public final class Statements {
       }
       case SchemaChange change ->
           new EventTriggers(session)
-              .around(
-                  change,
-                  call,
-                  (placed, beforeCommit) -> define(change, types, placed, beforeCommit));
+              .around(change, call, (placed, fire) -> define(change, types, placed, fire));
       case AccessChange change ->
           new EventTriggers(session)
               .around(change, call, (placed, _) -> schema.change(change, placed));
     };
   }
 
-  private Answer define(SchemaChange tree, List<SqlType> types, Call call, Runnable beforeCommit) {
+  private Answer define(SchemaChange tree, List<SqlType> types, Call call, Runnable fire) {
+    Runnable beforeCommit =
+        () -> {
+          long calls = session.nesting().calls();
+          fire.run();
+          if (session.nesting().calls() != calls) {
+            prepareCommit();
+          }
+        };
     return switch (tree) {
       case SchemaChange.CreateIndex create ->
           new IndexCommand(context, schema, call, beforeCommit).create(create);

@@ -24,6 +24,10 @@ public record Call(
     this(parameters, formats, place, Long.MAX_VALUE, false);
   }
 
+  public Call at(Place other) {
+    return new Call(parameters, formats, other, firstRows, asValues);
+  }
+
   public Call taking(long rows) {
     return new Call(parameters, formats, place, rows, asValues);
   }

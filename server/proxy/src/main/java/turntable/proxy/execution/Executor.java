@@ -104,7 +104,7 @@ public final class Executor {
       transaction
           .locks()
           .takeTargetOf(confirmed.plan(), confirmed.entries(), session.cancellation());
-      return takesLocks(confirmed, Place.FOLLOWED);
+      return takesLocks(confirmed);
     });
   }
 
@@ -127,12 +127,8 @@ public final class Executor {
     Planned statement = execution.source().statement();
     Call call = execution.call();
     planning.fit(statement, call.parameters());
-    try {
-      return startEarlyOrRepeat(
-          execution, statement, (planned, confirmed) -> attemptWhole(planned, confirmed, call));
-    } finally {
-      transaction.endLoneStatement();
-    }
+    return startEarlyOrRepeat(
+        execution, statement, (planned, confirmed) -> attemptWhole(planned, confirmed, call));
   }
 
   /** A keyed write first tries to do without its read point. */
@@ -168,27 +164,21 @@ public final class Executor {
     Call call = execution.call();
     Iterator<@Nullable Object[]> rows = load.rows();
     Supplies supplies = rows == null ? null : askForRows(execution, rows);
-    try {
-      return repeat(
-          execution,
-          null,
-          (statement, confirmed) -> {
-            writes.requireWritable(confirmed.plan());
-            Invocation invocation =
-                engines.invocation(
-                    engines.arguments(statement, confirmed, call.parameters()),
-                    List.of(),
-                    supplies);
-            return Outcome.of(
-                confirmed.plan(),
-                null,
-                load.replacing()
-                    ? engines.replace(confirmed, invocation)
-                    : writes.run(confirmed, invocation, call.place()));
-          });
-    } finally {
-      transaction.endLoneStatement();
-    }
+    return repeat(
+        execution,
+        null,
+        (statement, confirmed) -> {
+          writes.requireWritable(confirmed.plan());
+          Invocation invocation =
+              engines.invocation(
+                  engines.arguments(statement, confirmed, call.parameters()), List.of(), supplies);
+          return Outcome.of(
+              confirmed.plan(),
+              null,
+              load.replacing()
+                  ? engines.replace(confirmed, invocation)
+                  : writes.run(confirmed, invocation, call.place()));
+        });
   }
 
   /** A load that would be refused asks for none. */
@@ -256,7 +246,7 @@ public final class Executor {
         }
         Authority authority = source.authority();
         requireRights(authority, confirmed);
-        if (!takesLocks(confirmed, call.place())) {
+        if (!takesLocks(confirmed)) {
           return attemptAs(authority, attempt, statement, confirmed);
         }
       } catch (RerunException cause) {
@@ -304,16 +294,12 @@ public final class Executor {
   }
 
   /** Whether a write needed more locks, and so a newer snapshot. A confirmed read has its own. */
-  private boolean takesLocks(Confirmed confirmed, Place place) {
+  private boolean takesLocks(Confirmed confirmed) {
     return confirmed.plan().writes()
         && transaction
             .locks()
             .takeFor(
-                confirmed.plan(),
-                confirmed.entries(),
-                confirmed.point(),
-                place,
-                session.cancellation());
+                confirmed.plan(), confirmed.entries(), confirmed.point(), session.cancellation());
   }
 
   private boolean mayWriteEarly(Confirmed assumed) {

@@ -59,7 +59,7 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
   }
 
   private boolean showsSteps(CachedPlan plan, List<@Nullable Object> own, Call call) {
-    if (session.transaction().isAlone(call.place())) {
+    if (call.place().isAlone()) {
       // Its locks and its portal end at once, but what it draws is gone.
       return !plan.writes()
           && plan.bound().volatility() == Volatility.VOLATILE

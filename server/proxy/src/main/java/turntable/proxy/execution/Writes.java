@@ -45,7 +45,7 @@ final class Writes {
   Result run(Confirmed confirmed, Invocation invocation, Place place) {
     if (!after.follow(confirmed.plan(), confirmed.entries())
         && !confirmed.plan().callsRoutines()
-        && !(confirmed.runner() instanceof Transaction && transaction.isAlone(place))) {
+        && !(confirmed.runner() instanceof Transaction && ownsWork(place))) {
       return engines.dispatch(confirmed, confirmed.plan().statement(), invocation);
     }
     return inTransaction(
@@ -58,9 +58,7 @@ final class Writes {
   Result runSteps(Confirmed confirmed, List<@Nullable Object> arguments, Call call) {
     confirmed.plan().steps().forEach(step -> requireWritable(step.plan()));
     Runnable undo =
-        transaction.isAlone(call.place())
-            ? transaction::discardWork
-            : transaction.savepoints().undoPoint();
+        ownsWork(call.place()) ? transaction::discardWork : transaction.savepoints().undoPoint();
     try {
       return inTransaction(
           call.place(),
@@ -108,11 +106,14 @@ final class Writes {
 
   /**
    * Runs a statement's steps in the transaction. On its own it commits here, so that if it is
-   * {@code repeatable} it can run again when a failure costs it a lock.
+   * {@code repeatable} it can run again when a failure costs it a lock. If it has entered a routine
+   * it cannot run again, and leaves the commit to the end of its transaction, which does all that a
+   * routine may have put off.
    */
   Result inTransaction(Place place, boolean repeatable, Function<AfterWrites.Queue, Result> steps) {
-    boolean alone = transaction.isAlone(place);
-    transaction.workForLocks(place);
+    boolean alone = ownsWork(place);
+    long calls = session.nesting().calls();
+    transaction.work();
     AfterWrites.Queue queue = queues.get();
     try {
       Result result;
@@ -127,7 +128,9 @@ final class Writes {
           session.clock().endTimeout();
         }
         queue.runDeferred(true);
-        transaction.commitWork();
+        if (session.nesting().calls() == calls) {
+          transaction.commitWork();
+        }
       }
       return result;
     } catch (RerunException | SqlException failure) {
@@ -137,6 +140,13 @@ final class Writes {
       transaction.discardWork();
       throw repeatable && Transaction.lostLock(failure) ? new StalePlanException() : failure;
     }
+  }
+
+  /** Work that has a snapshot to keep, or that the session's locks guard, is not begun again. */
+  private boolean ownsWork(Place place) {
+    return place.isAlone()
+        && !transaction.modes().repeatable()
+        && transaction.advisoryOwnerId() == 0;
   }
 
   void requireWritable(CachedPlan plan) {

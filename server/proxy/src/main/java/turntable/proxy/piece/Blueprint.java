@@ -77,6 +77,9 @@ final class Blueprint {
     Blueprint blueprint = new Blueprint(session, engines, routines);
     try {
       for (Sent sent : statements) {
+        if (sent.apart()) {
+          session.arrive(sent.statement().text());
+        }
         planning.fit(sent.statement(), sent.call().parameters());
         CachedPlan plan = planning.current(sent.statement());
         if (!blueprint.add(

@@ -13,6 +13,7 @@ import turntable.proxy.constraint.KeySides;
 import turntable.proxy.dispatch.piece.Courier;
 import turntable.proxy.dispatch.piece.Delivery;
 import turntable.proxy.dispatch.result.HeldResult;
+import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
@@ -25,6 +26,7 @@ import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /** Commits one session's pieces, and keeps their answers until each statement's turn comes. */
 public final class OnePiece {
@@ -51,6 +53,7 @@ public final class OnePiece {
   private long triedIn = -1;
   private long ranIn = -1;
   private long committedIn = -1;
+  private long unresolvedIn = -1;
 
   public OnePiece(Session session, Planning planning, EngineCalls engines, RoutineRunner routines) {
     this.routines = routines;
@@ -73,17 +76,26 @@ public final class OnePiece {
     return ranIn == transaction.number() && !transaction.failed();
   }
 
-  public boolean isCommitted() {
-    return committedIn == transaction.number();
+  public boolean mayHaveCommitted() {
+    return committedIn == transaction.number() || unresolvedIn == transaction.number();
+  }
+
+  /** Tells {@link Effect} again what the present transaction has done as a piece. */
+  public void recallEffect() {
+    if (committedIn == transaction.number()) {
+      Effect.noteMade();
+    } else if (unresolvedIn == transaction.number()) {
+      Effect.notePossible();
+    }
   }
 
   /** The statement's answer, if it has run as part of a piece or now runs as a whole one. */
   public @Nullable Answer answer(Planned statement, Call call) {
     if ((!statement.isQuery() || statement.callsRoutines())
-        && transaction.isAlone(call.place())
+        && call.place().isAlone()
         && mayStart()
         && isSeveral(statement)) {
-      run(List.of(new Sent(statement, call)));
+      run(List.of(new Sent(statement, call, false)));
     }
     triedIn = transaction.number();
     return hasRun() ? owed.remove().get() : null;
@@ -103,7 +115,14 @@ public final class OnePiece {
   public void run(List<Sent> statements) {
     triedIn = transaction.number();
     if (!transaction.modes().repeatable() && !transaction.modes().readOnly()) {
-      session.whileRunning(() -> deliver(statements));
+      try {
+        session.whileRunning(() -> deliver(statements));
+      } catch (SqlException failure) {
+        if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+          unresolvedIn = transaction.number();
+        }
+        throw failure;
+      }
     }
   }
 

@@ -26,18 +26,15 @@ public final class EarlyPremises {
         || !plan.sessionValues().calls().isEmpty()) {
       return Premises.allOf(entries);
     }
-    // A key can be given another timing, or be validated, without a change to its tables.
-    long table = plan.statement().tableIds()[0];
-    long[] keys =
-        session.transaction().mayHoldLocks() && entries.hasForeignKeys(table)
-            ? entries.foreignKeys(table).mapToLong(Item::id).toArray()
-            : new long[0];
-    return of(List.of(plan), keys, entries, session);
+    // A lone write starts early only if no foreign key has work for it.
+    long[] tableIds =
+        session.transaction().mayHoldLocks() ? plan.statement().tableIds() : new long[0];
+    return of(List.of(plan), tableIds, entries, session);
   }
 
-  /** For several plans of the session's present scope, and the further entries that they reach. */
+  /** For several plans of the session's present scope, and the tables whose keys they enforce. */
   public static @Nullable Premises of(
-      List<CachedPlan> plans, long[] entryIds, Entries entries, Session session) {
+      List<CachedPlan> plans, long[] tableIds, Entries entries, Session session) {
     try {
       return Premises.of(
           entries,
@@ -49,8 +46,14 @@ public final class EarlyPremises {
               plan.lookups().forEach(name -> plan.scope().find(noted, name.schema(), name.name()));
               rights.requireAll(plan.bound().uses());
             }
-            for (long id : entryIds) {
+            for (long id : tableIds) {
               var _ = noted.byId(id);
+              // A key can get another timing, or be validated, with no change to its tables.
+              if (entries.hasForeignKeys(id)) {
+                for (Item key : entries.foreignKeys(id).toList()) {
+                  var _ = noted.byId(key.id());
+                }
+              }
             }
             Quarantines.recordIn(noted);
           });

@@ -169,7 +169,7 @@ public final class Planning {
     if (tree instanceof Query query
         && query.locking().isEmpty()
         && !steps
-        && !transaction.sharesWork(Place.LAST)
+        && !transaction.sharesWork(transaction.placeOfNext(true))
         && !transaction.entries().hasMarks()) {
       return false;
     }
@@ -217,7 +217,8 @@ public final class Planning {
   /** {@code meanwhile} is as for {@link #confirm}. */
   public void confirmAndFix(Planned statement, HeadStart meanwhile) {
     long messages = session.client().received();
-    reusable = new Reusable(confirm(statement, Place.LAST, meanwhile), messages);
+    // The place only decides which locks are taken now. Its run takes any others.
+    reusable = new Reusable(confirm(statement, transaction.placeOfNext(true), meanwhile), messages);
     statement.fixTypes();
   }
 
@@ -251,11 +252,7 @@ public final class Planning {
       try {
         if (!locksToRead(confirmed, place)
             || !locks.takeFor(
-                confirmed.plan(),
-                confirmed.entries(),
-                confirmed.point(),
-                place,
-                session.cancellation())) {
+                confirmed.plan(), confirmed.entries(), confirmed.point(), session.cancellation())) {
           return confirmed;
         }
       } catch (StalePlanException stale) {
@@ -330,8 +327,8 @@ public final class Planning {
     }
     CachedPlan plan = current(statement);
     // A lone write would commit before the work that it sets off.
-    if (!mayRunTwice(plan)
-        || (transaction.isAlone(place) && setsOffWork.test(plan, transaction.entries()))) {
+    if (!suitsEarlyWrite(plan)
+        || (place.isAlone() && setsOffWork.test(plan, transaction.entries()))) {
       return null;
     }
     Entries entries = transaction.entries();
@@ -351,12 +348,12 @@ public final class Planning {
     return new Confirmed(plan, early, early.assumed(), entries);
   }
 
-  /** Only values that the writer draws are kept for the second run. */
-  private static boolean mayRunTwice(CachedPlan plan) {
-    return plan.statement().isKeyedWrite()
-        || (plan.steps().isEmpty()
-            && !plan.callsRoutines()
-            && plan.statement().isKeyedInTransaction());
+  /**
+   * Only a writer can tell that the assumed snapshot is too old, so all of the statement must run
+   * there. It may run twice, and only values that the writer draws are kept for the second run.
+   */
+  private static boolean suitsEarlyWrite(CachedPlan plan) {
+    return plan.runsWholeAtAnEngine() && plan.statement().isKeyedInTransaction();
   }
 
   private boolean hasReusable() {

@@ -19,7 +19,6 @@ import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.session.Session;
-import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Message;
@@ -114,6 +113,11 @@ final class Conversation {
 
   private void answerMessages() {
     for (Message message = next(); message.type() != 'X'; message = next()) {
+      if (idle && asksNothing(message)) {
+        finishedStatement = true;
+        connection.replies().flush();
+        continue;
+      }
       tracing.begin();
       char type = message.type();
       skipping &= type != 'S';
@@ -146,6 +150,7 @@ final class Conversation {
         }
         handle(message);
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+        effect.hearOf(failure);
         connection.throwIfAborted();
         SqlException error = fail(failure);
         tally.failed(error);
@@ -164,12 +169,18 @@ final class Conversation {
         inbox.leavePlace();
         statements.endEarlyRead();
         session.ready(this::sayReady);
-        effect.forget();
+        forgetAnswered();
         tracing.answered();
         answeredAt = System.nanoTime();
       }
       idle = answeredWithReady;
     }
+  }
+
+  /** A Flush, or the rest of a COPY that has failed. No ReadyForQuery need follow these. */
+  private static boolean asksNothing(Message message) {
+    return "dcf".indexOf(message.type()) >= 0
+        || (message.type() == 'H' && message.body().length == 0);
   }
 
   private void goOnToNext(IntSupplier statementsLeft) {
@@ -212,11 +223,14 @@ final class Conversation {
     }
   }
 
-  private void beginStatement() {
+  /** A piece's commit holds for each of its statements, also those whose turn has not come. */
+  private void forgetAnswered() {
     effect.forget();
-    if (statements.pieceIsCommitted()) {
-      Effect.noteMade();
-    }
+    statements.recallEffectOfPiece();
+  }
+
+  private void beginStatement() {
+    forgetAnswered();
     session.transaction().beginStatement();
     session.clock().start(session.settings().values());
   }
@@ -336,7 +350,10 @@ final class Conversation {
       String tag =
           runWhole(
               script.get(i).get(),
-              new Call(List.of(), null, Place.lastIf(last && statements.nothingAwaitsCommit())));
+              new Call(
+                  List.of(),
+                  null,
+                  session.transaction().placeOfNext(last && statements.nothingAwaitsCommit())));
       session.transaction().showOwnWrites();
       // A failed commit must not follow a tag that says the statement succeeded.
       if (last) {

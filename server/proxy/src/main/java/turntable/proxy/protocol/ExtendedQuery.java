@@ -175,7 +175,7 @@ final class ExtendedQuery {
       bind.readName();
       return bind.readName().equals(name)
           ? new Call(
-              readParameters(bind, name, statement.parameters()), readFormats(bind), Place.LAST)
+              readParameters(bind, name, statement.parameters()), readFormats(bind), Place.FOLLOWED)
           : null;
     } catch (SqlException _) {
       return null;
@@ -294,11 +294,13 @@ final class ExtendedQuery {
     // No answer is owed before a Sync or a Flush, so there is always another message to wait for.
     // A COPY ignores the Sync that comes before its data.
     Place place =
-        Place.lastIf(
-            inbox.peek().isSync()
-                && statements.nothingAwaitsCommit()
-                && !(portal.statement() instanceof Prepared.Utility utility
-                    && utility.tree() instanceof Statement.CopyFrom));
+        session
+            .transaction()
+            .placeOfNext(
+                inbox.peek().isSync()
+                    && statements.nothingAwaitsCommit()
+                    && !(portal.statement() instanceof Prepared.Utility utility
+                        && utility.tree() instanceof Statement.CopyFrom));
     session.startRunning(portal.cancellation());
     try {
       long max = limit > 0 ? limit : Long.MAX_VALUE;

@@ -6,9 +6,6 @@ import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.TransactionModes;
 import turntable.proxy.transaction.TransactionState;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import turntable.sql.memory.Effort;
 
 /** COMMIT and ROLLBACK inside a client's CALL or DO, and what its client may then be told. */
 final class Commits {
@@ -30,10 +27,7 @@ final class Commits {
     this.commands = commands;
   }
 
-  /**
-   * A refusal tells a client to send its statement again, so it must not follow a commit. The
-   * procedure's own errors stay as they are.
-   */
+  /** Once a statement has saved anything, it also commits the rest before it answers. */
   <T extends @Nullable Object> T around(Supplier<T> statement) {
     saved = false;
     try {
@@ -43,15 +37,6 @@ final class Commits {
         Effect.noteMade();
       }
       return result;
-    } catch (RuntimeException failure) {
-      RuntimeException cause =
-          failure instanceof Effort.Stopped stopped ? stopped.reason() : failure;
-      if (saved
-          && !(cause instanceof SqlException error
-              && !error.state().code().equals(SqlState.SERIALIZATION_FAILURE.code()))) {
-        Effect.notePossible();
-      }
-      throw failure;
     } finally {
       behind = false;
     }
@@ -74,12 +59,7 @@ final class Commits {
     String isolation = modes.isolation();
     boolean readOnly = modes.readOnly();
     if (commit) {
-      Effect effect = new Effect();
-      try {
-        effect.during(commands::commit);
-      } finally {
-        saved |= effect.isMade();
-      }
+      Effect.committingPart(commands::commit, () -> saved = true);
     } else {
       transaction.rollback();
     }

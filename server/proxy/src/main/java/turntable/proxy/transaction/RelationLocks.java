@@ -92,11 +92,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
 
   /** Returns whether the statement now needs a newer snapshot. */
   public boolean takeFor(
-      CachedPlan plan,
-      Entries entries,
-      @Nullable ReadPoint point,
-      Place place,
-      Cancellation cancellation) {
+      CachedPlan plan, Entries entries, @Nullable ReadPoint point, Cancellation cancellation) {
     if (transaction.past().isEntered()) {
       return false;
     }
@@ -106,7 +102,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     }
     // A write that has locks cannot commit at its writer.
     boolean outdated = plan.writes() && transaction.workIfBegun() == null;
-    transaction.workForLocks(place);
+    transaction.work();
     for (Map.Entry<Item, LockMode> each : missing.entrySet()) {
       outdated |= take(each.getKey(), entries, each.getValue(), false, point, cancellation);
     }

@@ -73,9 +73,6 @@ public final class TransactionState {
   /** Begun only when needed, so that a lone statement commits in one round. */
   private volatile @Nullable Transaction work;
 
-  /** Whether the work was begun only for the locks of a statement that commits by itself. */
-  private boolean loneStatement;
-
   public TransactionState(
       ClusterAccess cluster,
       MemoryAccount account,
@@ -178,19 +175,30 @@ public final class TransactionState {
     return !staged.isEmpty();
   }
 
-  /** Whether a statement that is the last before a Sync has the transaction to itself. */
-  public boolean untouched() {
-    return block == Block.NONE && (work == null || loneStatement);
+  /**
+   * The place of a client's statement that is about to start. {@code last} says that it ends its
+   * request, and that no cursor waits to be read at the commit.
+   */
+  public Place placeOfNext(boolean last) {
+    if (!last) {
+      return Place.FOLLOWED;
+    }
+    return block == Block.NONE && hasNothingToKeep() ? Place.ALONE : Place.LAST;
   }
 
-  /** Whether a statement has the transaction to itself, and so may commit it. */
-  public boolean isAlone(Place place) {
-    return place.isLast() && untouched();
+  /** Whether {@link #discardWork} would lose no more than the locks of a Parse or a Bind. */
+  private boolean hasNothingToKeep() {
+    boolean unused =
+        statements == 0 ? work == null || !work.hasChanges() : work == null && sequences == null;
+    return unused
+        && checks.equals(DeferredChecks.NONE)
+        && outbox.isEmpty()
+        && (advisory == null || advisory.mark() == 0);
   }
 
   /** Whether a statement is one of several in its transaction. */
   public boolean sharesWork(Place place) {
-    return inAnyBlock() || !isAlone(place);
+    return inAnyBlock() || !place.isAlone();
   }
 
   /** Tells the session's transactions apart. */
@@ -332,19 +340,20 @@ public final class TransactionState {
   }
 
   /** No other statement may share its transaction, so that ends with it even if no Sync follows. */
-  public void requireAlone(String command) {
+  public Place requireAlone(String command) {
     if (inAnyBlock() || statements > 1) {
       throw insideBlock(command);
     }
     // A Parse may have begun some, with nothing in it.
     discardWork();
     endsWithStatement = true;
+    return Place.ALONE;
   }
 
   /** Statements that changed nothing may come before it. */
   public void requireUntouched(String command, Place place) {
     if (!place.isLast()
-        || (!untouched() && (inBlock() || work().holdsLocks() || work().hasChanges()))) {
+        || (!place.isAlone() && (inBlock() || work().holdsLocks() || work().hasChanges()))) {
       throw insideBlock(command);
     }
   }
@@ -363,7 +372,7 @@ public final class TransactionState {
       }
       return work();
     }
-    boolean alone = place.isLast() && block == Block.NONE;
+    boolean alone = place.isAlone();
     boolean needsWork = modes.repeatable() ? writes || !alone : writes && !alone;
     // Readers' locks make no difference to a read, which may then start early or be cached.
     boolean asIfAlone = !writes && !modes.repeatable() && work != null && work.isBlank();
@@ -390,21 +399,9 @@ public final class TransactionState {
     return begun;
   }
 
-  /** For the locks that a statement takes before it runs. */
-  public Transaction workForLocks(Place place) {
-    loneStatement |= isAlone(place);
-    return work();
-  }
-
   /** Takes over the lock that a statement without a transaction has waited for. */
   public void adopt(Transaction holder) {
     use(holder);
-    loneStatement = true;
-  }
-
-  /** Whatever it has left uncommitted is now an ordinary implicit transaction. */
-  public void endLoneStatement() {
-    loneStatement = false;
   }
 
   public boolean hasTaken(long relationId, LockMode mode) {
@@ -531,7 +528,7 @@ public final class TransactionState {
     view.clear();
     definitionLocks.forgetAfter(0);
     modesTaken.forgetAfter(0);
-    loneStatement = false;
+
     if (work != null) {
       work.rollback();
       work = null;

@@ -74,7 +74,7 @@ class ExecutorTest {
   @MethodSource("causes")
   void anAttemptWithoutEffectIsRepeated(RuntimeException cause) {
     writer.thenFail(2, cause);
-    assertEquals("UPDATE 1", run(WRITE, Place.LAST));
+    assertEquals("UPDATE 1", run(WRITE, Place.ALONE));
     assertEquals(nCopies(3, "write plain"), writer.log);
   }
 
@@ -88,14 +88,14 @@ class ExecutorTest {
       })
   void anErrorIsNeverRepeated(SqlState state) {
     writer.thenFail(1, new SqlException(state, "scripted"));
-    assertFails(state, WRITE, Place.LAST);
+    assertFails(state, WRITE, Place.ALONE);
     assertLog("write plain");
   }
 
   @Test
   void lostRacesAreLimited() {
     writer.thenFail(100, new StalePlanException());
-    assertThrows(StalePlanException.class, () -> run(WRITE, Place.LAST));
+    assertThrows(StalePlanException.class, () -> run(WRITE, Place.ALONE));
     assertEquals(nCopies(Reruns.MAX_ATTEMPTS, "write plain"), writer.log);
   }
 
@@ -103,7 +103,7 @@ class ExecutorTest {
   void movingUpInAQueueIsNoLostRace() {
     writer.thenFail(50, new StalePlanException(true));
     writer.thenFail(50, new RerunException.RowsTaken());
-    assertEquals("UPDATE 1", run(WRITE, Place.LAST));
+    assertEquals("UPDATE 1", run(WRITE, Place.ALONE));
     assertEquals(nCopies(101, "write plain"), writer.log);
   }
 
@@ -113,19 +113,19 @@ class ExecutorTest {
       session.roles().setRole("guest", false, session.transaction().entries());
       throw new StalePlanException();
     });
-    assertFails(SqlState.INSUFFICIENT_PRIVILEGE, WRITE, Place.LAST);
+    assertFails(SqlState.INSUFFICIENT_PRIVILEGE, WRITE, Place.ALONE);
     assertLog("write plain");
   }
 
   @Test
   void tablesAreLockedBeforeTheAttempt() {
-    run("INSERT INTO plain SELECT n FROM child", Place.LAST);
+    run("INSERT INTO plain SELECT n FROM child", Place.ALONE);
     assertLog("lock plain", "lock child", "stage plain", "commit", "end");
   }
 
   @Test
   void onlyTheOuterStatementCommits() {
-    run(WRITE_PARENT, Place.LAST);
+    run(WRITE_PARENT, Place.ALONE);
     assertLog("stage parent", "stage child", "commit", "end");
   }
 
@@ -149,7 +149,7 @@ class ExecutorTest {
   void aLoneStatementThatLosesALockStartsAgainInANewTransaction() {
     writer.thenSucceed();
     writer.thenFail(1, lostLock());
-    run(WRITE_PARENT, Place.LAST);
+    run(WRITE_PARENT, Place.ALONE);
     assertLog("stage parent", "stage child", "end", "stage parent", "stage child", "commit", "end");
   }
 

@@ -1,6 +1,7 @@
 package turntable.proxy.dispatch.retry;
 
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -11,8 +12,16 @@ import turntable.sql.SqlState;
 public final class Effect {
   private static final ScopedValue<Effect> CURRENT = ScopedValue.newInstance();
 
+  /**
+   * The errors that tell a client to send its statement again, or that come from the cluster and
+   * its limits. A cancel and a time-out are not among them.
+   */
+  private static final Pattern NOT_OWN = Pattern.compile("(08|0A|40|53|58|72|XX)...|57P..|54000");
+
   private enum State {
     NONE,
+    /** A procedure has committed, and goes on. */
+    PARTIAL,
     POSSIBLE,
     MADE
   }
@@ -42,6 +51,21 @@ public final class Effect {
     }
   }
 
+  /** Makes one of a procedure's commits. As in PostgreSQL, its own errors stay as they are. */
+  public static void committingPart(Runnable commit, Runnable ifSaved) {
+    Effect part = new Effect();
+    try {
+      part.during(commit);
+    } finally {
+      if (part.state != State.NONE) {
+        ifSaved.run();
+        if (CURRENT.isBound()) {
+          CURRENT.get().state = part.isMade() ? State.PARTIAL : part.state;
+        }
+      }
+    }
+  }
+
   /** Makes the statement's own commit, whose outcome may remain unknown. */
   public static <T> T committing(Supplier<T> commit) {
     try {
@@ -51,6 +75,15 @@ public final class Effect {
         notePossible();
       }
       throw failure;
+    }
+  }
+
+  /** For a failure that the end of the session may take the place of. */
+  public void hearOf(Throwable failure) {
+    if (state == State.NONE
+        && failure instanceof SqlException error
+        && error.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+      state = State.POSSIBLE;
     }
   }
 
@@ -65,11 +98,13 @@ public final class Effect {
 
   /** What the client may be told of a failure. */
   public SqlException explain(SqlException failure) {
-    if (state == State.NONE || failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+    if (state == State.NONE
+        || (state == State.PARTIAL && !NOT_OWN.matcher(failure.state().code()).matches())
+        || failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
       return failure;
     }
     SqlException told =
-        state == State.POSSIBLE
+        state != State.MADE
             ? outcomeUnknown()
             : new SqlException(
                 SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
