@@ -1,5 +1,6 @@
 package turntable.metadata;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.sql.SqlException;
@@ -25,6 +26,19 @@ public final class DatabaseRights {
 
   public static Access.Grant revokedFromPublic(Privilege privilege) {
     return new Access.Grant(Access.NO_ROLE, privilege);
+  }
+
+  /** The same rights, with those that PUBLIC has from the start written out as grants. */
+  public static Access inFull(Access stored) {
+    return new Access(
+        stored.owner(),
+        Stream.concat(
+                Stream.of(Privilege.values())
+                    .filter(each ->
+                        isPublicAtFirst(each) && !stored.grants().contains(revokedFromPublic(each)))
+                    .map(each -> new Access.Grant(Access.PUBLIC, each)),
+                stored.grants().stream().filter(grant -> grant.grantee() != Access.NO_ROLE))
+            .toList());
   }
 
   public static @Nullable Item holder(Entries entries) {

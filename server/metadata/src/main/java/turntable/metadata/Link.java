@@ -40,7 +40,8 @@ public record Link(Item item, End child, End parent) {
         End.of(item.foreignKey().parent(), entries));
   }
 
-  private static Item holder(Item key, Entries entries) {
+  /** The table or the partition that was given the key. */
+  public static Item holder(Item key, Entries entries) {
     return requireNonNull(entries.byId(key.foreignKey().holderId()));
   }
 

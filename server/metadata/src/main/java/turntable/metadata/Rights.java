@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -104,13 +103,24 @@ public record Rights(Entries entries, long roleId) {
     }
   }
 
-  /** Checks only a statement's calls of nextval. */
+  /** What it takes to look a name up in a schema, if there is such a one. */
+  public void requireUsable(String schemaName) {
+    Item schema = entries.schema(schemaName);
+    if (schema != null) {
+      require(schema, Privilege.USAGE);
+    }
+  }
+
+  /** Checks only a statement's calls: of stored functions, and of nextval. */
   public void requireDraws(List<BoundStatement.Use> uses) {
-    uses.stream()
-        .filter(Rights::isDraw)
-        .flatMap(use -> Stream.ofNullable(entries.byId(use.relationId())))
-        .filter(object -> object.kind() == Entry.Kind.SEQUENCE)
-        .forEach(this::requireDraw);
+    for (BoundStatement.Use use : uses) {
+      Item object = entries.byId(use.relationId());
+      if (object != null && object.kind() == Entry.Kind.ROUTINE) {
+        require(object, use.privilege());
+      } else if (object != null && object.kind() == Entry.Kind.SEQUENCE && isDraw(use)) {
+        requireDraw(object);
+      }
+    }
   }
 
   private static boolean isDraw(BoundStatement.Use use) {

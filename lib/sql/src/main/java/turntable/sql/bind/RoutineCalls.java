@@ -78,7 +78,7 @@ final class RoutineCalls {
     }
     requireKind(choice.routine(), procedure, call, Coercions.types(given));
     CallBinder.rejectAggregateSyntax(call);
-    binding.slots().needToCall(choice.entry(), call.name().id() == 0);
+    binding.slots().needToCall(choice.entry(), !call.name().isResolved());
     binding.slots().note(found -> found.routine(call.name(), choice.entry()));
     return withArguments(choice, given, binding);
   }

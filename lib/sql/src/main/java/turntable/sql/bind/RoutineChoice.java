@@ -37,7 +37,7 @@ record RoutineChoice(Relation entry, List<Integer> places, boolean spread) {
     QualifiedName name = call.name();
     Namespace namespace = slots.namespace();
     List<Relation> found = new ArrayList<>(0);
-    if (name.id() != 0) {
+    if (name.isResolved()) {
       Relation routine = namespace.find(name.id());
       if (routine == null) {
         throw SqlException.unsupported(
@@ -55,6 +55,7 @@ record RoutineChoice(Relation entry, List<Integer> places, boolean spread) {
     }
     // Engine A makes the same choice from the statement's dependencies.
     found.forEach(slots::dependOn);
+    found.removeIf(other -> name.id() != 0 && other.id() != name.id());
     return found;
   }
 

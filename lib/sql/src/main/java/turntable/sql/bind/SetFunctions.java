@@ -228,10 +228,19 @@ final class SetFunctions {
         scope);
   }
 
+  /** In FROM that is syntax, which no stored function can take over. */
+  private static boolean unnestsSeveral(FunctionCall call) {
+    return call.name().schema() == null
+        && call.name().name().equals("unnest")
+        && call.arguments().size() > 1;
+  }
+
   private static List<Plan> sources(Expression expression, Scope scope) {
     Binding binding = scope.binding();
     RoutineCalls.Bound routine =
-        expression instanceof FunctionCall stored ? RoutineCalls.find(stored, scope) : null;
+        expression instanceof FunctionCall stored && !unnestsSeveral(stored)
+            ? RoutineCalls.find(stored, scope)
+            : null;
     if (routine != null) {
       return List.of(RoutineCalls.rows(routine, SelectList.label(expression), List.of(), binding));
     }

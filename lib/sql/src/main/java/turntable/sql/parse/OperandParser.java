@@ -192,7 +192,10 @@ final class OperandParser {
       parts.add(in.label());
     }
     if (call || (parts.size() > 1 && in.at("("))) {
-      return callOrTypedLiteral(in, in.qualified(parts, first.position()));
+      QualifiedName overload = RoutineForms.overloadIn(parts, first.position());
+      return overload != null
+          ? CallParser.call(in, overload)
+          : callOrTypedLiteral(in, in.qualified(parts, first.position()));
     }
     if (in.at(Token.Kind.STRING)) {
       return new Cast(

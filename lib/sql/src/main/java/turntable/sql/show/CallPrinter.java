@@ -124,8 +124,7 @@ record CallPrinter(ExpressionPrinter expressions) {
                                 .style()
                                 .convert(expressions.show(key), signature.parameters().getLast())));
     return new Shown(
-        ("information_schema".equals(call.name().schema()) ? "information_schema." : "")
-            + Identifiers.quote(name)
+        expressions.style().builtInName(call.name())
             + "("
             + (call.distinct() ? "DISTINCT " : "")
             + (call.star() ? "*" : asWritten(arguments))

@@ -19,7 +19,7 @@ record FunctionsPrinter(FromItem.FunctionRows item, ExpressionPrinter expression
   String text() {
     List<Expression> calls = calls();
     String text =
-        calls.size() == 1
+        calls.size() == 1 && !namesOverload(calls.getFirst())
             ? call(calls.getFirst())
             : calls.stream().allMatch(FunctionsPrinter::isUnnest)
                 ? "UNNEST("
@@ -35,6 +35,13 @@ record FunctionsPrinter(FromItem.FunctionRows item, ExpressionPrinter expression
         !expressions.level().ranges.isEmpty()
             && Nodes.all(ColumnId.class, calls).findAny().isPresent();
     return (lateral ? "LATERAL " : "") + text + (item.ordinality() ? " WITH ORDINALITY" : "");
+  }
+
+  /** FROM takes a name of three parts only in a list of functions. */
+  private boolean namesOverload(Expression value) {
+    return expressions.style().mode() == Style.Mode.PORTABLE
+        && value instanceof Expression.FunctionCall call
+        && call.name().id() != 0;
   }
 
   /** Only what looks like a call can stand here, and a cast is not shown as one. */
@@ -59,6 +66,7 @@ record FunctionsPrinter(FromItem.FunctionRows item, ExpressionPrinter expression
 
   private static boolean isUnnest(Expression expression) {
     return expression instanceof Expression.FunctionCall call
+        && call.name().id() == 0
         && call.name().name().equals("unnest");
   }
 

@@ -12,11 +12,13 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
+import turntable.sql.parse.RoutineForms;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.show.Shown.Form;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.Environment;
 import turntable.sql.type.NamedType;
@@ -167,11 +169,26 @@ public record Style(
 
   String routineName(Relation entry) {
     String name = Routine.nameIn(entry.name());
-    return mode != Mode.PORTABLE
-            && Functions.kind(name) == null
-            && RoutineText.isVisible(entry, namespace)
+    if (mode == Mode.PORTABLE) {
+      return RoutineForms.overload(entry.id(), entry.schema(), name);
+    }
+    return Functions.kind(name) == null && RoutineText.isVisible(entry, namespace)
         ? Identifiers.quote(name)
         : Identifiers.quote(entry.schema(), name);
+  }
+
+  String builtInName(QualifiedName function) {
+    String name = function.name();
+    if ("information_schema".equals(function.schema())) {
+      return Identifiers.quote("information_schema", name);
+    }
+    // The other forms have their arguments' types, and are checked.
+    boolean rivalled =
+        mode == Mode.PORTABLE
+            || (mode == Mode.EXACT
+                && namespace.searchPath().stream()
+                    .anyMatch(schema -> !namespace.routines(schema, name).isEmpty()));
+    return rivalled ? Identifiers.quote("pg_catalog", name) : Identifiers.quote(name);
   }
 
   String typeName(SqlType type) {

@@ -37,7 +37,7 @@ record KeyList(List<SqlType> types, List<List<@Nullable Object>> keys) {
         : lists
             + " AND ("
             + String.join(", ", columns)
-            + ") IN (SELECT * FROM unnest("
+            + ") IN (SELECT * FROM pg_catalog.unnest("
             + each(Collections.nCopies(columns.size(), ""), "$", 1, "", ", ")
             + "))";
   }

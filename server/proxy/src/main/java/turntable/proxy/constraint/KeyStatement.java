@@ -63,7 +63,12 @@ final class KeyStatement implements PlanSource {
 
   @Override
   public Authority authority() {
-    return changesRows ? new Authority.OwnerOf(link.child().table()) : new Authority.Unchecked();
+    if (!changesRows) {
+      return new Authority.Unchecked();
+    }
+    // A partition may have a key, and an owner, of its own.
+    Entries entries = newest.get();
+    return new Authority.OwnerOf(Link.holder(link(keyId, entries).item(), entries));
   }
 
   private static Link link(long keyId, Entries entries) {

@@ -97,6 +97,7 @@ record Extensions(Editor editor) {
     Extension made =
         new Extension(editor.workspace().newId(), name, editor.rights().roleId(), offer.comment());
     put(schema, name, made);
+    long owner = ownerOfMembers();
     offer
         .functions()
         .forEach(function ->
@@ -105,7 +106,21 @@ record Extensions(Editor editor) {
                 .results()
                 .forEach(parts ->
                     new RoutineChanges(editor)
-                        .add(schema, parts.group("name"), member(parts, made))));
+                        .add(schema, parts.group("name"), member(parts, made), owner)));
+  }
+
+  /** Others trust an extension's functions, so only an administrator may replace them. */
+  private long ownerOfMembers() {
+    if (editor.rights().administrator()) {
+      return editor.rights().roleId();
+    }
+    return editor
+        .entries()
+        .ofKind(Entry.Kind.ROLE)
+        .filter(role -> role.role().administrator())
+        .mapToLong(Item::id)
+        .min()
+        .orElseThrow();
   }
 
   private static Routine member(MatchResult parts, Extension extension) {

@@ -121,7 +121,7 @@ record RoutineChanges(Editor editor) {
     Item old = sameSignature(schema.id(), name, routine);
     Item made;
     if (old == null || !create.orReplace()) {
-      made = add(schema, name, routine);
+      made = add(schema, name, routine, editor.rights().roleId());
     } else {
       editor.rights().requireOwner(old);
       requireReplaceable(old.routine(), routine);
@@ -133,14 +133,13 @@ record RoutineChanges(Editor editor) {
     }
   }
 
-  Item add(Item schema, String name, Routine routine) {
+  Item add(Item schema, String name, Routine routine, long owner) {
     if (sameSignature(schema.id(), name, routine) != null) {
       throw new SqlException(
           SqlState.DUPLICATE_FUNCTION,
           "function \"" + name + "\" already exists with same argument types");
     }
-    Access access =
-        NewAccess.of(Entry.Kind.ROUTINE, editor.rights().roleId(), schema, editor.entries());
+    Access access = NewAccess.of(Entry.Kind.ROUTINE, owner, schema, editor.entries());
     return editor.create(
         new RoutineSlots(editor).next(schema.id(), name),
         Entry.Kind.ROUTINE,

@@ -16,7 +16,6 @@ import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
-import turntable.metadata.Entries;
 import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.result.Result.Chunk;
@@ -27,7 +26,6 @@ import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowReader;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
-import turntable.proxy.session.SessionView;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.transaction.AdvisoryLocks;
@@ -131,14 +129,11 @@ final class LocalQuery {
    * The catalogs are tables like any other to a snapshot. Turntable's own views show the present.
    */
   static DataSource systemView(Relation view, Session session, Environment context) {
-    Entries older =
-        view.schema().equals("turntable") ? null : session.transaction().view().olderEntries();
+    SessionInfo now = context.service(SessionInfo.class);
     return session
         .services()
         .system()
-        .open(
-            view,
-            older == null ? context.service(SessionInfo.class) : new SessionView(session, older));
+        .open(view, view.schema().equals("turntable") ? now : now.atSnapshot());
   }
 
   private final class StoredRows implements DataSource {
@@ -194,7 +189,7 @@ final class LocalQuery {
       String columns =
           IntStream.of(fields)
               .mapToObj(field ->
-                  field < ownColumns ? Identifiers.quote(source.names().get(field)) : "0::int8")
+                  field < ownColumns ? Identifiers.quote(source.names().get(field)) : "0::bigint")
               .collect(Collectors.joining(", "));
       String order =
           source.key().stream()

@@ -78,7 +78,9 @@ public final class RoutineRunner implements Nesting.Routines {
   }
 
   @Override
-  public @Nullable Object call(RoutineCall call, @Nullable Object[] arguments, Environment caller) {
+  public @Nullable Object call(
+      RoutineCall planned, @Nullable Object[] arguments, Environment caller) {
+    RoutineCall call = withPresentBody(planned);
     RoutineCode code = session.services().plans().codeOf(call);
     if (call.routine().isVolatile()) {
       return run(call, code, arguments, null, false);
@@ -165,7 +167,7 @@ public final class RoutineRunner implements Nesting.Routines {
   /** Returns its outputs, if it has any. */
   public @Nullable RowValue callProcedure(
       Expr.Call procedure, @Nullable Object[] arguments, boolean mayCommit) {
-    RoutineCall call = (RoutineCall) procedure.function().body();
+    RoutineCall call = withPresentBody((RoutineCall) procedure.function().body());
     return run(call, session.services().plans().codeOf(call), arguments, null, mayCommit)
             instanceof RowValue outputs
         ? outputs
@@ -240,13 +242,25 @@ public final class RoutineRunner implements Nesting.Routines {
     return "SQL function \"" + call.name() + "\" statement " + statement;
   }
 
+  /** A plan may outlive a definer's body, which must not run as whoever owns the routine now. */
+  private RoutineCall withPresentBody(RoutineCall call) {
+    Item now =
+        call.routine().traits().securityDefiner()
+            ? session.transaction().entries().byId(call.id())
+            : null;
+    return now == null || now.routine().equals(call.routine())
+        ? call
+        : new RoutineCall(
+            call.id(), now.name(), now.routine(), call.types(), call.result(), call.fields());
+  }
+
   private @Nullable Object asDefiner(RoutineCall call, Supplier<@Nullable Object> work) {
     if (!call.routine().traits().securityDefiner()) {
       return work.get();
     }
     Entries entries = session.transaction().entries();
     Item routine = entries.byId(call.id());
-    if (routine == null) {
+    if (routine == null || !routine.routine().equals(call.routine())) {
       throw Conflicts.definitionChanged();
     }
     if (session.transaction().past().isEntered()) {

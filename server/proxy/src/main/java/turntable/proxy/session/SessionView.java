@@ -24,6 +24,7 @@ public final class SessionView implements SessionInfo {
   private final Session session;
   private @Nullable Entries entries;
   private @Nullable SessionSequences sequences;
+  private @Nullable SessionView atSnapshot;
 
   public SessionView(Session session, @Nullable Entries confirmed) {
     this.session = session;
@@ -89,6 +90,17 @@ public final class SessionView implements SessionInfo {
       entries = session.transaction().view().confirmedEntries();
     }
     return entries;
+  }
+
+  @Override
+  public SessionInfo atSnapshot() {
+    if (atSnapshot == null) {
+      // These are fixed first, or they could pass the snapshot after it was found to be the newest.
+      var _ = entries();
+      Entries older = session.transaction().view().olderEntries();
+      atSnapshot = older == null ? this : new SessionView(session, older);
+    }
+    return atSnapshot;
   }
 
   @Override

@@ -2,16 +2,12 @@ package turntable.proxy.session;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.schema.Access;
-import turntable.sql.syntax.FromItem;
-import turntable.sql.syntax.Spelling;
-import turntable.sql.syntax.Statement;
-import turntable.sql.syntax.TypeName;
+import turntable.sql.syntax.NamedSchemas;
 
 /** Looking a name up in a schema takes USAGE on that schema. */
 public final class UsableSchemas {
@@ -30,24 +26,16 @@ public final class UsableSchemas {
     return usable;
   }
 
-  /** Checks the types and queried relations of a statement that has no plan to list them. */
-  public static void requireNamedBy(Statement tree, Session session) {
+  /**
+   * Checks the types, functions and queried relations of a statement that has no plan to list them.
+   */
+  public static void requireNamedBy(Object tree, Session session) {
     List<String> named =
-        Spelling.parts(tree).stream()
-            .flatMap(part ->
-                Stream.ofNullable(
-                    part instanceof TypeName type
-                        ? type.name().schema()
-                        : part instanceof FromItem.Named from ? from.name().schema() : null))
-            .filter(schema -> !SystemCatalog.SCHEMAS.contains(schema))
-            .toList();
+        NamedSchemas.in(tree).filter(schema -> !SystemCatalog.SCHEMAS.contains(schema)).toList();
     if (named.isEmpty()) {
       return;
     }
     Entries entries = session.transaction().view().confirmedEntries();
-    Rights rights = session.roles().rights(entries);
-    named.stream()
-        .flatMap(name -> Stream.ofNullable(entries.schema(name)))
-        .forEach(schema -> rights.require(schema, Access.Privilege.USAGE));
+    named.forEach(session.roles().rights(entries)::requireUsable);
   }
 }

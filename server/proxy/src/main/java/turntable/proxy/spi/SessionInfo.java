@@ -65,7 +65,10 @@ public interface SessionInfo {
   /** Confirmed after the statement arrived, with the transaction's own changes on top. */
   Entries entries();
 
-  /** The same, but no older than a later read point. */
+  /** The same session, with the entries that the catalogs show to its transaction. */
+  SessionInfo atSnapshot();
+
+  /** As {@link #entries}, but no older than a later read point. */
   Entries entriesAt(ReadPoint point);
 
   SessionSequences sequences();

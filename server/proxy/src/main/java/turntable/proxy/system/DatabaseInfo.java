@@ -1,10 +1,13 @@
 package turntable.proxy.system;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
 
 /** A row of pg_database. {@code id} is as {@link Entries#database()}. */
 record DatabaseInfo(long id, String name, long owner) {
@@ -35,6 +38,14 @@ record DatabaseInfo(long id, String name, long owner) {
 
   static long oidOf(long id) {
     return id == Entries.FIRST_DATABASE ? FIRST_OID : id;
+  }
+
+  /** Null while nothing has been granted or revoked. */
+  @Nullable List<String> acl(Directory directory) {
+    Item holder = DatabaseRights.holder(directory.entries().in(id));
+    return holder == null || holder.access().grants().isEmpty()
+        ? null
+        : Grants.items(DatabaseRights.inFull(holder.access()), 'd', directory);
   }
 
   long oid() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.DatabaseRights;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Grant;
 import turntable.sql.schema.Access.Privilege;
@@ -26,15 +27,27 @@ final class Grants {
           Privilege.TRIGGER,
           Privilege.USAGE,
           Privilege.CREATE,
+          Privilege.TEMPORARY,
+          Privilege.CONNECT,
           Privilege.EXECUTE);
 
-  private static final String LETTERS = "arwdDxtUCX";
+  private static final String LETTERS = "arwdDxtUCTcX";
 
   private Grants() {}
 
-  /** The owner's rights, then those granted. {@code kind} is a relkind, or n for a schema. */
+  /**
+   * The owner's rights, then those granted. {@code kind} is a relkind, or n for a schema, or d for
+   * a database.
+   */
   static Stream<Grant> all(Access access, char kind) {
-    String owned = kind == 'f' ? "X" : kind == 'n' ? "UC" : kind == 'S' ? "rwU" : "arwdDxt";
+    String owned =
+        switch (kind) {
+          case 'f' -> "X";
+          case 'n' -> "UC";
+          case 'd' -> "CTc";
+          case 'S' -> "rwU";
+          default -> "arwdDxt";
+        };
     return Stream.concat(
             owned
                 .chars()
@@ -54,6 +67,7 @@ final class Grants {
     return switch (kind) {
       case "r", "n" -> items(Access.ownedBy(owner), kind.charAt(0), directory);
       case "s" -> items(Access.ownedBy(owner), 'S', directory);
+      case "d" -> items(DatabaseRights.inFull(Access.ownedBy(owner)), 'd', directory);
       case "f" ->
           items(
               new Access(owner, List.of(new Grant(Access.PUBLIC, Privilege.EXECUTE))),
@@ -86,7 +100,7 @@ final class Grants {
               .append(quoted(directory.roleName(Directory.ownerId(access))))
               .toString());
     });
-    if (kind == 'f') {
+    if (kind == 'f' || kind == 'd') {
       items.sort(Comparator.comparing(item -> !item.startsWith("=")));
     }
     return items;

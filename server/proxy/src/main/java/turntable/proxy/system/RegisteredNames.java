@@ -16,7 +16,6 @@ import turntable.sql.bind.Binder;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
-import turntable.sql.schema.Access;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.RoutineChange;
@@ -67,6 +66,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
       case REGPROCEDURE -> procedure(name);
       default -> {
         QualifiedName function = Parser.parseRelationName(name);
+        requireUsable(function);
         yield BuiltInFunctions.oidOf(
             function, new StoredRoutines(directory).named(function).map(Item::id));
       }
@@ -92,6 +92,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
 
   private long procedure(String text) {
     RoutineChange.Target target = Parser.parseRoutineName(text);
+    requireUsable(target.name());
     if (BuiltInFunctions.exists(target.name())) {
       String types =
           requireNonNull(target.parameters()).stream()
@@ -144,10 +145,8 @@ record RegisteredNames(Directory directory) implements ObjectNames {
 
   /** A bare name needs no check, as the search path holds only schemas that the role may use. */
   private void requireUsable(QualifiedName name) {
-    if (name.schema() != null
-        && directory.schema(name.schema()) instanceof SchemaInfo(_, _, Item schema)
-        && schema != null) {
-      directory.rights().require(schema, Access.Privilege.USAGE);
+    if (name.schema() != null) {
+      directory.rights().requireUsable(name.schema());
     }
   }
 

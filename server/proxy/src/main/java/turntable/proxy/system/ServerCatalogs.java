@@ -92,6 +92,7 @@ final class ServerCatalogs {
             .with("oid", DatabaseInfo::oid)
             .with("datname", DatabaseInfo::name)
             .with("datdba", DatabaseInfo::owner)
+            .with("datacl", DatabaseInfo::acl)
             .constant("encoding", UTF8_ENCODING)
             .constant("datlocprovider", 'c')
             .constant("datallowconn", true)

@@ -146,11 +146,9 @@ public final class SystemViews implements SystemCatalog {
 
   @Override
   public <T> @Nullable T service(Class<T> type, SessionInfo session) {
-    if (type == ObjectNames.class) {
-      return type.cast(new RegisteredNames(directory(session)));
-    }
-    return type == SessionFunction.Evaluator.class
-        ? type.cast(new SessionFunctions(directory(session), catalog, startTime))
+    return type == ObjectNames.class || type == SessionFunction.Evaluator.class
+        ? type.cast(
+            new SnapshotFunctions(new SessionFunctions(directory(session), catalog, startTime)))
         : null;
   }
 

@@ -36,6 +36,8 @@ public final class TransactionView {
   /** Under REPEATABLE READ, once a statement has taken the snapshot. */
   private @Nullable SnapshotDefinitions snapshot;
 
+  private @Nullable Entries rewound;
+
   TransactionView(ClusterAccess cluster, TransactionState transaction) {
     this.cluster = cluster;
     this.transaction = transaction;
@@ -66,13 +68,26 @@ public final class TransactionView {
   /** The entries that the catalogs show, with this transaction's changes; null for the newest. */
   public @Nullable Entries olderEntries() {
     Entries older =
-        snapshot == null || snapshot.entries().equals(cluster.mirror().current())
+        snapshot == null || exactly(snapshot).equals(cluster.mirror().current())
             ? null
-            : snapshot.entries().with(transaction.staged().changes());
+            : exactly(snapshot).with(transaction.staged().changes());
     return filling == 0
         ? older
         : (older == null ? transaction.entries() : older)
             .with(List.of(new EntryChange.Drop(filling, 0)));
+  }
+
+  /** Without any change that was committed while the snapshot was being taken. */
+  private Entries exactly(SnapshotDefinitions taken) {
+    if (taken.entries().definitionsAt() <= taken.position()) {
+      return taken.entries();
+    }
+    if (rewound == null) {
+      rewound =
+          RetryBudget.waitFor(deadline -> cluster.mirror().asAt(taken.position(), deadline))
+              .orElseThrow(Conflicts::definitionChanged);
+    }
+    return rewound;
   }
 
   /** Runs the query for a new table, whose snapshot is from before that was made. */
@@ -191,6 +206,7 @@ public final class TransactionView {
     reads.forgetAfter(0);
     pastSnapshot.clear();
     snapshot = null;
+    rewound = null;
   }
 
   private boolean needsSnapshot() {

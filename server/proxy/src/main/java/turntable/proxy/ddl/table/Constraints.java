@@ -133,7 +133,7 @@ public final class Constraints {
   String duplicates(Item table, IndexShape shape) {
     List<String> values = shape.keys().stream().map(key -> editor.sql(key.value(), table)).toList();
     List<String> labels = IntStream.range(0, values.size()).mapToObj(i -> "k" + i).toList();
-    return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s GROUP BY %4$s HAVING count(*) > 1 LIMIT 1"
+    return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s GROUP BY %4$s HAVING pg_catalog.count(*) > 1 LIMIT 1"
         .formatted(
             String.join(", ", values),
             editor.entries().sqlName(table),

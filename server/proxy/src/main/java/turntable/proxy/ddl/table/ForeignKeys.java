@@ -321,7 +321,7 @@ public final class ForeignKeys {
         .firstText(
             // No later statement needs the rows of its snapshot to keep the key.
             List.of(),
-            "SELECT concat_ws(', ', %s) FROM %s c WHERE %s LIMIT 1"
+            "SELECT pg_catalog.concat_ws(', ', %s) FROM %s c WHERE %s LIMIT 1"
                 .formatted(
                     String.join(", ", link.child().quoted("c.")),
                     editor.entries().sqlName(children),

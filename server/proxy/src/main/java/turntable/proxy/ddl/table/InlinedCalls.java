@@ -15,6 +15,7 @@ import turntable.sql.schema.Partition;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.NamedSchemas;
 import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.TypeName;
@@ -97,6 +98,7 @@ public record InlinedCalls(Editor editor, Item table) {
     if (query == null && routine.language() == Routine.Language.SQL) {
       var statements = Parser.parse(routine.body());
       if (statements.size() == 1 && statements.getFirst().tree() instanceof Query written) {
+        NamedSchemas.in(written).forEach(editor.rights()::requireUsable);
         query = editor.resolver().body(written, inputs).query();
       }
     }

@@ -1,0 +1,97 @@
+package turntable.system.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
+import turntable.system.ToleratesPauses;
+import turntable.system.transactions.Client;
+
+/** A dump has the definitions and the rights of one moment, and restores to the same behaviour. */
+@ToleratesPauses
+class FaithfulDumpsTest {
+  private static final EmbeddedCluster CLUSTER = EmbeddedCluster.shared();
+
+  @TempDir private Path directory;
+
+  /** Without the lines that have a random key. */
+  private static List<String> dump(String database, String option) {
+    return CLUSTER
+        .client(Postgres.BIN + "/pg_dump", option, database)
+        .checked()
+        .lines()
+        .filter(line -> !line.matches(".(un)?restrict .*"))
+        .toList();
+  }
+
+  private void restore(List<String> dump, String database) throws Exception {
+    Path file = Files.write(directory.resolve("dump.sql"), dump);
+    CLUSTER.client("psql", "-Xq", "-vON_ERROR_STOP=1", "-f", file.toString(), database).checked();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET a = 1; ALTER TABLE t ADD CHECK (a > 0)",
+        "ALTER TABLE t DROP CONSTRAINT t_fee_check, DROP CONSTRAINT t_up_fkey",
+        "CREATE OR REPLACE VIEW v AS SELECT id, note FROM t",
+        "DROP VIEW v; DROP INDEX i; DROP TRIGGER g ON t; DROP FUNCTION f",
+        "ALTER INDEX i RENAME TO j; ALTER FUNCTION fire RENAME TO later; ALTER DOMAIN d RENAME TO e",
+        "CREATE OR REPLACE FUNCTION f(n d DEFAULT 2) RETURNS int RETURN (SELECT count(note) FROM t)"
+      })
+  void aDumpThatWaitsForAMigrationShowsNothingOfIt(String migration) throws Exception {
+    try (Database source = new Database(CLUSTER, "faithful_migrated");
+        Client watcher = new Client(CLUSTER.connect())) {
+      source.client.must(
+          """
+          CREATE TABLE t (id int PRIMARY KEY, a int, fee int CHECK (fee >= 0), up int REFERENCES t); INSERT INTO t VALUES (1, 0, 0, 1);
+          CREATE VIEW v AS SELECT id FROM t; CREATE INDEX i ON t (a); CREATE DOMAIN d AS int; CREATE TYPE pair AS (n d);
+          CREATE FUNCTION f(n d DEFAULT 1) RETURNS int RETURN n;
+          CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+          CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION fire()
+          """);
+      List<String> before = dump(source.name, "-Fp");
+      source.client.must("BEGIN; ALTER TABLE t ADD note text; " + migration);
+      CompletableFuture<List<String>> beside =
+          CompletableFuture.supplyAsync(() -> dump(source.name, "-Fp"));
+      String waiting =
+          "SELECT count(*) FROM pg_stat_activity WHERE datname = 'faithful_migrated' AND query LIKE 'LOCK TABLE%'";
+      while (!beside.isDone() && watcher.must(waiting).equals("0")) {
+        Thread.sleep(20);
+      }
+      source.client.must("COMMIT");
+      assertThat(beside.get()).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aClosedDatabaseIsRestoredClosed() throws Exception {
+    try (Database other = new Database(CLUSTER, "faithful_other")) {
+      other.client.must(
+          "CREATE DATABASE faithful_closed",
+          "CREATE ROLE faithful_guest; CREATE ROLE faithful_outsider",
+          "REVOKE CONNECT ON DATABASE faithful_closed FROM PUBLIC; GRANT ALL ON DATABASE faithful_closed TO faithful_guest");
+      List<String> dump = dump("faithful_closed", "--create");
+      other.client.must("DROP DATABASE faithful_closed WITH (FORCE)");
+      restore(dump, other.name);
+      assertThat(
+              other.client.must(
+                  """
+                  SELECT has_database_privilege(who, 'faithful_closed', what)
+                  FROM unnest('{faithful_guest,faithful_outsider}'::text[]) who, unnest('{connect,create,temp}'::text[]) what ORDER BY who, what
+                  """))
+          .isEqualTo("t, t, t, f, f, t");
+      other.client.must(
+          "DROP DATABASE faithful_closed WITH (FORCE)",
+          "DROP ROLE faithful_guest, faithful_outsider");
+    }
+  }
+}
