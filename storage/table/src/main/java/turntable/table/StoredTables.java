@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
@@ -89,8 +90,12 @@ public final class StoredTables implements Tables, AutoCloseable {
   private final Background compactions = new Background("compaction", 1, false);
 
   public StoredTables(Catalog catalog, BlobStore blobs, Settings settings) {
+    this(catalog, blobs, settings, System::nanoTime);
+  }
+
+  StoredTables(Catalog catalog, BlobStore blobs, Settings settings, LongSupplier stopwatch) {
     this.settings = settings;
-    store = new FileStore(blobs, new SharedCache(settings.cacheBytes()));
+    store = new FileStore(blobs, new SharedCache(settings.cacheBytes()), stopwatch);
     history = new TableHistory(catalog, store);
     versions = new VersionCache(history, store.cache());
     upkeep = new Upkeep(history, store);

@@ -39,11 +39,17 @@ final class Fixture implements AutoCloseable {
   final LocalCatalog catalog = new LocalCatalog();
   final AtomicLong gets = new AtomicLong();
   final AtomicLong bytesPut = new AtomicLong();
+
+  /** What a request seems to take. By the real clock, a pause would change how nodes read. */
+  volatile Duration requestTime = Duration.ZERO;
+
+  private final AtomicLong storeNanos = new AtomicLong();
   final MemoryStore blobs =
       new MemoryStore() {
         @Override
         public byte[] get(String name, int[] offsets, int[] lengths) {
           gets.incrementAndGet();
+          storeNanos.addAndGet(requestTime.toNanos());
           return super.get(name, offsets, lengths);
         }
 
@@ -98,7 +104,7 @@ final class Fixture implements AutoCloseable {
   }
 
   StoredTables node(StoredTables.Settings settings) {
-    nodes.add(new StoredTables(catalog, blobs, settings));
+    nodes.add(new StoredTables(catalog, blobs, settings, storeNanos::get));
     return nodes.getLast();
   }
 

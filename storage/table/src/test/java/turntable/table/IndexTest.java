@@ -15,6 +15,8 @@ import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.BatchStream;
@@ -49,8 +51,10 @@ class IndexTest {
     fixture.close();
   }
 
-  @Test
-  void aColdLookUpTakesAtMostThreeMoreRequestsThanOneByKey() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void aColdLookUpTakesAtMostThreeMoreRequestsThanOneByKey(int requestMillis) {
+    fixture.requestTime = Duration.ofMillis(requestMillis);
     load(0, 300_000, 0);
     assertThat(fixture.checkpoint().runs().getFirst().roots())
         .hasSize(3)

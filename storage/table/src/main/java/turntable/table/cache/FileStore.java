@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -57,6 +58,7 @@ public final class FileStore {
 
   private final BlobStore blobs;
   private final SharedCache cache;
+  private final LongSupplier stopwatch;
   private final Decompressors decompressors = new Decompressors();
   private final Semaphore backgroundLoads = new Semaphore(BACKGROUND_LOADS);
   private final SecureRandom random = new SecureRandom();
@@ -70,6 +72,12 @@ public final class FileStore {
   private volatile long lastRequestAt = System.nanoTime();
 
   public FileStore(BlobStore blobs, SharedCache cache) {
+    this(blobs, cache, System::nanoTime);
+  }
+
+  /** {@code stopwatch} times the requests, and so decides how much each one fetches. */
+  public FileStore(BlobStore blobs, SharedCache cache, LongSupplier stopwatch) {
+    this.stopwatch = stopwatch;
     this.blobs = blobs;
     this.cache = cache;
   }
@@ -117,12 +125,13 @@ public final class FileStore {
 
   public byte[] get(FileName file, int[] offsets, int[] lengths) {
     long start = System.nanoTime();
+    long sentAt = stopwatch.getAsLong();
     lastRequestAt = start;
     byte[] bytes = blobs.get(file.toString(), offsets, lengths);
     lastRequestAt = System.nanoTime();
     countAsWork(start);
     requestNanos.accumulateAndGet(
-        System.nanoTime() - start,
+        stopwatch.getAsLong() - sentAt,
         (usual, took) ->
             usual < 0 || took < usual ? took : usual + Math.min(took - usual, usual) / 8);
     return bytes;
