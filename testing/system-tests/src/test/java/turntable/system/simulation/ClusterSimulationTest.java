@@ -299,6 +299,15 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aPieceReadsOnlyWholeAndCurrentCommits() throws Exception {
+    assertThat(simulate(PieceReads.class, 0, 2))
+        .containsExactly(
+            "a transfer and a flip: total 0",
+            "an update under EXCLUSIVE: stored 7",
+            "a delete under EXCLUSIVE: stored -1");
+  }
+
+  @Test
   void anInsertThatRunsTwiceDrawsOnce() throws Exception {
     assertThat(simulate(EarlyDraws.class, 0, 1))
         .containsExactly(

@@ -112,6 +112,7 @@ final class Assistance {
     List<PieceRun> answered = runs.values().stream().filter(PieceRun::hasAnswers).toList();
     answered.forEach(run -> run.tables().forEach(PieceTable::keepAllLocks));
     batch.prepareToCommit(answered);
+    batch.loan().tables().forEach(table -> table.keepReads(shop.services().ids()::next));
     batch.loan().tables().forEach(BorrowedTable::awaitCommitted);
   }
 

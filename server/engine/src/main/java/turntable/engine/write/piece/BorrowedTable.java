@@ -140,17 +140,41 @@ final class BorrowedTable {
 
   /** From now on the locks that are kept pass on at a flip. */
   void prepareToCommit(LongSupplier ids) {
-    if (!kept.isEmpty()) {
-      Version base = writer().head().version();
-      locking.keep(
-          StagedPart.ofLocks(ids.getAsLong(), writer().epoch(), base.number(), base.position()),
-          kept,
-          true,
-          false);
-    }
-    if ((whole.blocked & LockMode.SHARE.bit()) != 0) {
+    keep(kept, ids);
+    if (isLockedToWrite()) {
       writer().gate().enter(locking.transaction().id());
     }
+  }
+
+  /**
+   * For commits that another writer sends, which cannot ask whether what was read here still holds.
+   * A hand-over continues the tenure, so it must pass on the locks that guard those reads.
+   */
+  void keepReads(LongSupplier ids) {
+    Map<RowKey, LockMode> glances = new HashMap<>();
+    slots.forEach((key, slot) -> {
+      if (slot.read) {
+        glances.put(key, LockMode.GLANCE);
+      }
+    });
+    keep(glances, ids);
+  }
+
+  private void keep(Map<RowKey, LockMode> keys, LongSupplier ids) {
+    if (!keys.isEmpty()) {
+      Version base = writer().head().version();
+      locking
+          .holdingTable(isLockedToWrite() ? LockMode.ROW_EXCLUSIVE : LockMode.ROW_SHARE)
+          .keep(
+              StagedPart.ofLocks(ids.getAsLong(), writer().epoch(), base.number(), base.position()),
+              keys,
+              true,
+              false);
+    }
+  }
+
+  private boolean isLockedToWrite() {
+    return (whole.blocked & LockMode.SHARE.bit()) != 0;
   }
 
   /**

@@ -66,7 +66,8 @@ final class PieceTable {
     if (written.containsKey(key)) {
       return written.get(key);
     }
-    inDoubt |= !table.tryLock(key, LockMode.GLANCE);
+    // A holder of EXCLUSIVE changes rows without locking them.
+    inDoubt |= !table.tryLock(null, LockMode.ROW_SHARE) || !table.tryLock(key, LockMode.GLANCE);
     Row row = table.at(key);
     if (row == null || key.primary()) {
       seen.expect(key, RowKey.stampOf(row));
@@ -80,8 +81,8 @@ final class PieceTable {
   }
 
   /**
-   * Whether it read a row that another transaction has changed. That one's client may have heard of
-   * its commit already.
+   * Whether it read a row that another transaction may have changed. That one's client may have
+   * heard of its commit already.
    */
   boolean isInDoubt() {
     return inDoubt;

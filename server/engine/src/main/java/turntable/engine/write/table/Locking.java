@@ -34,6 +34,11 @@ public record Locking(
     return new Locking(transaction, writer, holder, 0, tableMode, waiting);
   }
 
+  /** For when the step has since locked the table in this mode. */
+  public Locking holdingTable(LockMode mode) {
+    return new Locking(transaction, writer, holder, step, mode, waiting);
+  }
+
   public boolean acquire(RowKey key, LockMode mode, boolean patient) {
     return writer.locks().acquire(holder, key, mode, step, patient, waiting);
   }
