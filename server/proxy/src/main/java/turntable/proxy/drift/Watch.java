@@ -30,7 +30,7 @@ final class Watch {
   /** Guarded by that lock. */
   ClusterCheck.@Nullable Outcome onCluster;
 
-  /** How long nodes of engine B have been heard to work on its checks. */
+  /** How long this proxy has worked on its checks, and nodes of engine B have been heard to. */
   final AtomicLong trialNanos = new AtomicLong();
 
   final Example example;
@@ -92,5 +92,14 @@ final class Watch {
   boolean judgedUnder(long builds) {
     KnownShape shape = known;
     return shape.verdict() != KnownShape.Verdict.UNCHECKED && shape.checkedUnder() == builds;
+  }
+
+  /**
+   * Adds the time since that reading of the clock to {@link #trialNanos}, and returns a new one.
+   */
+  long noteTrialSince(long nanoTime) {
+    long now = System.nanoTime();
+    trialNanos.addAndGet(now - nanoTime);
+    return now;
   }
 }

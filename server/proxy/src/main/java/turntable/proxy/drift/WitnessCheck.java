@@ -29,6 +29,7 @@ import turntable.engineapi.witness.Trial;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RetryBudget;
@@ -174,15 +175,23 @@ final class WitnessCheck {
 
   static void awaitAtPaceOfB(
       Runnable work, Watch watch, RetryBudget budget, Cancellation cancellation) {
-    AtomicLong excused = new AtomicLong(watch.trialNanos.get());
+    AtomicLong noted = new AtomicLong(watch.trialNanos.get());
+    Runnable noteWork =
+        () -> {
+          long worked = watch.trialNanos.get();
+          long more = worked - noted.getAndSet(worked);
+          if (more > 0) {
+            budget.noteWork(more);
+          }
+        };
     awaitUnless(
         work,
         () -> {
-          long worked = watch.trialNanos.get();
-          budget.excuse(worked - excused.getAndSet(worked));
+          noteWork.run();
           return budget.deadline().passed();
         },
         cancellation);
+    noteWork.run();
   }
 
   private static void awaitUnless(
@@ -261,25 +270,34 @@ final class WitnessCheck {
   List<Answer> onNode(Member node, Watch watch, Trial.Request request) {
     CompletableFuture<Trial.Answers> reply =
         transport.call(node.address(), Trial.RUN, request, Deadline.after(LONGEST_CHECK));
-    while (!awaitWhileInFleet(reply, node, Deadline.after(PROBE_EVERY))) {
-      Deadline patience = Deadline.after(WAIT_FOR_ONE_NODE.minus(PROBE_EVERY));
+    long heardAt = System.nanoTime();
+    while (!awaitUnlessReplaced(reply, node, Deadline.after(PROBE_EVERY))) {
+      Deadline patience =
+          Deadline.after(
+              hasStandIns(node) ? WAIT_FOR_ONE_NODE.minus(PROBE_EVERY) : TimeLimits.DRIFT_CHECK);
       CompletableFuture<Long> probe =
           transport.call(node.address(), Trial.BUILD, Method.NOTHING, patience);
-      awaitWhileInFleet(probe, node, patience);
+      awaitUnlessReplaced(probe, node, patience);
       Transport.await(probe);
-      watch.trialNanos.addAndGet(PROBE_EVERY.toNanos());
+      heardAt = watch.noteTrialSince(heardAt);
     }
     Trial.Answers answers = Transport.await(reply);
+    watch.noteTrialSince(heardAt);
     if (answers.limit() != null) {
       throw new SqlException(SqlState.BEYOND_ENGINE, answers.limit());
     }
     return answers.answers();
   }
 
+  /** There is one batch node, so giving it up early would only throw its work away. */
+  private static boolean hasStandIns(Member node) {
+    return node.role() != Member.Role.BATCH;
+  }
+
   /** Whether the answer came by the deadline. The catalog notices a silent node sooner. */
-  private boolean awaitWhileInFleet(CompletableFuture<?> answer, Member node, Deadline deadline) {
+  private boolean awaitUnlessReplaced(CompletableFuture<?> answer, Member node, Deadline deadline) {
     while (!Futures.awaitFor(answer, FLEET_POLL.toNanos()) && !deadline.passed()) {
-      if (!catalog.fleet().members().contains(node)) {
+      if (hasStandIns(node) && !catalog.fleet().members().contains(node)) {
         throw new RpcException(RpcException.Reason.TIMED_OUT, node.name() + " has left the fleet");
       }
     }

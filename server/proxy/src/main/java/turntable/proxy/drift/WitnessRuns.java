@@ -113,6 +113,7 @@ final class WitnessRuns {
       Trial whole,
       Function<Trial, List<Comparison>> compared) {
     EagerThreads.giveWay();
+    long start = System.nanoTime();
     List<Answer> all = whole.run(program, bound.sources(), zone).answers();
     // The first query is a read's only one, and a write's changes.
     inDoubt |= showLittle(program.queries().getFirst(), all.subList(0, whole.rounds().size()));
@@ -122,6 +123,7 @@ final class WitnessRuns {
             ? all
             : trial.run(program, bound.sources(), zone).answers();
     List<Comparison> comparisons = compared.apply(trial);
+    watch.noteTrialSince(start);
     return onEachBuild
         .apply(new Trial.Request(rewritten, trial))
         .allMatch(actual -> agree(program.queries(), trial, comparisons, expected, actual));

@@ -50,7 +50,8 @@ public final class Client implements AutoCloseable {
       try {
         answer = execute(sql);
       } catch (SQLException error) {
-        throw new AssertionError(sql + ": " + error.getSQLState(), error);
+        throw new AssertionError(
+            error.getSQLState() + " " + error.getMessage() + " in: " + sql, error);
       }
     }
     return answer;

@@ -157,6 +157,23 @@ class SparkClusterTest {
         "SELECT sum(1 / (id - 654321)) FROM t");
   }
 
+  /** Its witness check takes longer than a statement may wait, but gets on all the while. */
+  @Test
+  void aFirstRunOutlastsABatchNodeThatStutters() {
+    ProcessHandle node =
+        ProcessHandle.of(cluster.node("batch-1").get("pid").asLong()).orElseThrow();
+    both("SELECT count(*) FROM t");
+    String sql = "SELECT count(*), max(v) FROM t WHERE length(md5(s || id)) = 32";
+    CompletableFuture<String> job = startLong(sql);
+    for (int pauses = 0; pauses < 20 && !job.isDone(); pauses++) {
+      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+      signal("STOP", node);
+      LockSupport.parkNanos(Duration.ofMillis(800).toNanos());
+      signal("CONT", node);
+    }
+    assertThat(job.join()).isEqualTo(oracle.must(sql));
+  }
+
   @Test
   void executorsWriteFilesAndKeepTheConstraints() {
     both(
