@@ -20,3 +20,4 @@ UPDATE books.accounts SET balance = balance + 30 WHERE id = 2;
 COMMIT;
 UPDATE "Odd Names"."order" SET "limit" = "limit" + 1 WHERE id IN (2, 5);
 INSERT INTO "Odd Names".events VALUES ('jp', '2023-12-31 15:00+00', 2);
+CALL public.charge(1.25);

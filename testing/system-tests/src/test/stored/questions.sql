@@ -28,3 +28,5 @@ SELECT * FROM lows ORDER BY 1;
 SELECT * FROM counters ORDER BY 1;
 SELECT * FROM events ORDER BY 1, 2;
 SELECT * FROM events_old ORDER BY 1, 2;
+SELECT public.fee_total(), public.to_cents(2.5);
+SELECT * FROM public.fee_log ORDER BY 1, 2;

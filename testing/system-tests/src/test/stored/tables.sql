@@ -106,3 +106,18 @@ CREATE INDEX ON events (abs(n));
 INSERT INTO events VALUES ('jp', '2023-12-31 23:59'), ('it''s', '2024-01-01'), ('de', NULL);
 ALTER TABLE events RENAME n TO "all";
 RESET search_path;
+
+CREATE TABLE public.fees (id serial PRIMARY KEY, cents bigint);
+CREATE TABLE public.fee_log (what text, cents bigint);
+CREATE FUNCTION public.to_cents(amount numeric, scale int DEFAULT 100) RETURNS bigint IMMUTABLE RETURN round(amount * scale);
+CREATE FUNCTION public.fee_total() RETURNS numeric STABLE SECURITY DEFINER BEGIN ATOMIC SELECT sum(cents) FROM public.fees; END;
+ALTER TABLE public.fees ADD CHECK (cents < public.to_cents(1000));
+CREATE INDEX ON public.fees (public.to_cents(cents, 2));
+CREATE FUNCTION public.log_fee() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO public.fee_log VALUES (TG_LEVEL || ' ' || TG_OP, NEW.cents);
+  RETURN NEW;
+END $$;
+CREATE TRIGGER each_row AFTER INSERT ON public.fees FOR EACH ROW WHEN (NEW.cents > 0) EXECUTE FUNCTION public.log_fee();
+CREATE TRIGGER each_statement BEFORE INSERT ON public.fees EXECUTE FUNCTION public.log_fee();
+CREATE PROCEDURE public.charge(amount numeric) LANGUAGE sql AS 'INSERT INTO public.fees (cents) VALUES (public.to_cents(amount))';

@@ -6,3 +6,5 @@ UPDATE books.accounts SET balance = balance + 1 WHERE id = 1;
 INSERT INTO books.payouts_2024 (id, account, amount, due) VALUES (5000, 1, 5, '2024-02-29');
 DELETE FROM books.accounts WHERE id = 3;
 REFRESH MATERIALIZED VIEW books.most_owed;
+CALL public.charge(7);
+DO $$ BEGIN ASSERT (SELECT count(*) FROM public.fee_log WHERE cents = 700) = 1; END $$;

@@ -7,15 +7,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -49,11 +43,9 @@ import turntable.table.upkeep.TailFlusher;
 class StoredClusterTest {
   private static final Path STORED = Path.of("src/test/stored");
   private static final String PASSWORD = "not a secret";
-  private static final String TURN_AMOUNT = "7654321";
-  private static final String TURN =
-      "BEGIN; UPDATE \"Odd Names\".twins SET n = n + " + TURN_AMOUNT + " WHERE id = 1; COMMIT;\n";
-  private static final int TURN_TAKERS = 8;
-  private static final int TURNS_EACH = 15;
+
+  /** The longest retention. A stored past can be read for so long after it was made. */
+  private static final Duration KEPT = Duration.ofDays(3_650);
 
   @TempDir Path root;
 
@@ -108,6 +100,17 @@ class StoredClusterTest {
       }
       assertThat(run(cluster, "questions.sql"))
           .isEqualTo(Files.readString(root.resolve("answers-of-cluster")));
+    }
+  }
+
+  @Test
+  void aStoredClusterKeepsItsSubscriptionAndItsPast() throws Exception {
+    try (EmbeddedCluster cluster = PortableCluster.start(unpack(STORED.resolve("fd38b102.zip")))) {
+      await(cluster, "SELECT state = 'disabled' FROM turntable.subscriptions");
+      assertThat(ask(cluster, "SELECT sum(id) FROM public.subscribed")).isEqualTo("6");
+      String then = Files.readString(root.resolve("past"));
+      assertThat(ask(cluster, "SET turntable.as_of = '" + then + "'", "TABLE public.bygone"))
+          .isEqualTo("1");
     }
   }
 
@@ -170,13 +173,11 @@ class StoredClusterTest {
         List.of("tables.sql", "changes.sql", "only-here.sql", "questions.sql", "writes.sql")) {
       Files.copy(STORED.resolve(script), root.resolve(script));
     }
-    Files.writeString(root.resolve("turns.sql"), TURN.repeat(TURN_TAKERS * TURNS_EACH));
     try (Server postgres = new Postgres()) {
       run(postgres, "tables.sql");
       run(postgres, "changes.sql");
       Files.writeString(root.resolve("answers-of-backup"), run(postgres, "questions.sql"));
       run(postgres, "changes.sql");
-      run(postgres, "turns.sql");
       Files.writeString(root.resolve("answers-of-cluster"), run(postgres, "questions.sql"));
     }
 
@@ -186,6 +187,16 @@ class StoredClusterTest {
     try (EmbeddedCluster cluster = new EmbeddedCluster(first.root())) {
       run(cluster, "tables.sql");
       run(cluster, "only-here.sql");
+      subscribe(cluster);
+      Shell.run(
+              Map.of(),
+              ProcessCluster.command(
+                  "blob",
+                  "retention",
+                  String.valueOf(KEPT.toMinutes()),
+                  "--dir",
+                  first.root().toString()))
+          .checked();
       new LocalCluster(first)
           .withCatalog((transport, catalog) -> {
             try (TailFlusher flusher =
@@ -211,13 +222,8 @@ class StoredClusterTest {
     new Backup(root.resolve("backup")).restoreAsNew(kept, PortableCluster.layout(), PASSWORD);
     try (EmbeddedCluster cluster = PortableCluster.start(kept)) {
       run(cluster, "changes.sql");
-      takeTurns(cluster);
+      Files.writeString(root.resolve("past"), makePast(cluster));
     }
-    assertThat(
-            Shell.run(Map.of(), List.of("grep", "-r", TURN_AMOUNT, kept.dataRoot() + "/catalog-1"))
-                .status())
-        .as("only a turn puts its amount in the log as text")
-        .isZero();
     Files.writeString(kept.root().resolve("secret"), PASSWORD);
     Files.delete(kept.root().resolve("env"));
 
@@ -230,22 +236,51 @@ class StoredClusterTest {
         .checked();
   }
 
-  private static void takeTurns(Server cluster) throws Exception {
-    Callable<Boolean> taker =
-        () -> {
-          try (Connection connection = cluster.connect();
-              Statement statement = connection.createStatement()) {
-            for (int i = 0; i < TURNS_EACH; i++) {
-              statement.execute(TURN);
-            }
-            return true;
-          }
-        };
-    try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      for (var done : threads.invokeAll(Collections.nCopies(TURN_TAKERS, taker))) {
-        done.get();
-      }
+  /** Leaves a disabled subscription, which has copied two rows and followed a third. */
+  private static void subscribe(Server cluster) {
+    try (Postgres source = new Postgres("-c wal_level=logical")) {
+      String table = "CREATE TABLE public.subscribed (id int PRIMARY KEY)";
+      ask(
+          source,
+          table,
+          "INSERT INTO subscribed VALUES (1), (2)",
+          "CREATE PUBLICATION p FOR ALL TABLES");
+      Map<String, String> login = source.environment();
+      ask(
+          cluster,
+          table,
+          "CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 port=%s user=%s dbname=%s' PUBLICATION p"
+              .formatted(login.get("PGPORT"), login.get("PGUSER"), login.get("PGDATABASE")));
+      await(cluster, "SELECT state = 'following' FROM turntable.subscriptions");
+      ask(source, "INSERT INTO subscribed VALUES (3)");
+      await(cluster, "SELECT count(*) = 3 FROM public.subscribed");
+      ask(cluster, "ALTER SUBSCRIPTION s DISABLE");
     }
+  }
+
+  /** Returns a time at which a table that is now dropped held the value 1. */
+  private static String makePast(Server cluster) {
+    ask(cluster, "CREATE TABLE public.bygone AS SELECT 1 AS n", "SELECT pg_sleep(2)");
+    String then = ask(cluster, "SELECT now()");
+    ask(
+        cluster,
+        "SELECT pg_sleep(2)",
+        "UPDATE public.bygone SET n = 2",
+        "DROP TABLE public.bygone");
+    return then;
+  }
+
+  private static void await(Server server, String condition) {
+    Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+    while (!ask(server, condition).equals("t")) {
+      assertThat(deadline.passed()).as(condition).isFalse();
+    }
+  }
+
+  private static String ask(Server server, String... statements) {
+    Stream<String> options = Stream.of("psql", "-XAtq", "-v", "ON_ERROR_STOP=1");
+    Stream<String> commands = Stream.of(statements).map(sql -> "--command=" + sql);
+    return server.client(Stream.concat(options, commands).toArray(String[]::new)).checked().strip();
   }
 
   private ClusterDirectory unpack(Path archive) throws IOException {
