@@ -182,8 +182,10 @@ public final class Replies {
     report('E', "FATAL", error);
   }
 
+  /** Goes out at once, so a statement that raises many waits for its client. */
   public void notice(String severity, SqlException notice) {
     report('N', severity, notice);
+    flush();
   }
 
   /** Hands everything to the socket, first waiting while the client is behind. */
