@@ -177,7 +177,7 @@ public final class ProxyNode implements AutoCloseable {
   /** While an earlier run lives, its sessions may yet come here. */
   private void discardOrphans(List<Item> schemas, BooleanSupplier hasNamesake) {
     if (!hasNamesake.getAsBoolean()) {
-      TemporarySchema.discardOrphans(services, schemas);
+      TemporarySchema.discardOrphans(services, schemas, hasNamesake);
     } else if (!schemas.isEmpty() && !services.timer().isShutdown()) {
       var _ =
           services

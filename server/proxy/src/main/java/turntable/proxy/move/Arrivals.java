@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.net.EagerThreads;
 import turntable.net.Transport;
@@ -76,10 +77,11 @@ public final class Arrivals {
     AwaitedClient client = new AwaitedClient(offer.line().peer(), new CompletableFuture<>());
     NamedStatements named = new NamedStatements();
     // A statement that takes no read point must not see older definitions than the session has.
-    RetryBudget.waitFor(services.mirror()::confirmed);
+    Services own = services.in(carried.database().id());
+    Entries entries = RetryBudget.waitFor(own.mirror()::confirmed);
     Session session =
         new Session(
-            services.in(carried.database().id()),
+            own,
             client,
             named.portals(),
             named,
@@ -109,7 +111,8 @@ public final class Arrivals {
     if (client.isAwaited()) {
       return Optional.empty();
     }
-    if (!offer.from().name().equals(services.settings().self().name())) {
+    // The entries were read while the other proxy still had the session.
+    if (session.temporary().existsIn(entries)) {
       claimTemporarySchema(session);
     }
     return Optional.of(new Resident(session, named, client.connection().resultNow()));

@@ -1,9 +1,10 @@
 package turntable.proxy.session;
 
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,13 +54,21 @@ public final class TemporarySchema {
         .toList();
   }
 
-  /** Drops those whose sessions have not come here. No earlier run may be alive. */
-  public static void discardOrphans(Services services, List<Item> schemas) {
-    Set<String> inUse = services.sessions().temporarySchemas();
+  /**
+   * Drops those whose sessions have not come here, for as long as no other process has this proxy's
+   * name.
+   */
+  public static void discardOrphans(
+      Services services, List<Item> schemas, BooleanSupplier hasNamesake) {
+    Predicate<Item> orphaned =
+        schema ->
+            isClaimedBy(services, schema)
+                && !services.sessions().temporarySchemas().contains(schema.name())
+                && !hasNamesake.getAsBoolean();
     for (Item old : schemas) {
       Item schema = RetryBudget.waitFor(services.mirror()::confirmed).byId(old.id());
-      if (schema != null && !inUse.contains(schema.name()) && isClaimedBy(services, schema)) {
-        abandon(services.in(schema.parent()), schema.name());
+      if (schema != null && orphaned.test(schema)) {
+        abandon(services.in(schema.parent()), schema.name(), orphaned);
       }
     }
   }
@@ -77,7 +86,15 @@ public final class TemporarySchema {
     name = carried;
   }
 
-  /** For a session that has come from another proxy, whose next start would drop the schema. */
+  /** A session keeps the name even if the transaction that made the schema was rolled back. */
+  public boolean existsIn(Entries entries) {
+    return name != null && entries.schema(name) != null;
+  }
+
+  /**
+   * For a session that has come with its schema from another proxy, whose next start would drop it.
+   * Fails if that has happened: the session's names would now mean lasting tables.
+   */
   public void claim() {
     if (name == null) {
       return;
@@ -85,7 +102,10 @@ public final class TemporarySchema {
     String own = name;
     Reruns.runUntilCurrent(() -> {
       Item schema = RetryBudget.waitFor(services.mirror()::confirmed).schema(own);
-      if (schema == null || isClaimedBy(services, schema)) {
+      if (schema == null) {
+        throw new IllegalStateException("schema " + own + " was dropped while its session moved");
+      }
+      if (isClaimedBy(services, schema)) {
         return;
       }
       Entry old = schema.entry();
@@ -129,7 +149,7 @@ public final class TemporarySchema {
   /** Fails unless the schema is gone: a pool's next client must not find its tables. */
   public void discard() {
     if (name != null) {
-      drop(services, name);
+      drop(services, name, _ -> true);
       name = null;
     }
   }
@@ -147,17 +167,17 @@ public final class TemporarySchema {
   /** For a session that has ended. */
   void abandon() {
     if (name != null) {
-      abandon(services, name);
+      abandon(services, name, _ -> true);
     }
   }
 
   /** If the schema cannot be dropped now, goes on trying for as long as the proxy runs. */
-  private static void abandon(Services services, String name) {
+  private static void abandon(Services services, String name, Predicate<Item> unwanted) {
     try {
       if (isNeededOutside(RetryBudget.waitFor(services.mirror()::confirmed), name)) {
         LOG.warn("Lasting tables rest on schema {}: remove it with DROP SCHEMA ... CASCADE", name);
       } else {
-        drop(services, name);
+        drop(services, name, unwanted);
       }
     } catch (SqlException | RpcException | StalePlanException failure) {
       LOG.warn("Schema {} could not be dropped yet: {}", name, failure.getMessage());
@@ -166,7 +186,7 @@ public final class TemporarySchema {
             services
                 .timer()
                 .schedule(
-                    () -> Thread.startVirtualThread(() -> abandon(services, name)),
+                    () -> Thread.startVirtualThread(() -> abandon(services, name, unwanted)),
                     RETRY_SECONDS,
                     TimeUnit.SECONDS);
       } catch (RejectedExecutionException _) {
@@ -175,16 +195,17 @@ public final class TemporarySchema {
     }
   }
 
-  private static void drop(Services services, String name) {
-    Reruns.runUntilCurrent(() -> dropOnce(services, name));
+  private static void drop(Services services, String name, Predicate<Item> unwanted) {
+    Reruns.runUntilCurrent(() -> dropOnce(services, name, unwanted));
   }
 
-  private static void dropOnce(Services services, String name) {
+  /** A claim that comes after {@code unwanted} was asked makes the commit fail. */
+  private static void dropOnce(Services services, String name, Predicate<Item> unwanted) {
     Transaction work = services.dispatcher().begin(Transaction.Isolation.READ_COMMITTED);
     try {
       Entries entries = RetryBudget.waitFor(deadline -> services.mirror().confirmed(deadline));
       Item schema = entries.schema(name);
-      if (schema != null) {
+      if (schema != null && unwanted.test(schema)) {
         entries
             .dependents(schema.id())
             .flatMap(item -> Claims.withdraw(item, entries))
