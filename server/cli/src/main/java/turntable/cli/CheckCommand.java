@@ -1,6 +1,7 @@
 package turntable.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -8,6 +9,7 @@ import picocli.CommandLine.Mixin;
 import turntable.blob.BlobRepair;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member;
 import turntable.cli.cluster.Entrance;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
@@ -23,14 +25,17 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    boolean replicated = where.directory().description().s3() == null;
+    List<Member> blobs =
+        where.directory().description().withRole(Member.Role.BLOB).stream()
+            .map(node -> node.member(0))
+            .toList();
     return where
         .cluster()
         .withCatalog((transport, catalog) -> {
           // Indexes are computed again, some of them in a zone.
           Entrance.takeZoneRules(catalog, Deadline.after(TimeLimits.STATEMENT));
           try (BlobStore store = where.directory().openStore(transport, catalog)) {
-            boolean copiesSound = !replicated || checkCopies(transport, catalog);
+            boolean copiesSound = blobs.isEmpty() || checkCopies(transport, catalog, blobs);
             boolean sound = checkTables(catalog, store) && copiesSound;
             System.out.println(sound ? "All is sound." : "The check failed.");
             return sound ? 0 : 1;
@@ -38,12 +43,13 @@ final class CheckCommand implements Callable<Integer> {
         });
   }
 
-  private static boolean checkCopies(Transport transport, Catalog catalog) {
+  private static boolean checkCopies(Transport transport, Catalog catalog, List<Member> blobs) {
     BlobRepair repair = new BlobRepair(transport, catalog);
     int damaged = repair.scrubAll();
     BlobRepair.Report copies = repair.repair();
     long copied = copies.copied();
-    while (copies.unfinished()) {
+    while (copies.unfinished()
+        || (!copies.settled() && copies.shortGroups() == 0 && repair.narrowGroups(blobs) > 0)) {
       copies = repair.repair();
       copied += copies.copied();
     }
@@ -60,7 +66,14 @@ final class CheckCommand implements Callable<Integer> {
           copies.shortGroups(),
           copies.nodesDown());
     }
-    return copies.shortGroups() == 0;
+    int narrow = repair.narrowGroups(blobs);
+    if (narrow > 0) {
+      System.out.printf(
+          Locale.ROOT,
+          "Problem: %d groups have their copies in too few of the zones of cluster.json. Restart the blob nodes whose zone has changed, keep a controller running, and check again.%n",
+          narrow);
+    }
+    return copies.shortGroups() == 0 && narrow == 0;
   }
 
   private static boolean checkTables(Catalog catalog, BlobStore store) {

@@ -115,7 +115,9 @@ public final class BlobRepair {
             Math.max(LEAST_GROUPS_AT_ONCE, digests.size()),
             group -> repairGroup(map, group, digests.keySet(), held.getOrDefault(group, Map.of())));
     Optional<Placement> wanted =
-        map.advance(group -> outcomes.get(group).endsMoveOf(map.groups().get(group)));
+        map.withZonesOf(nodes.running())
+            .or(() ->
+                map.advance(group -> outcomes.get(group).endsMoveOf(map.groups().get(group))));
     Placement next = wanted.filter(changed -> entry.replace(found, changed)).orElse(map);
     return new Report(
         held.values().stream()
@@ -135,6 +137,14 @@ public final class BlobRepair {
             && IntStream.range(0, outcomes.size())
                 .allMatch(group ->
                     isSettled(map.groups().get(group), outcomes.get(group), digests.keySet())));
+  }
+
+  /**
+   * How many groups have their copies in fewer zones than they could, if the nodes are where {@code
+   * described} says.
+   */
+  public int narrowGroups(List<Member> described) {
+    return entry.require().placement().narrowGroups(described);
   }
 
   private static boolean isSettled(Placement.Group group, Outcome outcome, Set<String> up) {

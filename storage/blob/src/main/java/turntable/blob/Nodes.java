@@ -74,6 +74,10 @@ final class Nodes {
             .orElseGet(() -> requireNonNull(outsiders.get(node)));
   }
 
+  List<Member> running() {
+    return fleets.get().withRole(Member.Role.BLOB);
+  }
+
   /** The running nodes that the placement does not name. */
   List<String> outside(Placement placement) {
     Map<String, Address> found = new TreeMap<>(alive());

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -131,6 +133,55 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
                 nodes.stream().filter(other -> !other.name().equals(node.name())), Stream.of(node))
             .toList();
     return new Placement(version + 1, all, split(groups, all.size()));
+  }
+
+  /** The next version, with the zones that these nodes have now. Empty if none has changed. */
+  Optional<Placement> withZonesOf(List<Member> members) {
+    Map<String, String> zones = zonesWith(members);
+    List<Node> next =
+        nodes.stream()
+            .map(node ->
+                new Node(
+                    node.name(),
+                    zones.getOrDefault(node.name(), node.zone()),
+                    node.address(),
+                    node.leaving()))
+            .toList();
+    return next.equals(nodes)
+        ? Optional.empty()
+        : Optional.of(new Placement(version + 1, next, groups));
+  }
+
+  /**
+   * How many groups are in fewer zones than they could be, by the zones that these nodes have. A
+   * member that is joining does not count yet.
+   */
+  int narrowGroups(List<Member> members) {
+    Map<String, String> zones = zonesWith(members);
+    long possible =
+        nodes.stream()
+            .filter(node -> !node.leaving())
+            .map(node -> zones.get(node.name()))
+            .distinct()
+            .limit(COPIES)
+            .count();
+    return (int)
+        groups.stream()
+            .filter(group ->
+                group.holders().stream()
+                        .filter(node -> !node.equals(group.joining()))
+                        .map(zones::get)
+                        .distinct()
+                        .count()
+                    < possible)
+            .count();
+  }
+
+  private Map<String, String> zonesWith(List<Member> members) {
+    Map<String, String> zones = new HashMap<>();
+    nodes.forEach(node -> zones.put(node.name(), node.zone()));
+    members.forEach(member -> zones.put(member.name(), member.zone()));
+    return zones;
   }
 
   /**

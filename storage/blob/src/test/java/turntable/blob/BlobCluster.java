@@ -25,6 +25,10 @@ final class BlobCluster implements AutoCloseable {
   final Network client = Network.client(SECRET);
   final ReplicatedStore store = new ReplicatedStore(client, catalog);
   final BlobRepair repair = new BlobRepair(client, catalog);
+
+  /** Other zones than the usual ones, for the nodes that start from now on. */
+  final Map<String, String> zones = new HashMap<>();
+
   private final Path root;
   private final int founders;
   private final Map<String, Running> running = new HashMap<>();
@@ -81,7 +85,7 @@ final class BlobCluster implements AutoCloseable {
             name,
             Member.Role.BLOB,
             network.address(),
-            "zone" + Integer.parseInt(name.substring(1)) % 3,
+            zones.getOrDefault(name, "zone" + Integer.parseInt(name.substring(1)) % 3),
             1),
         () -> Long.MAX_VALUE);
   }
