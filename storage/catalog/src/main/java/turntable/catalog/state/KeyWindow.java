@@ -25,7 +25,8 @@ final class KeyWindow {
    */
   private final Long2ObjectMap<LastWrite> bySlot;
 
-  private final RunQueue<Written> writes = new RunQueue<>();
+  private final RunQueue<Written> writes =
+      new RunQueue<>(written -> (long) Long.BYTES * written.keys().length);
   private long keyCount;
 
   KeyWindow(int expectedKeys) {

@@ -45,8 +45,8 @@ public final class Past {
   private static final long MAX_TABLE_BYTES = 40 << 20;
 
   private final Timeline timeline = new Timeline();
-  private final RunQueue<FormerEntry> entries = new RunQueue<>();
-  private final RunQueue<FormerTable> tables = new RunQueue<>();
+  private final RunQueue<FormerEntry> entries = new RunQueue<>(FormerEntry::bytes);
+  private final RunQueue<FormerTable> tables = new RunQueue<>(FormerTable::bytes);
   private long entryBytes;
   private long tableBytes;
 
@@ -77,7 +77,7 @@ public final class Past {
     }
     add(new FormerEntry(entry, position));
     if (table != null) {
-      add(new FormerTable(table, position));
+      add(new FormerTable(table.withOwnTail(), position));
     }
     while (entryBytes > MAX_ENTRY_BYTES) {
       forgetBefore(entries.first().until());

@@ -106,6 +106,11 @@ record TableState(
         head, Math.max(floor, version), chains, checkpointVersion, checkpoint, tail, tailBytes);
   }
 
+  /** A copy that does not share its tail's array, and so keeps no later version in memory. */
+  TableState withOwnTail() {
+    return withCheckpoint(checkpointVersion, checkpoint);
+  }
+
   TableState withCheckpoint(long version, byte[] pointer) {
     List<Version> rest = List.copyOf(tailAfter(version));
     return new TableState(
