@@ -48,6 +48,24 @@ class TailFlusherTest {
   }
 
   @Test
+  void flushesAShorterTailOnceItsTableIsRedefined() {
+    try (TailFlusher flusher =
+        new TailFlusher(fixture.catalog, fixture.blobs, TailFlusher.DEFAULT_TOTAL_BYTES)) {
+      fixture.catalog.raiseVersion(fixture.catalog.version(), Fixture.soon()).join();
+      insert(1, TailFlusher.TABLE_BYTES / 2);
+      long before = fixture.now().position();
+      assertThat(flusher.flushLargest()).isZero();
+      assertThat(flusher.flushLargest()).isZero();
+      for (int i = 0; i < 200; i++) {
+        fixture.redefine(fixture.definition);
+        flusher.flushLargest();
+      }
+      assertThat(Fixture.scan(node.asItWas(Fixture.TABLE, before, fixture.definition), 1))
+          .hasSize(1);
+    }
+  }
+
+  @Test
   void goesOnAfterOneFileCannotBeStoredButFailsIfNoneCan() {
     AtomicInteger refusals = new AtomicInteger(Integer.MAX_VALUE);
     MemoryStore store =

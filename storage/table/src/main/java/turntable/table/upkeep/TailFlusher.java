@@ -2,6 +2,7 @@ package turntable.table.upkeep;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -9,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
@@ -47,6 +49,11 @@ public final class TailFlusher implements AutoCloseable {
   public static final long DEFAULT_TOTAL_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(TailFlusher.class);
+
+  /** A tail of this size is flushed once its table has been redefined. */
+  private static final long REDEFINED_BYTES = 16 << 10;
+
+  private static final int TABLES_WATCHED = 256;
   private static final int TABLES_PER_ROUND = 4000;
   private static final int TABLES_AT_ONCE = 4;
 
@@ -68,6 +75,9 @@ public final class TailFlusher implements AutoCloseable {
   private final Semaphore ownPlaces = new Semaphore(MOST_OWN_FLUSHES);
   private final FlushMemory memory = new FlushMemory(MemoryAccount.ofHeap());
   private final Writers writers;
+
+  /** The tables with the largest tails that were not due, as of the last round. */
+  private Map<Long, TableHead> watched = Map.of();
 
   public TailFlusher(Catalog catalog, BlobStore blobs, long totalBytes) {
     this(catalog, blobs, totalBytes, (_, _) -> false);
@@ -96,9 +106,35 @@ public final class TailFlusher implements AutoCloseable {
       due.add(tails.tableIds()[i]);
       left -= tails.bytes()[i];
     }
+    due.addAll(redefinedAmong(tails, due.size()));
     long backlog = tails.totalBytes() - totalBytes;
     return flush(
         due, Math.clamp(backlog / BACKLOG_BYTES_PER_FLUSH, TABLES_AT_ONCE, MOST_TABLES_AT_ONCE));
+  }
+
+  /**
+   * For reads of the past, the catalog keeps a table's whole tail with each definition that is
+   * replaced. One that is altered again and again would push out the past of all others.
+   */
+  private List<Long> redefinedAmong(Tails tails, int first) {
+    List<Long> large =
+        IntStream.range(first, tails.tableIds().length)
+            .takeWhile(i -> tails.bytes()[i] >= REDEFINED_BYTES)
+            .limit(TABLES_WATCHED)
+            .mapToObj(i -> tails.tableIds()[i])
+            .toList();
+    Map<Long, TableHead> before = watched;
+    watched = large.isEmpty() ? Map.of() : readPoint(large).tables();
+    return watched.values().stream()
+        .filter(now -> before.getOrDefault(now.id(), now).definedAt() != now.definedAt())
+        .map(TableHead::id)
+        .sorted()
+        .toList();
+  }
+
+  private ReadPoint readPoint(List<Long> tableIds) {
+    long[] ids = tableIds.stream().mapToLong(id -> id).toArray();
+    return Transport.await(history.catalog().readPoint(ids, TableHistory.deadline()));
   }
 
   /** One table's failure does not hold up the others, unless it is the whole store's. */
@@ -110,12 +146,7 @@ public final class TailFlusher implements AutoCloseable {
     if (tableIds.isEmpty()) {
       return 0;
     }
-    ReadPoint point =
-        Transport.await(
-            history
-                .catalog()
-                .readPoint(
-                    tableIds.stream().mapToLong(id -> id).toArray(), TableHistory.deadline()));
+    ReadPoint point = readPoint(tableIds);
     Semaphore places = new Semaphore(atOnce);
     AtomicInteger flushed = new AtomicInteger();
     Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
