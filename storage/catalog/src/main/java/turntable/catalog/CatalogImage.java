@@ -12,6 +12,7 @@ import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Origin;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.host.FileDisk;
@@ -106,8 +107,8 @@ public final class CatalogImage {
    * Like {@link CatalogNode#create}, but the new cluster goes on from this state. Every first
    * member needs the same image.
    */
-  public void found(Path directory, List<Address> members) throws IOException {
-    CatalogNode.create(directory, members);
+  public void found(Path directory, List<Address> members, Origin origin) throws IOException {
+    CatalogNode.create(directory, members, origin);
     List<StateChunk> chunks = state.snapshot();
     try (FileDisk disk = new FileDisk(directory)) {
       new SnapshotFiles(disk)

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import turntable.catalog.api.Origin;
 import turntable.catalog.host.FileDisk;
 import turntable.catalog.host.ThreadScheduler;
 import turntable.catalog.raft.Machine;
 import turntable.catalog.raft.Startup;
 import turntable.catalog.raft.Tuning;
 import turntable.catalog.server.CatalogService;
+import turntable.catalog.store.OriginFile;
 import turntable.net.Address;
 import turntable.net.Method;
 import turntable.net.Transport;
@@ -69,15 +71,27 @@ public final class CatalogNode implements AutoCloseable {
    * Prepares the directory of one member of a new cluster. Every first member needs it, with the
    * same list.
    */
-  public static void create(Path directory, List<Address> members) {
+  public static void create(Path directory, List<Address> members, Origin origin) {
     if (members.isEmpty() || Set.copyOf(members).size() != members.size()) {
       throw new IllegalArgumentException("a catalog needs distinct members, not " + members);
     }
     try (FileDisk disk = new FileDisk(directory)) {
       Startup.create(disk, members);
+      OriginFile.write(disk, origin);
     } catch (IOException e) {
       throw new UncheckedIOException(
           "cannot create a catalog in " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Which cluster a directory belongs to. One from a release that did not say is given {@code
+   * assumed}.
+   */
+  public static Origin originOf(Path directory, Origin assumed) throws IOException {
+    try (FileDisk disk = new FileDisk(directory)) {
+      OriginFile.ensure(disk, assumed);
+      return OriginFile.read(disk);
     }
   }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.api.CatalogStatus.Health;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Origin;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -327,7 +328,8 @@ class CatalogNodeTest {
     Address only = group.members.getFirst();
     write(100);
     group.stop(only);
-    assertThatThrownBy(() -> CatalogNode.create(group.directory(only), group.members))
+    assertThatThrownBy(
+            () -> CatalogNode.create(group.directory(only), group.members, Origin.UNKNOWN))
         .hasMessageContaining("already holds");
     group.start(only);
     write(100);

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import turntable.catalog.api.Origin;
 import turntable.catalog.raft.Tuning;
 import turntable.catalog.state.Limits;
 import turntable.net.Address;
@@ -36,13 +37,26 @@ final class TestGroup implements AutoCloseable {
   private final Path root;
   private final Map<Address, Running> running = new HashMap<>();
   private final Deque<Runnable> closers = new ArrayDeque<>();
+  private long foundings;
 
   TestGroup(Path root, int size) throws IOException {
     this.root = root;
     while (members.size() < size) {
       members.add(freeAddress());
     }
-    members.forEach(member -> CatalogNode.create(directory(member), members));
+    found();
+  }
+
+  /** Starts a new cluster on empty disks. */
+  void found() throws IOException {
+    foundings++;
+    for (Address member : members) {
+      // As on several machines, where only the first founder knows the draw.
+      CatalogNode.create(
+          directory(member),
+          members,
+          new Origin(1, member.equals(members.getFirst()) ? foundings : 0));
+    }
     for (Address member : members) {
       start(member);
     }

@@ -19,9 +19,11 @@ import turntable.blob.BlobStore;
 import turntable.blob.Seeding;
 import turntable.catalog.CatalogImage;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Origin;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.NodeDescription;
+import turntable.cli.cluster.Origins;
 import turntable.cli.cluster.S3Access;
 import turntable.proxy.session.DatabaseUsers;
 
@@ -169,9 +171,12 @@ public final class Backup {
         copyObjects(store::put);
       }
     }
+    Origins origins = new Origins(directory);
+    Origin origin = origins.choose(cluster, nodes, "backup " + checksums.get(BackupFiles.CATALOG));
     for (Path disk : catalogDisks.values()) {
-      catalog.found(disk, cluster.catalogAddresses());
+      catalog.found(disk, cluster.catalogAddresses(), origin);
     }
+    origins.note(origin);
 
     for (Map<String, Path> disks : List.of(blobDisks, catalogDisks)) {
       for (Map.Entry<String, Path> disk : disks.entrySet()) {

@@ -36,6 +36,7 @@ import turntable.blob.ReplicatedStore;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Origin;
 import turntable.net.Credentials;
 import turntable.net.Transport;
 import turntable.s3.Bucket;
@@ -141,11 +142,14 @@ public record ClusterDirectory(Path root) {
   /** Gives the catalog members among {@code nodes} the disks of a new, empty cluster. */
   public void foundCatalog(ClusterDescription description, List<NodeDescription> nodes)
       throws IOException {
+    Origins origins = new Origins(this);
+    Origin origin = origins.choose(description, nodes, "empty");
     for (NodeDescription member : description.withRole(Member.Role.CATALOG)) {
       if (nodes.contains(member)) {
-        CatalogNode.create(dataDirectory(member), description.catalogAddresses());
+        CatalogNode.create(dataDirectory(member), description.catalogAddresses(), origin);
       }
     }
+    origins.note(origin);
   }
 
   public void describe(ClusterDescription description) throws IOException {

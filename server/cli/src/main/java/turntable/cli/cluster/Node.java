@@ -299,7 +299,8 @@ public final class Node implements AutoCloseable {
         .anyMatch(other -> !other.address().equals(member.address()));
   }
 
-  private void startCatalog(Member member, Path data) {
+  private void startCatalog(Member member, Path data) throws IOException {
+    new Origins(directory).check(data);
     CatalogNode node =
         own(
             CatalogNode.start(

@@ -2,6 +2,7 @@ package turntable.catalog.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Origin;
 import turntable.net.Address;
 
 /**
@@ -11,6 +12,7 @@ import turntable.net.Address;
  * @param lastTerm with {@code lastIndex}, the end of its log a moment ago
  * @param syncNanos how long the quickest of its last few syncs took
  * @param majorityLag of the round trips by which it would reach a majority
+ * @param origin null from a release that knows none
  */
 public record Standing(
     Address address,
@@ -23,7 +25,8 @@ public record Standing(
     long lastIndex,
     long syncNanos,
     Lag majorityLag,
-    List<Address> members) {
+    List<Address> members,
+    @Nullable Origin origin) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,

@@ -2,6 +2,7 @@ package turntable.catalog.raft;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Origin;
 import turntable.catalog.state.StateChunk;
 import turntable.catalog.store.LogRecord;
 import turntable.catalog.store.Snapshot;
@@ -23,12 +24,13 @@ sealed interface Message {
   sealed interface Answer extends Message {}
 
   /** {@code waited} is how long an answer was held back for its sender's disk. */
-  record Envelope(Address from, int term, Message message, LogSyncs.Wait waited) {
+  record Envelope(
+      Address from, int term, Message message, LogSyncs.Wait waited, @Nullable Origin origin) {
     static final Method<Envelope, Method.Nothing> METHOD =
         Method.of("catalog.raft", Envelope.class, Method.Nothing.class);
 
     Envelope(Address from, int term, Message message) {
-      this(from, term, message, LogSyncs.Wait.NONE);
+      this(from, term, message, LogSyncs.Wait.NONE, null);
     }
 
     Envelope with(Message other) {

@@ -59,6 +59,7 @@ public final class Replica {
   private final Applier applier;
   private final LogGuard guard;
   private final Suspicion suspicion;
+  private final Kinship kinship;
   private final Elections elections;
   private final Resignation resignation;
   private final Peers peers;
@@ -122,6 +123,7 @@ public final class Replica {
     logEnd = state.log().lastLogOrSnapshotEntry();
     guard = new LogGuard(state);
     suspicion = new Suspicion(incarnation, state);
+    kinship = new Kinship(disk, suspicion);
     elections = new Elections(node, clock, suspicion, machine.random());
     resignation = new Resignation(thread.scheduler());
     peers = new Peers(transport, thread, elections::gone);
@@ -153,6 +155,9 @@ public final class Replica {
   }
 
   private void receive(Envelope arrived) throws IOException {
+    if (!kinship.admits(arrived)) {
+      return;
+    }
     if (arrived.message() instanceof Message.Resigned resigned) {
       if (arrived.term() == state.term()) {
         elections.gone(arrived.from());
@@ -204,12 +209,13 @@ public final class Replica {
   }
 
   private void send(Address to, int term, Message message) {
-    send(to, new Envelope(self, term, message));
+    send(to, term, message, LogSyncs.Wait.NONE);
   }
 
-  private void send(Address to, Envelope envelope) {
+  private void send(Address to, int term, Message message, LogSyncs.Wait waited) {
     if (!thread.isStopped()) {
-      transport.send(to, Envelope.METHOD, envelope);
+      transport.send(
+          to, Envelope.METHOD, new Envelope(self, term, message, waited, kinship.origin()));
     }
   }
 
@@ -225,9 +231,7 @@ public final class Replica {
         thread.runOrThrow(() ->
             store
                 .syncs()
-                .then(waited ->
-                    Replica.this.send(
-                        to, new Envelope(self, message.getTerm(), released, waited))));
+                .then(waited -> Replica.this.send(to, message.getTerm(), released, waited)));
       } else if (released != null) {
         Replica.this.send(to, message.getTerm(), released);
       }
@@ -242,7 +246,8 @@ public final class Replica {
   private void tick() throws IOException {
     logEnd = state.log().lastLogOrSnapshotEntry();
     List<Address> others = others();
-    List<Standing> answering = peers.of(others);
+    List<Standing> answering =
+        kinship.among(peers.of(others), Protocol.majorityOf(members().size()));
     majorityLag = peers.lagOfQuickest(others, Protocol.majorityOf(members().size()) - 1);
     if (majorityLag.worstMillis() >= Lag.NOTICEABLE_MILLIS) {
       peers.ask(List.of(self));
@@ -405,7 +410,8 @@ public final class Replica {
         end.getIndex(),
         store.syncs().nanos(),
         majorityLag,
-        members());
+        members(),
+        kinship.origin());
   }
 
   public CompletableFuture<Reply> submit(int term, Request.Commands batch, boolean hurried) {

@@ -48,8 +48,7 @@ public final class Startup {
         machine.seeds().stream().filter(seed -> !seed.equals(machine.address())).toList();
     if (found == null) {
       if (others.isEmpty()) {
-        throw new IOException(
-            "the directory holds no catalog, and there is no other member to copy one from; restore it, or create a new cluster");
+        throw nobodyToCopyFrom();
       }
       LOG.warn("the directory holds no catalog; waiting to copy it from {}", others);
       Peers peers = new Peers(machine.transport(), thread, _ -> {});
@@ -99,9 +98,19 @@ public final class Startup {
 
   private void learnGroup(Peers peers, List<Address> others, StoredState stored)
       throws IOException {
+    List<Standing> answering = peers.of(others);
+    // A node that waits to be added has nothing to copy, and may name this one as the whole group.
     Standing teacher =
-        peers.of(others).stream().max(Comparator.comparingInt(Standing::term)).orElse(null);
+        answering.stream()
+            .filter(each -> each.members().contains(each.address()))
+            .max(Comparator.comparingInt(Standing::term))
+            .orElse(null);
     if (teacher == null) {
+      if (answering.size() == others.size()
+          && answering.stream()
+              .allMatch(each -> each.members().equals(List.of(machine.address())))) {
+        throw nobodyToCopyFrom();
+      }
       peers.ask(others);
       thread.post(() -> learnGroup(peers, others, stored), TickClock.TICK);
       return;
@@ -109,6 +118,11 @@ public final class Startup {
     Identity identity = new Identity(teacher.members(), false);
     identity.write(machine.disk());
     run(identity, stored);
+  }
+
+  private static IOException nobodyToCopyFrom() {
+    return new IOException(
+        "the directory holds no catalog, and there is no other member to copy one from; restore it, or create a new cluster");
   }
 
   private void run(Identity identity, StoredState stored) throws IOException {

@@ -216,7 +216,10 @@ public final class CatalogService {
 
   private Reply from(long minPosition, Function<CatalogState, Reply> answer) {
     CatalogState state = replica.state();
-    return state.position() >= minPosition ? answer.apply(state) : UNAVAILABLE;
+    // Until a member is trusted, its state may be another cluster's.
+    return replica.term().trusted() && state.position() >= minPosition
+        ? answer.apply(state)
+        : UNAVAILABLE;
   }
 
   private CompletableFuture<Reply> slowly(Supplier<Reply> answer) {

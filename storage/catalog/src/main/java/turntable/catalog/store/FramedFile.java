@@ -3,12 +3,16 @@ package turntable.catalog.store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import turntable.catalog.host.Disk;
 import turntable.catalog.state.Limits;
+import turntable.net.codec.Codec;
 
 /** A file of checksummed frames, the first of which holds the format's version. */
 final class FramedFile {
@@ -91,6 +95,15 @@ final class FramedFile {
             .putInt(body.length)
             .putInt(checksum(body, 0, body.length));
     return frame.putInt(checksum(frame.array(), 0, 2 * Integer.BYTES)).put(body).array();
+  }
+
+  /** The record of a file that holds only one. Empty if the file is missing or damaged. */
+  static <T> Optional<T> readOne(Disk disk, String name, Codec<T> codec) throws IOException {
+    List<T> found = new ArrayList<>();
+    if (disk.list(name).contains(name)) {
+      read(disk, name, frame -> found.add(codec.fromBytes(frame)));
+    }
+    return found.stream().findFirst();
   }
 
   /** Passes on each frame, up to the first that is bad or that {@code bodies} refuses. */

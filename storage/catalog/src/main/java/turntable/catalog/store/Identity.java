@@ -1,7 +1,6 @@
 package turntable.catalog.store;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import turntable.catalog.host.Disk;
@@ -20,11 +19,7 @@ public record Identity(List<Address> members, boolean whole) {
 
   /** Empty if the file is missing or damaged. */
   public static Optional<Identity> read(Disk disk) throws IOException {
-    List<Identity> found = new ArrayList<>();
-    if (disk.list(FILE).contains(FILE)) {
-      FramedFile.read(disk, FILE, frame -> found.add(CODEC.fromBytes(frame)));
-    }
-    return found.stream().findFirst();
+    return FramedFile.readOne(disk, FILE, CODEC);
   }
 
   public void write(Disk disk) throws IOException {

@@ -1,0 +1,54 @@
+package turntable.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.UUID;
+import turntable.catalog.CatalogNode;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.Origin;
+
+/** Gives a cluster its origin, and checks a catalog member's disk against it. */
+public record Origins(ClusterDirectory directory) {
+  /** It is outside the data, so it also tells when no member has the right disk. */
+  private static final String FILE = "origin.json";
+
+  /**
+   * For the founders among {@code nodes}. Those on other machines learn the draw from the first.
+   *
+   * @param state names what the cluster starts from, alike on every machine
+   */
+  public Origin choose(ClusterDescription cluster, List<NodeDescription> nodes, String state)
+      throws IOException {
+    boolean draws = nodes.contains(cluster.withRole(Member.Role.CATALOG).getFirst());
+    return new Origin(source(state), draws ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : 0);
+  }
+
+  /**
+   * Once the founders' disks are made. One of several machines may miss a later restore, so it
+   * keeps no note.
+   */
+  public void note(Origin origin) throws IOException {
+    if (directory.machine().isEmpty()) {
+      directory.write(FILE, ClusterDirectory.JSON.writeValueAsString(origin));
+    }
+  }
+
+  void check(Path data) throws IOException {
+    Origin found = CatalogNode.originOf(data, new Origin(source("earlier release"), 0));
+    if (directory.has(FILE)
+        && found.contradicts(ClusterDirectory.JSON.readValue(directory.read(FILE), Origin.class))) {
+      throw new IllegalStateException(
+          "%s is from another cluster than %s names, or from before a restore; put the right disk back, or move this one aside and start the member empty"
+              .formatted(data, directory.root().resolve(FILE)));
+    }
+  }
+
+  private long source(String state) throws IOException {
+    String text = "origin " + state + " " + directory.read(ClusterDirectory.SECRET);
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits();
+  }
+}

@@ -1,0 +1,83 @@
+package turntable.catalog.raft;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Origin;
+import turntable.catalog.host.Disk;
+import turntable.catalog.protocol.Standing;
+import turntable.catalog.raft.Message.Envelope;
+import turntable.catalog.store.OriginFile;
+import turntable.net.Address;
+
+/**
+ * Keeps apart members whose disks are from different clusters. They do not hear each other, and one
+ * that has just started stops if a leader or a majority is of another origin.
+ */
+final class Kinship {
+  private static final Logger LOG = LoggerFactory.getLogger(Kinship.class);
+
+  private final Disk disk;
+  private final Suspicion suspicion;
+  private volatile Origin origin;
+  private List<Address> reported = List.of();
+
+  Kinship(Disk disk, Suspicion suspicion) throws IOException {
+    this.disk = disk;
+    this.suspicion = suspicion;
+    origin = OriginFile.read(disk);
+  }
+
+  /** For any thread. */
+  Origin origin() {
+    return origin;
+  }
+
+  /** A member takes on its sender's origin before it takes anything else from it. */
+  boolean admits(Envelope envelope) throws IOException {
+    Origin theirs = envelope.origin();
+    if (isForeign(theirs)) {
+      if (envelope.message() instanceof Message.Append
+          || envelope.message() instanceof Message.Offer) {
+        giveWayTo(List.of(envelope.from()));
+      }
+      return false;
+    }
+    Origin known = theirs == null ? origin : origin.completedBy(theirs);
+    if (!known.equals(origin)) {
+      OriginFile.write(disk, known);
+      origin = known;
+    }
+    return true;
+  }
+
+  /** Those of the answering members that are of this cluster. */
+  List<Standing> among(List<Standing> answering, int majority) {
+    List<Address> foreign =
+        answering.stream().filter(each -> isForeign(each.origin())).map(Standing::address).toList();
+    if (!reported.containsAll(foreign)) {
+      LOG.warn("the disks of {} and of this member are from different clusters", foreign);
+    }
+    reported = foreign;
+    if (foreign.size() >= majority) {
+      giveWayTo(foreign);
+    }
+    return answering.stream().filter(each -> !foreign.contains(each.address())).toList();
+  }
+
+  /** An earlier release names no origin. */
+  private boolean isForeign(@Nullable Origin theirs) {
+    return theirs != null && origin.contradicts(theirs);
+  }
+
+  private void giveWayTo(List<Address> others) {
+    if (!suspicion.trusted()) {
+      throw new IllegalStateException(
+          "this member's directory is from another cluster than those of "
+              + others
+              + ", or from the other side of a restore; if theirs are right, move it aside and start the member empty");
+    }
+  }
+}
