@@ -104,13 +104,24 @@ public sealed interface Reply {
   /** The request had no effect, and may be sent again. */
   record Again(Why why) implements Reply {}
 
-  record Failed(SqlState state, String message, Map<Character, String> fields) implements Reply {
+  record Failed(
+      SqlState state,
+      String message,
+      Map<Character, String> fields,
+      SqlException.@Nullable Origin origin)
+      implements Reply {
+    /** Its origin is the usual one for its code. */
+    public Failed(SqlState state, String message, Map<Character, String> fields) {
+      this(state, message, fields, null);
+    }
+
     public static Failed of(SqlException error) {
-      return new Failed(error.state(), error.getMessage(), error.fields());
+      return new Failed(error.state(), error.getMessage(), error.fields(), error.origin());
     }
 
     public SqlException toException() {
-      return new SqlException(state, message, fields);
+      SqlException error = new SqlException(state, message, fields);
+      return origin == null ? error : error.from(origin);
     }
   }
 

@@ -74,8 +74,9 @@ public record TableHistory(Catalog catalog, FileStore store) {
         .or(() -> formerLog(tableId, position).filter(fits))
         .orElseThrow(() ->
             new SqlException(
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "a table has since been dropped or redefined, and its earlier rows are no longer kept"));
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "a table has since been dropped or redefined, and its earlier rows are no longer kept")
+                .from(SqlException.Origin.TURNTABLE));
   }
 
   public Optional<TableLog> formerLog(long tableId, long position) {

@@ -18,6 +18,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
 import turntable.sql.function.ComparisonCast;
 import turntable.sql.function.Functions;
+import turntable.sql.function.RowTests;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
@@ -229,6 +230,13 @@ final class ComparisonBinder {
       return Exprs.FALSE;
     }
     boolean row = value.type().kind() == TypeKind.RECORD && !value.type().array();
+    if (row
+        && !(value instanceof Expr.Call call && Functions.isRow(call.function()))
+        && Repeated.wouldShow(value)) {
+      return scope
+          .binding()
+          .call(negated ? RowTests.IS_NOT_NULL : RowTests.IS_NULL, List.of(value));
+    }
     List<Expr> parts =
         row
             ? Field.values(CompositeBinder.fields(value, scope.binding()))

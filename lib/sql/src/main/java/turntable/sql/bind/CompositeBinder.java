@@ -95,12 +95,13 @@ final class CompositeBinder {
     }
     if (subscript.dimensions().size() > MAX_DIMENSIONS) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "number of array dimensions ("
-              + subscript.dimensions().size()
-              + ") exceeds the maximum allowed ("
-              + MAX_DIMENSIONS
-              + ")");
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "number of array dimensions ("
+                  + subscript.dimensions().size()
+                  + ") exceeds the maximum allowed ("
+                  + MAX_DIMENSIONS
+                  + ")")
+          .from(SqlException.Origin.POSTGRES);
     }
     List<Expr> arguments = new ArrayList<>(List.of(container));
     for (Dimension dimension : subscript.dimensions()) {

@@ -17,6 +17,7 @@ import turntable.sql.plan.PlanCutter;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.plan.SavedSources;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.type.SqlType;
@@ -31,11 +32,18 @@ import turntable.sql.type.SqlType;
  *
  * @param steady operands of conditions that have one value in the whole statement
  * @param here what the proxy computes. A write's queries are null where an engine runs them.
- * @param sources the statement's own slots, and one for each of the first pieces, which only read
+ * @param saved the queries that the proxy runs once for all of {@code here}; see {@link
+ *     SavedSources}
+ * @param sources the statement's own slots, one for each of {@code saved}, and one for each of the
+ *     first pieces, which only read
  * @param sent after those that read come {@link #lock} and {@link #write}
  */
 public record Pieces(
-    List<Expr> steady, Here here, List<Source> sources, List<BoundStatement> sent) {
+    List<Expr> steady,
+    Here here,
+    List<Plan> saved,
+    List<Source> sources,
+    List<BoundStatement> sent) {
   /**
    * The queries that the proxy runs.
    *
@@ -99,7 +107,8 @@ public record Pieces(
   }
 
   public static Pieces of(BoundStatement statement) {
-    return new Maker(statement).make();
+    BoundStatement split = SavedSources.splitForProxy(statement);
+    return new Maker(WriteDivider.canShare(split) ? split : statement).make();
   }
 
   private static final class Maker {
@@ -115,6 +124,10 @@ public record Pieces(
 
     Pieces make() {
       Program<Plan> divided = whole.program().map(this::withSteadyOperands);
+      List<Plan> saved =
+          divided instanceof Program.Write<Plan> write
+              ? write.saved().stream().map(query -> cutter.cut(query, STORED)).toList()
+              : List.of();
       WriteDivider divider =
           new WriteDivider(whole, cutter, whole.parameters().size() + steady.size());
       Here here =
@@ -133,6 +146,7 @@ public record Pieces(
       return new Pieces(
           steady,
           here,
+          saved,
           Stream.concat(
                   whole.sources().stream(),
                   cutter.parts().stream()

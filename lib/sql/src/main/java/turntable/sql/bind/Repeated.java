@@ -2,6 +2,8 @@ package turntable.sql.bind;
 
 import turntable.sql.SqlException;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.syntax.Expression;
 
 /**
@@ -18,6 +20,15 @@ final class Repeated {
     this.expression = expression;
     this.scope = scope;
     this.construct = construct;
+  }
+
+  /** Whether anyone could tell that a value is computed twice. Even a stable routine may write. */
+  static boolean wouldShow(Expr value) {
+    return Exprs.any(
+        value,
+        node ->
+            node instanceof Expr.Call(var function, _)
+                && (function.runsEveryTime() || function.body() instanceof RoutineCall));
   }
 
   Expr copy() {

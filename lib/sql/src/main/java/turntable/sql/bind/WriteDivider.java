@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -20,6 +21,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanCutter;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
@@ -63,6 +65,54 @@ final class WriteDivider {
     return query != null && Plans.anyExpression(query, SessionValues::isSessionCall);
   }
 
+  /**
+   * Whether the proxy can run every query that reads a saved source. A writer picks locked rows.
+   */
+  static boolean canShare(BoundStatement split) {
+    if (!(split.program() instanceof Program.Write<Plan> write) || write.subqueryLock() == null) {
+      return true;
+    }
+    Set<Integer> picking = savedSlotsOf(write.changes(), split);
+    if (!Collections.disjoint(picking, savedSlotsOf(write.returning(), split))) {
+      throw SqlException.unsupported(
+          "a volatile WITH query that a write with a locking subquery shares with its result, beside a trigger or a stored function,");
+    }
+    return picking.isEmpty();
+  }
+
+  /** Those that it reads, through others too. */
+  private static Set<Integer> savedSlotsOf(@Nullable Plan query, BoundStatement split) {
+    List<Plan> saved = ((Program.Write<Plan>) split.program()).saved();
+    int first = split.sources().size() - saved.size();
+    Set<Integer> slots = slotsOf(query);
+    // Each comes after those that it reads.
+    for (int i = saved.size() - 1; i >= 0; i--) {
+      if (slots.contains(first + i)) {
+        slots.addAll(slotsOf(saved.get(i)));
+      }
+    }
+    slots.removeIf(slot -> slot < first);
+    return slots;
+  }
+
+  private static Set<Integer> slotsOf(@Nullable Plan query) {
+    Set<Integer> slots = new HashSet<>();
+    if (query != null) {
+      Plans.forEach(
+          query,
+          node -> {
+            if (node instanceof Plan.Scan scan) {
+              slots.add(scan.slot());
+            }
+          });
+    }
+    return slots;
+  }
+
+  private boolean reads(@Nullable Plan query, Source.Role role) {
+    return slotsOf(query).stream().anyMatch(slot -> whole.sources().get(slot).role() == role);
+  }
+
   private @Nullable Plan cut(@Nullable Plan query) {
     return query == null ? null : cutter.cut(query, Pieces.STORED);
   }
@@ -74,18 +124,32 @@ final class WriteDivider {
 
   private Here forRoutines(Program.Write<Plan> write) {
     Program.OnConflict<Plan> onConflict = write.onConflict();
-    if (onConflict != null && needProxy(onConflict.update())) {
+    Plan update = onConflict == null ? null : onConflict.update();
+    if (needProxy(update)) {
       throw SqlException.unsupported(
           "calling a stored or session function in DO UPDATE, in a statement with stored functions,");
     }
     boolean checks = needProxy(write.violations());
-    boolean computes = checks || Pieces.returnsRowByRow(write) || needProxy(write.changes());
+    boolean computes =
+        checks
+            || Pieces.returnsRowByRow(write)
+            || needProxy(write.changes())
+            || reads(write.changes(), Source.Role.SAVED);
     if (computes && write.subqueryLock() != null) {
       throw SqlException.unsupported(
           "calling a stored function in a write that has a locking subquery");
     }
+    // A writer gives each lot a new snapshot, and has written a row before the proxy can check it.
+    if (update != null
+        && (RoutineCall.anyVolatileIn(write.violations())
+            || reads(update, Source.Role.SAVED)
+            || (computes && reads(update, Source.Role.TABLE)))) {
+      return forTriggers(write);
+    }
     boolean returns =
         checks
+            || reads(write.returning(), Source.Role.SAVED)
+            || (computes && reads(write.returning(), Source.Role.TABLE))
             || (computes && onConflict != null && onConflict.update() != null)
             || write.enclosed()
             || needProxy(write.returning());

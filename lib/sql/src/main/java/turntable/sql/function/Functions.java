@@ -209,6 +209,12 @@ public final class Functions {
     if (name.equals(PartitionMoves.REQUIRE.name())) {
       return PartitionMoves.REQUIRE;
     }
+    if (name.equals(RowTests.IS_NULL.name())) {
+      return RowTests.IS_NULL;
+    }
+    if (name.equals(RowTests.IS_NOT_NULL.name())) {
+      return RowTests.IS_NOT_NULL;
+    }
     if (name.equals("field")) {
       return field(result);
     }

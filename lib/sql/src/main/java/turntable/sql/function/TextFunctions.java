@@ -258,11 +258,14 @@ final class TextFunctions {
       throw Errors.invalid("character number must be positive");
     }
     if (code == 0) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "null character not permitted");
+      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "null character not permitted")
+          .from(SqlException.Origin.POSTGRES);
     }
     if (!Character.isValidCodePoint(code) || Character.getType(code) == Character.SURROGATE) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: " + code);
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "requested character not valid for encoding: " + code)
+          .from(SqlException.Origin.POSTGRES);
     }
     return Character.toString(code);
   }

@@ -48,7 +48,7 @@ public final class PlanCutter {
     }
 
     Plan of(Plan plan, Set<Column> needed) {
-      if (isMovable(plan) && anyNode(plan, Plan.Scan.class::isInstance)) {
+      if (isPart(plan)) {
         List<Column> columns = plan.output().stream().filter(needed::contains).toList();
         // No engine has rows without columns.
         parts.add(
@@ -107,7 +107,7 @@ public final class PlanCutter {
       for (Plan.Assignment item : project.assignments()) {
         boolean moves =
             Exprs.any(item.value(), each -> Exprs.subquery(each) != null)
-                && isMovable(new Plan.Project(project.input(), List.of(item)));
+                && isPart(new Plan.Project(project.input(), List.of(item)));
         if (moves) {
           below.add(item);
         }
@@ -164,6 +164,10 @@ public final class PlanCutter {
       return null;
     }
 
+    private boolean isPart(Plan plan) {
+      return isMovable(plan) && anyNode(plan, Plan.Scan.class::isInstance);
+    }
+
     private boolean isMovable(Plan plan) {
       if (Plans.anyExpression(plan, PlanCutter::stays) || !Plans.freeColumns(plan).isEmpty()) {
         return false;
@@ -184,7 +188,7 @@ public final class PlanCutter {
     }
   }
 
-  private static boolean isVolatile(Expr node) {
+  static boolean isVolatile(Expr node) {
     return node instanceof Expr.Call call && call.function().runsEveryTime();
   }
 

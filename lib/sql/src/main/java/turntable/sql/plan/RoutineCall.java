@@ -60,6 +60,10 @@ public record RoutineCall(
         && Plans.anyExpression(query, node -> is(node, Routine.Volatility.VOLATILE));
   }
 
+  public static boolean anyVolatileIn(Expr value) {
+    return Exprs.any(value, node -> is(node, Routine.Volatility.VOLATILE));
+  }
+
   private static boolean is(Expr node, Routine.Volatility volatility) {
     return node instanceof Expr.Call call
         && call.function().body() instanceof RoutineCall stored
@@ -71,8 +75,7 @@ public record RoutineCall(
    * a volatile one beside it would notice. So there it is called for each row, and in its turn.
    */
   public static UnaryOperator<Expr> inTurnAmong(List<Expr> together) {
-    if (together.stream()
-        .noneMatch(each -> Exprs.any(each, node -> is(node, Routine.Volatility.VOLATILE)))) {
+    if (together.stream().noneMatch(RoutineCall::anyVolatileIn)) {
       return UnaryOperator.identity();
     }
     return expr ->

@@ -35,6 +35,7 @@ public final class SavedSources {
 
   private final List<Source> sources;
   private final SourceConditions conditions;
+  private final boolean inProxy;
   private final List<Plan> saved = new ArrayList<>();
 
   /** By id, how often each WITH query is read. */
@@ -46,7 +47,8 @@ public final class SavedSources {
   /** Equal plans are copies of one, since each that is bound has columns of its own. */
   private final Map<Plan, Integer> slots = new HashMap<>();
 
-  private SavedSources(List<Source> sources, Program.Write<Plan> write) {
+  private SavedSources(List<Source> sources, Program.Write<Plan> write, boolean inProxy) {
+    this.inProxy = inProxy;
     this.sources = new ArrayList<>(sources);
     this.conditions = new SourceConditions(write.changes());
     write
@@ -55,13 +57,24 @@ public final class SavedSources {
   }
 
   public static BoundStatement split(BoundStatement statement) {
+    return split(statement, false);
+  }
+
+  /** For a write whose queries the proxy runs. It saves only what must not run twice. */
+  public static BoundStatement splitForProxy(BoundStatement statement) {
+    return split(statement, true);
+  }
+
+  private static BoundStatement split(BoundStatement statement, boolean inProxy) {
     if (!(statement.program() instanceof Program.Write<Plan> write)) {
       return statement;
     }
-    SavedSources splitter = new SavedSources(statement.sources(), write);
+    SavedSources splitter = new SavedSources(statement.sources(), write, inProxy);
+    // The proxy re-checks a joined row by the values that it was paired with.
+    Reach rechecked = inProxy ? Reach.SUBQUERIES : Reach.ALL;
     Plan changes =
         splitter.query(
-            write.changes(), write.command() == Program.Command.INSERT ? Reach.SHARED : Reach.ALL);
+            write.changes(), write.command() == Program.Command.INSERT ? Reach.SHARED : rechecked);
     Program.OnConflict<Plan> onConflict = write.onConflict();
     if (onConflict != null) {
       onConflict =
@@ -243,6 +256,9 @@ public final class SavedSources {
     List<Plan> nodes = nodesOf(whole);
     if (!undefinedIn(whole).isEmpty() || nodes.stream().anyMatch(this::readsTheWrite)) {
       return false;
+    }
+    if (inProxy) {
+      return Plans.anyExpression(whole, PlanCutter::isVolatile);
     }
     return Plans.anyExpression(whole, SavedSources::isVolatile)
         || (!plan.output().isEmpty()

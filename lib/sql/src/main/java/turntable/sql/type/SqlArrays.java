@@ -171,8 +171,9 @@ public final class SqlArrays {
   public static void checkDimensions(int count) {
     if (count > MAX_DIMENSIONS) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "number of array dimensions (" + count + ") exceeds the maximum allowed (6)");
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "number of array dimensions (" + count + ") exceeds the maximum allowed (6)")
+          .from(SqlException.Origin.POSTGRES);
     }
   }
 

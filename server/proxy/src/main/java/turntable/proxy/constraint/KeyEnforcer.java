@@ -417,18 +417,13 @@ final class KeyEnforcer implements AfterWrites.Queue {
     }
     boolean stays = findsChild(keys, orphans, true);
     if (!stays && transaction.modes().repeatable()) {
-      throw concurrentUpdate();
+      throw SqlException.concurrentUpdate();
     }
     return stays;
   }
 
   private boolean findsChild(Keys keys, boolean orphans, boolean lock) {
     return run(keys, Execution.Snapshot.NEWEST, queries -> queries.findChild(orphans, lock)) > 0;
-  }
-
-  private static SqlException concurrentUpdate() {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
   }
 
   private void act(Item key, KeyChange change, List<List<@Nullable Object>> rows, boolean deleted) {
@@ -502,7 +497,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
       requireNoChild(link, keys, true);
     }
     if (hasChild(keys, true)) {
-      throw concurrentUpdate();
+      throw SqlException.concurrentUpdate();
     }
   }
 

@@ -1,6 +1,8 @@
 package turntable.proxy.dispatch;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
@@ -24,6 +26,7 @@ public final class QueryView implements Runner, AutoCloseable {
   private final Scope scope;
   private final long id;
   private final @Nullable PickedRows picked;
+  private final Set<Long> overtaken = new HashSet<>(0);
 
   QueryView(Links links, StagedTransaction transaction, Scope scope) {
     this(links, transaction, scope, links.newId(), null);
@@ -46,6 +49,15 @@ public final class QueryView implements Runner, AutoCloseable {
   /** The same view, to be closed apart. */
   public QueryView copy() {
     return new QueryView(links, transaction, scope);
+  }
+
+  /** Says that a routine which the view's statement called may have changed rows of a table. */
+  public void noteOvertaken(long tableId) {
+    overtaken.add(tableId);
+  }
+
+  public boolean isOvertaken(long tableId) {
+    return overtaken.contains(tableId);
   }
 
   public long position() {

@@ -3,18 +3,18 @@ package turntable.proxy.execution;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.fleet.Supplies;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.Session;
+import turntable.proxy.trigger.EventQueue;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
@@ -27,12 +27,21 @@ import turntable.sql.schema.Definition;
 final class CallingWrite {
   private final PiecedWrite write;
   private final Program.Write<Plan> program;
-  private final List<@Nullable Object[]> unsent = new ArrayList<>();
+  private final Session session;
+
+  /** Changes wait here for their rows' locks, and then among the unsent. */
+  private final WaitingRows<@Nullable Object[]> unlocked;
+
+  private final WaitingRows<@Nullable Object[]> unsent;
   private final Set<List<@Nullable Object>> upserted = new HashSet<>();
-  private long unsentBytes;
+  private long statementsSeen;
   private long count;
 
-  private CallingWrite(PiecedWrite write) {
+  private CallingWrite(Session session, PiecedWrite write) {
+    this.session = session;
+    this.unlocked = new WaitingRows<>(session, this::lock);
+    this.unsent = new WaitingRows<>(session, this::send);
+    this.statementsSeen = session.nesting().statements();
     this.write = write;
     this.program = write.program;
   }
@@ -51,7 +60,20 @@ final class CallingWrite {
         confirmed,
         invocation,
         writer,
-        write -> new CallingWrite(write).writeAll(invocation.supplied()));
+        write ->
+            write.pieces.here().onConflict() == null
+                ? new CallingWrite(session, write).writeAll(invocation.supplied())
+                : upsertAll(session, write, invocation.supplied()));
+  }
+
+  /** A DO UPDATE that the proxy computes goes row by row, as it would among triggers. */
+  private static long upsertAll(Session session, PiecedWrite write, @Nullable Supplies supplied) {
+    EventQueue none = new EventQueue(session);
+    try {
+      return new TriggeredWrite(session, write, none).writeAll(supplied);
+    } finally {
+      none.endStatement();
+    }
   }
 
   private long writeAll(@Nullable Supplies supplied) {
@@ -63,9 +85,9 @@ final class CallingWrite {
               for (List<@Nullable Object[]> lot; (lot = rows.lots().get()) != null; ) {
                 lot.forEach(this::take);
               }
+              flush();
             });
       }
-      flush();
     }
     if (!write.hasSent()) {
       send(List.of());
@@ -74,48 +96,35 @@ final class CallingWrite {
   }
 
   private void take(@Nullable Object[] change) {
-    if (change[PiecedWrite.ROW_ID] == null) {
-      write.requireChecks(change, this::flush);
+    if (write.pieces.here().recheck() == null) {
+      pass(change, () -> {});
+    } else {
+      unlocked.add(change, change);
     }
-    unsent.add(change);
-    unsentBytes += ValueSizes.of(Arrays.asList(change));
-    if (write.rowByRow
-        || unsent.size() >= PiecedWrite.LOT_ROWS
-        || unsentBytes >= PiecedWrite.LOT_BYTES) {
+    if (write.rowByRow) {
       flush();
+    } else if (session.nesting().statements() != statementsSeen) {
+      // A routine has acted on this row, which must be settled before the next one's is called.
+      unlocked.flush();
     }
+    statementsSeen = session.nesting().statements();
   }
 
   private void flush() {
-    List<@Nullable Object[]> lot = new ArrayList<>(unsent);
-    unsent.clear();
-    unsentBytes = 0;
-    if (write.pieces.here().recheck() != null) {
-      lot = locked(lot);
-    }
-    if (!lot.isEmpty()) {
-      send(lot);
-    }
+    unlocked.flush();
+    unsent.flush();
   }
 
-  /**
-   * The changes that still apply once their rows are locked, each to the newest state of its row.
-   */
-  private List<@Nullable Object[]> locked(List<@Nullable Object[]> lot) {
-    Map<@Nullable Object, @Nullable Object[]> newest = write.lock(lot);
-    List<@Nullable Object[]> current = new ArrayList<>();
-    for (@Nullable Object[] change : lot) {
-      Object id = change[PiecedWrite.ROW_ID];
-      @Nullable Object[] now = write.current(change, newest.get(id));
-      if (now != null) {
-        if (id != null) {
-          write.requireChecks(now, this::flush);
-        }
-        current.add(now);
-        write.noteChanged(now);
-      }
-    }
-    return current;
+  /** Passes on the changes that still apply, each to the newest state of its locked row. */
+  private void lock(List<@Nullable Object[]> lot) {
+    write.forEachLocked(lot, UnaryOperator.identity(), this::pass);
+  }
+
+  private void pass(@Nullable Object[] change, Runnable requireUntouched) {
+    write.requireChecks(change, this::flush);
+    requireUntouched.run();
+    write.noteChanged(change);
+    unsent.add(change, change);
   }
 
   private void send(List<@Nullable Object[]> changes) {

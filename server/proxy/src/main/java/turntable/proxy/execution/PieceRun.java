@@ -29,6 +29,7 @@ import turntable.proxy.rows.RowFormat;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.sql.bind.Pieces;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
@@ -48,6 +49,8 @@ final class PieceRun implements AutoCloseable {
   private final Confirmed confirmed;
   private final Environment environment;
   private final List<@Nullable Object> arguments;
+  private final List<KeptRows> saved;
+  private long heldBytes;
 
   /** The zone, the times and the cancellation that the statement began with. */
   private final Invocation begun;
@@ -66,6 +69,10 @@ final class PieceRun implements AutoCloseable {
     this.environment =
         base instanceof CallerSnapshot.Around ? base : new CallerSnapshot.Around(base, own);
     this.arguments = new ArrayList<>(given);
+    this.saved =
+        plan.bound().saved().stream()
+            .map(query -> new KeptRows(() -> open(query, Map.of()), this::hold))
+            .toList();
     this.begun = engines.invocation(List.of(), List.of(), null).forValues();
     try {
       plan.bound()
@@ -90,6 +97,12 @@ final class PieceRun implements AutoCloseable {
           run.open(requireNonNull(run.plan.bound().here().rows()), Map.of()).all();
       return run.answer(rows, rows.size(), invocation);
     }
+  }
+
+  /** Counts memory that the run keeps until its end. */
+  void hold(long bytes) {
+    heldBytes += bytes;
+    WorkMemory.expect(heldBytes);
   }
 
   QueryView view() {
@@ -146,10 +159,15 @@ final class PieceRun implements AutoCloseable {
 
   private DataSource source(int slot, Map<Source.Role, DataSource> given) {
     BoundStatement whole = confirmed.plan().bound();
-    if (slot >= whole.sources().size()) {
+    int added = slot - whole.sources().size();
+    if (added >= 0 && added < saved.size()) {
+      return new Lots(
+          plan.bound().sources().get(slot).types(), Batches.ROWS, saved.get(added)::fromStart);
+    }
+    if (added >= 0) {
       Confirmed piece =
           new Confirmed(
-              plan.sent().get(slot - whole.sources().size()),
+              plan.sent().get(added - saved.size()),
               confirmed.runner(),
               confirmed.point(),
               confirmed.entries());
@@ -193,6 +211,7 @@ final class PieceRun implements AutoCloseable {
 
   @Override
   public void close() {
+    saved.forEach(KeptRows::close);
     own.close();
   }
 }

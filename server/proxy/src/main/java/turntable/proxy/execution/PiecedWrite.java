@@ -13,8 +13,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
@@ -38,7 +40,6 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Pieces;
 import turntable.sql.memory.ValueSizes;
-import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
@@ -82,10 +83,10 @@ final class PiecedWrite {
   private final List<@Nullable Object[]> returned = new ArrayList<>();
   private final LongSet changedRows = new LongOpenHashSet();
   private final long statementsBefore;
-  private long heldBytes;
+
   private boolean sentAny;
 
-  /** How many other writes of the target have begun inside this one. */
+  /** How many other writes of the target have begun inside this statement. */
   private long overtaken;
 
   private PiecedWrite(
@@ -105,6 +106,11 @@ final class PiecedWrite {
     this.table = requireNonNull(confirmed.plan().statement().target());
     this.rowByRow = Pieces.returnsRowByRow(program);
     this.statementsBefore = session.nesting().statements();
+    if (confirmed.runner() instanceof QueryView view
+        && view.isOvertaken(table.id())
+        && !program.command().locksOnly()) {
+      overtaken++;
+    }
   }
 
   /**
@@ -188,6 +194,29 @@ final class PiecedWrite {
   }
 
   /**
+   * Locks the rows of a lot, and hands on each change that still applies. With it comes a test that
+   * fails once a routine has changed its row.
+   */
+  void forEachLocked(
+      List<@Nullable Object[]> lot,
+      UnaryOperator<List<@Nullable Object[]>> order,
+      BiConsumer<@Nullable Object[], Runnable> action) {
+    Map<@Nullable Object, @Nullable Object[]> newest = lock(lot);
+    List<@Nullable Object[]> ordered = order.apply(lot);
+    boolean overtakenAtLock = overtaken > 0;
+    UntouchedRows untouched = new UntouchedRows(this);
+    for (int i = 0; i < ordered.size(); i++) {
+      List<@Nullable Object[]> rest = ordered.subList(i, ordered.size());
+      @Nullable Object[] change =
+          current(rest.getFirst(), newest.get(rest.getFirst()[ROW_ID]), overtakenAtLock);
+      if (change != null) {
+        untouched.requireFirstOf(rest);
+        action.accept(change, () -> untouched.requireFirstOf(rest));
+      }
+    }
+  }
+
+  /**
    * In the order in which PostgreSQL most often finds the rows, which is that of their last writes.
    * That would not do for a join, nor for keys that make way for each other.
    */
@@ -208,8 +237,8 @@ final class PiecedWrite {
   }
 
   /** The change to the state that {@link #lock} has found its row in. Null if none applies. */
-  @Nullable Object @Nullable [] current(
-      @Nullable Object[] change, @Nullable Object @Nullable [] row) {
+  private @Nullable Object @Nullable [] current(
+      @Nullable Object[] change, @Nullable Object @Nullable [] row, boolean overtakenAtLock) {
     if (!(change[ROW_ID] instanceof Long id)) {
       return change;
     }
@@ -219,7 +248,7 @@ final class PiecedWrite {
       }
       return null;
     }
-    if (row == null && overtaken > 0) {
+    if (row == null && overtakenAtLock) {
       throw changedByRoutine();
     }
     if (row != null && Objects.equals(row[row.length - 1], change[STAMP])) {
@@ -394,7 +423,6 @@ final class PiecedWrite {
   }
 
   void hold(long bytes) {
-    heldBytes += bytes;
-    WorkMemory.expect(heldBytes);
+    run.hold(bytes);
   }
 }

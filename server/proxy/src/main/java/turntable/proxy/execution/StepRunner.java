@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.QueryView;
@@ -107,7 +108,8 @@ public final class StepRunner {
     for (int i = 0; i < steps.size(); i++) {
       CachedPlan.Step step = steps.get(i);
       if (step.plan().callsRoutines()) {
-        runUnseenBy(steps.subList(i + 1, steps.size()), () -> runStep(step, before, queue, binary));
+        runUnseenBy(
+            steps.subList(i + 1, steps.size()), before, () -> runStep(step, before, queue, binary));
       } else {
         runStep(step, before, queue, binary);
       }
@@ -115,28 +117,40 @@ public final class StepRunner {
     return requireNonNull(answer);
   }
 
-  /** A later step that goes to its writer as it is would see what this one's routines write. */
-  private void runUnseenBy(List<CachedPlan.Step> later, Runnable step) {
+  /**
+   * Watches what a step's routines write. A later step that goes to its writer as it is would see
+   * that, and any other must not take such a row for one that is gone.
+   */
+  private void runUnseenBy(List<CachedPlan.Step> later, Runner before, Runnable step) {
     Nesting nesting = session.nesting();
     long calls = nesting.calls();
-    List<Relation> seen = new ArrayList<>();
+    Set<Long> written = new HashSet<>();
     Runnable watched = step;
-    for (Relation table : later.stream().flatMap(StepRunner::readByWriter).toList()) {
+    for (long id :
+        later.stream()
+            .flatMapToLong(each -> LongStream.of(each.plan().statement().tableIds()))
+            .distinct()
+            .toArray()) {
       Runnable inner = watched;
       Runnable onChange =
           () -> {
-            if (nesting.calls() > calls && seen.isEmpty()) {
-              seen.add(table);
+            if (nesting.calls() > calls) {
+              written.add(id);
             }
           };
-      watched = () -> nesting.whileWriting(table.id(), () -> {}, onChange, inner);
+      watched = () -> nesting.whileWriting(id, () -> {}, onChange, inner);
     }
     watched.run();
-    if (!seen.isEmpty()) {
-      throw SqlException.unsupported(
-          "reading table \""
-              + seen.getFirst().name()
-              + "\" after a function in another part of the statement has written it");
+    if (before instanceof QueryView view) {
+      written.forEach(view::noteOvertaken);
+    }
+    for (Relation table : later.stream().flatMap(StepRunner::readByWriter).toList()) {
+      if (written.contains(table.id())) {
+        throw SqlException.unsupported(
+            "reading table \""
+                + table.name()
+                + "\" after a function in another part of the statement has written it");
+      }
     }
   }
 

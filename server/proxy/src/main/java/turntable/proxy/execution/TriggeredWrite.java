@@ -2,12 +2,11 @@ package turntable.proxy.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
@@ -19,7 +18,6 @@ import turntable.proxy.trigger.Firing;
 import turntable.proxy.trigger.WriteTriggers;
 import turntable.proxy.trigger.WriteTriggers.Change;
 import turntable.sql.SqlException;
-import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
@@ -38,21 +36,22 @@ final class TriggeredWrite {
   private final WriteTriggers triggers;
   private final List<Definition.TableColumn> columns;
   private final Program.@Nullable OnConflict<Plan> onConflict;
-  private final List<Passed> unsent = new ArrayList<>();
+  private final WaitingRows<Passed> unsent;
 
   /** The rows that an upsert has written, which must not be in the way of its later ones. */
   private final Set<List<?>> upserted = new HashSet<>();
 
-  private long unsentBytes;
   private long count;
 
   TriggeredWrite(Session session, PiecedWrite write, EventQueue events) {
     Entries entries = write.confirmed.entries();
     this.write = write;
+    this.unsent = new WaitingRows<>(session, this::writeLot);
     this.triggers =
         new WriteTriggers(
             new Firing(session, entries, write.confirmed.plan().pieces().formulas(entries)),
-            requireNonNull(write.program.fires()),
+            Objects.requireNonNullElse(
+                write.program.fires(), new Program.Fires(write.table.id(), List.of(), List.of())),
             events,
             write.view());
     this.columns = write.table.definition().columns();
@@ -90,26 +89,20 @@ final class TriggeredWrite {
       lot.forEach(this::leaveToTriggers);
       return;
     }
-    Map<@Nullable Object, @Nullable Object[]> newest = write.lock(lot);
-    List<@Nullable Object[]> ordered = write.asWritten(lot);
-    UntouchedRows untouched = new UntouchedRows(write);
-    for (int i = 0; i < ordered.size(); i++) {
-      @Nullable Object[] computed = ordered.get(i);
-      @Nullable Object[] change = write.current(computed, newest.get(computed[PiecedWrite.ROW_ID]));
-      if (change == null) {
-        continue;
-      }
-      untouched.requireFirstOf(ordered.subList(i, ordered.size()));
-      Passed passed = pass(change, oldRowOf(change));
-      if (passed == null) {
-        continue;
-      }
-      if (onConflict != null && onConflict.update() != null) {
-        upsert(passed);
-      } else {
-        hold(passed);
-      }
-    }
+    write.forEachLocked(
+        lot,
+        write::asWritten,
+        (change, requireUntouched) -> {
+          Passed passed = pass(change, oldRowOf(change), requireUntouched);
+          if (passed == null) {
+            return;
+          }
+          if (onConflict != null && onConflict.update() != null) {
+            upsert(passed);
+          } else {
+            hold(passed);
+          }
+        });
   }
 
   private void leaveToTriggers(@Nullable Object[] change) {
@@ -159,15 +152,16 @@ final class TriggeredWrite {
   }
 
   /** Null if a trigger skips it. */
-  private @Nullable Passed pass(@Nullable Object[] change, @Nullable Object[] stored) {
-    UntouchedRows untouched = new UntouchedRows(write);
+  private @Nullable Passed pass(
+      @Nullable Object[] change, @Nullable Object[] stored, Runnable requireUntouched) {
     Change decided = triggers.before(changeOf(change, stored), onConflict == null);
     if (decided == null) {
       return null;
     }
-    untouched.requireFirstOf(Collections.singletonList(change));
+    requireUntouched.run();
     @Nullable Object[] forWriter = withRow(change, decided);
     write.requireChecks(forWriter, this::flush);
+    requireUntouched.run();
     write.noteChanged(change);
     return new Passed(decided, eventOf(change), forWriter);
   }
@@ -177,20 +171,17 @@ final class TriggeredWrite {
     if (alone) {
       flush();
     }
-    unsent.add(passed);
-    unsentBytes += ValueSizes.of(Arrays.asList(passed.forWriter()));
-    if (alone || unsent.size() >= PiecedWrite.LOT_ROWS || unsentBytes >= PiecedWrite.LOT_BYTES) {
+    unsent.add(passed, passed.forWriter());
+    if (alone) {
       flush();
     }
   }
 
   private void flush() {
-    if (unsent.isEmpty()) {
-      return;
-    }
-    List<Passed> lot = List.copyOf(unsent);
-    unsent.clear();
-    unsentBytes = 0;
+    unsent.flush();
+  }
+
+  private void writeLot(List<Passed> lot) {
     List<@Nullable Object[]> inserted = send(write.pieces.write(), lot);
     if (onConflict == null) {
       lot.forEach(this::noteWritten);
@@ -225,8 +216,11 @@ final class TriggeredWrite {
     if (upserted.contains(Firing.imageOf(stored, columns))) {
       throw PiecedWrite.affectedTwice("ON CONFLICT DO UPDATE");
     }
+    UntouchedRows untouched = new UntouchedRows(write);
     for (@Nullable Object[] change : write.onConflict(stored, insert.change().row())) {
-      Passed update = pass(change, stored);
+      Runnable requireUntouched = () -> untouched.requireFirstOf(Collections.singletonList(change));
+      requireUntouched.run();
+      Passed update = pass(change, stored, requireUntouched);
       if (update != null) {
         var _ = send(write.pieces.update(), List.of(update));
         noteUpserted(update);

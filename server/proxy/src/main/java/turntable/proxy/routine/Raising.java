@@ -126,19 +126,18 @@ record Raising(Session session, Frame frame, SqlRunner sql) {
 
   /**
    * A fault or a missing feature must not send a routine down a path that it would not take in
-   * PostgreSQL. So OTHERS takes neither, and a refusal passes unless it may be a true conflict.
+   * PostgreSQL. So OTHERS takes no error of Turntable's own, and no handler takes a refusal.
    */
   boolean isTakenBy(SqlException error, Procedural.Handler handler) {
-    String own = error.state().code();
+    boolean own = error.origin() == SqlException.Origin.TURNTABLE;
     if (isFatal(error)
-        || (own.equals(SqlState.SERIALIZATION_FAILURE.code())
-            && (!session.transaction().modes().repeatable() || error.fields().containsKey('H')))) {
+        || (own && error.state().code().equals(SqlState.SERIALIZATION_FAILURE.code()))) {
       return false;
     }
     return handler.conditions().stream()
         .anyMatch(condition ->
             condition.equals(Procedural.Handler.OTHERS)
-                ? !own.matches("0A...|53...") && !error.code().matches("57014|P0004")
+                ? !own && !error.code().matches("57014|P0004")
                 : Conditions.covers(condition, error.code()));
   }
 

@@ -79,6 +79,16 @@ public final class Nesting implements RoutineCall.Runner {
     return triggerDepth;
   }
 
+  public void atTriggerDepth(int depth, Runnable work) {
+    int present = triggerDepth;
+    triggerDepth = depth;
+    try {
+      work.run();
+    } finally {
+      triggerDepth = present;
+    }
+  }
+
   void countCall() {
     calls++;
   }

@@ -95,6 +95,28 @@ public final class SessionRoles {
     }
   }
 
+  /** What the code that is running has made of the session's role. */
+  record Standing(@Nullable Item owner, boolean confined) {}
+
+  Standing standing() {
+    return new Standing(owner, confined);
+  }
+
+  void as(Standing earlier, Runnable work) {
+    Standing present = standing();
+    take(earlier);
+    try {
+      work.run();
+    } finally {
+      take(present);
+    }
+  }
+
+  private void take(Standing standing) {
+    owner = standing.owner();
+    confined = standing.confined();
+  }
+
   private void requireFreeToChange() {
     if (owner != null) {
       throw Rights.denied("cannot change role within security-restricted operation");

@@ -259,6 +259,20 @@ public final class Settings {
     state = saved;
   }
 
+  /** Runs work under earlier values. Whatever it sets outlasts it. */
+  public void under(State earlier, Runnable work) {
+    State present = state;
+    state = earlier;
+    try {
+      work.run();
+    } finally {
+      state =
+          new State(
+              present.current().withChanges(earlier.current(), state.current()),
+              present.kept().withChanges(earlier.kept(), state.kept()));
+    }
+  }
+
   public void endTransaction(boolean commit) {
     if (commit) {
       committed = state.kept();

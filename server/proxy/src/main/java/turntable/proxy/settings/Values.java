@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.controlapi.Applying;
@@ -214,6 +216,20 @@ public final class Values {
 
   Map<String, String> changed() {
     return changed;
+  }
+
+  /** Whether these and other values of the same session say the same. */
+  public boolean isLike(Values other) {
+    return changed.equals(other.changed);
+  }
+
+  /** These, with the changes that led from one set of values to another. */
+  Values withChanges(Values from, Values to) {
+    Map<String, String> all = new HashMap<>(changed);
+    Stream.concat(from.changed.keySet().stream(), to.changed.keySet().stream())
+        .filter(key -> !Objects.equals(from.changed.get(key), to.changed.get(key)))
+        .forEach(key -> all.compute(key, (_, _) -> to.changed.get(key)));
+    return all.equals(changed) ? this : new Values(atLogin, all);
   }
 
   int changedCount() {

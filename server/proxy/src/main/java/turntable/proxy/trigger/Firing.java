@@ -21,6 +21,7 @@ import turntable.sql.SqlState;
 import turntable.sql.bind.TriggerRows;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Trigger;
 import turntable.sql.schema.Trigger.Event;
@@ -58,6 +59,12 @@ public record Firing(Session session, Entries entries, TriggerFormulas formulas)
     rows.addAll(Arrays.<@Nullable Object>asList(event.oldRow() == null ? none : event.oldRow()));
     rows.addAll(Arrays.<@Nullable Object>asList(event.newRow() == null ? none : event.newRow()));
     return Boolean.TRUE.equals(evaluate(condition.test(), rows));
+  }
+
+  /** Whether its WHEN clause may look at what has been written so far, or write itself. */
+  boolean callsVolatile(Trigger trigger, Item relation) {
+    return trigger.action().condition() != null
+        && RoutineCall.anyVolatileIn(formulas.condition(trigger, relation, names()).test());
   }
 
   @Nullable Object evaluate(Expr formula, List<@Nullable Object> columns) {

@@ -295,14 +295,21 @@ public final class WriteTriggers {
 
   /**
    * Whether a row must be written by itself. Foreign keys act on all the rows of a write at once,
-   * and this row's AFTER triggers must not see what they do for a later one.
+   * and this row's AFTER triggers must not see what they do for a later one. Nor must their
+   * conditions see that row.
    */
   public boolean goesAlone(Change change) {
-    if (!firing.entries().hasForeignKeys(tree.table().id())) {
-      return false;
-    }
     List<Trigger> triggers = new ArrayList<>();
-    forEachAfter(change, (event, _) -> triggers.add(event.trigger()));
+    boolean[] calls = {false};
+    forEachAfter(
+        change,
+        (event, holder) -> {
+          triggers.add(event.trigger());
+          calls[0] |= firing.callsVolatile(event.trigger(), holder);
+        });
+    if (calls[0] || !firing.entries().hasForeignKeys(tree.table().id())) {
+      return calls[0];
+    }
     return triggers.stream().anyMatch(EventQueue::precedesKeys)
         || (!triggers.isEmpty() && losesKey(change));
   }

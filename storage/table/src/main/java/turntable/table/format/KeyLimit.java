@@ -70,6 +70,7 @@ public final class KeyLimit {
     return new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "index row requires %d bytes, maximum size is %d".formatted(bytes, COMPRESSED_BYTES))
+        .from(SqlException.Origin.POSTGRES)
         .with('D', "The key of \"%s\" is too long.".formatted(key == null ? "" : key.name()));
   }
 

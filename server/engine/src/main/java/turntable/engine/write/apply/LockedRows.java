@@ -388,8 +388,7 @@ public final class LockedRows {
     if (run.request().mode() == Request.Mode.REPEATABLE_READ
         && !requireNonNull(slots.get(key)).written
         && key.findIn(run.view().own()) != null) {
-      // Another has freed the key since the snapshot, which would then have it twice.
-      run.noteConcurrentChange();
+      run.noteFreedKey();
     }
     take(key, LockMode.CHANGE_KEY).put(row, LockMode.CHANGE_KEY);
   }

@@ -295,8 +295,16 @@ public record WriteRun(
    */
   public void noteConcurrentChange() {
     if (request.mode() == Request.Mode.REPEATABLE_READ) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+      throw SqlException.concurrentUpdate();
+    }
+  }
+
+  /**
+   * Another has freed a key since the snapshot, which would have it twice. PostgreSQL allows that.
+   */
+  public void noteFreedKey() {
+    if (request.mode() == Request.Mode.REPEATABLE_READ) {
+      throw SqlException.concurrentUpdate().from(SqlException.Origin.TURNTABLE);
     }
   }
 
@@ -306,8 +314,9 @@ public record WriteRun(
     if (!partitions.isEmpty()
         && !partitions.together(read.values(), newest.values(), layout.definition())) {
       throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "tuple to be locked was already moved to another partition due to concurrent update");
+              SqlState.SERIALIZATION_FAILURE,
+              "tuple to be locked was already moved to another partition due to concurrent update")
+          .from(SqlException.Origin.POSTGRES);
     }
   }
 

@@ -225,7 +225,7 @@ public final class BulkDraft implements AutoCloseable {
           if (newest.isTaken(key, true)) {
             throw blame(Constraints.duplicate(run, key), row.id());
           }
-          run.noteConcurrentChange();
+          run.noteFreedKey();
         }
       }
     }

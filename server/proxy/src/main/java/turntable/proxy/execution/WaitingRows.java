@@ -1,0 +1,55 @@
+package turntable.proxy.execution;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.session.Circumstances;
+import turntable.proxy.session.Session;
+import turntable.sql.memory.ValueSizes;
+
+/**
+ * Rows of a write that wait for each other, to be finished as one lot. That may happen inside a
+ * routine which a later row calls, so the lot keeps the circumstances that its rows were made in.
+ */
+final class WaitingRows<T> {
+  private final Session session;
+  private final Consumer<List<T>> finish;
+  private List<T> rows = new ArrayList<>();
+  private long bytes;
+
+  /** Null if no row waits. */
+  private @Nullable Circumstances own;
+
+  WaitingRows(Session session, Consumer<List<T>> finish) {
+    this.session = session;
+    this.finish = finish;
+  }
+
+  /** {@code change} tells the row's size. */
+  void add(T row, @Nullable Object[] change) {
+    if (own != null && !own.arePresent()) {
+      flush();
+    }
+    if (own == null) {
+      own = new Circumstances(session);
+    }
+    rows.add(row);
+    bytes += ValueSizes.of(Arrays.asList(change));
+    if (rows.size() >= PiecedWrite.LOT_ROWS || bytes >= PiecedWrite.LOT_BYTES) {
+      flush();
+    }
+  }
+
+  void flush() {
+    Circumstances then = own;
+    if (then != null) {
+      List<T> lot = rows;
+      rows = new ArrayList<>();
+      bytes = 0;
+      own = null;
+      then.resume(() -> finish.accept(lot));
+    }
+  }
+}
