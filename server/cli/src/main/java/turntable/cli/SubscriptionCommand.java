@@ -37,19 +37,30 @@ final class SubscriptionCommand {
   @Command(
       name = "cut-over",
       description =
-          "Make the source read-only, end its sessions, apply its last changes, and copy its sequences.")
+          "Compare every row, make the source read-only, end its sessions, apply its last changes, and copy its sequences.")
   int cutOver(
       @Parameters(paramLabel = "NAME") String name,
       @Option(
               names = "--writers-stopped",
               description = "Leave the source as it is: you have stopped its writers.")
           boolean writersStopped,
+      @Option(
+              names = "--uncompared",
+              description =
+                  "With --writers-stopped: compare no rows, since some are meant to differ.")
+          boolean uncompared,
       @Mixin DirectoryOption where)
       throws IOException, SQLException {
+    if (uncompared && !writersStopped) {
+      throw new IllegalArgumentException("--uncompared needs --writers-stopped");
+    }
     try (Connection connection = connect(where);
-        PreparedStatement call = connection.prepareStatement("CALL turntable.cut_over(?, ?)")) {
+        PreparedStatement call =
+            connection.prepareStatement(
+                uncompared
+                    ? "CALL turntable.cut_over_uncompared(?)"
+                    : "CALL turntable.cut_over(?, " + !writersStopped + ")")) {
       call.setString(1, name);
-      call.setBoolean(2, !writersStopped);
       ResultSet done = call.executeQuery();
       done.next();
       System.out.printf(

@@ -9,7 +9,12 @@ public enum Applying {
   GATHERED,
 
   /** Each statement stands for one changed row. So it fires no statement trigger. */
-  ONE_BY_ONE;
+  ONE_BY_ONE,
+
+  /**
+   * A TRUNCATE names partitions, or leaves out tables copied after it. It checks no foreign key.
+   */
+  PART_OF_TRUNCATE;
 
   /** A custom setting, which proxies of every release accept. */
   public static final String SETTING = "turntable_subscription.applying";

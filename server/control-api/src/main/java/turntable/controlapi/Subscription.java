@@ -2,6 +2,7 @@ package turntable.controlapi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,19 @@ public record Subscription(
   public static final Method<Subscription, Answer> COMPARE = errand("compare");
   public static final Method<Subscription, Answer> CUT_OVER = errand("cutOver");
   public static final Method<Subscription, Answer> FREEZE_AND_CUT_OVER = errand("freezeAndCutOver");
+  public static final Method<Subscription, Answer> CUT_OVER_UNCOMPARED =
+      errand("cutOverUncompared");
+
+  /** Both take a subscription's id, and speak of the errand that is running for it. */
+  public static final Method<Long, Nothing> STILL_WANTED =
+      Method.of("subscription.stillWanted", Long.class, Nothing.class);
+
+  public static final Method<Long, Nothing> GIVE_UP =
+      Method.of("subscription.giveUp", Long.class, Nothing.class);
+
+  /** How long an errand that has failed tries to undo its work. */
+  public static final Duration LONGEST_UNDO = Duration.ofSeconds(30);
+
   public static final Method<Nothing, Statuses> STATUS =
       Method.of("subscription.status", Nothing.class, Statuses.class);
 

@@ -16,12 +16,15 @@ public final class Postgres implements Server {
   private final int port = FreePorts.block();
   private final String directory = asOwner("mktemp", "-d", "/tmp/turntable-oracle.XXXXXX").strip();
 
+  private final String options;
+
   public Postgres() {
     this(System.getProperty("postgres.options", ""));
   }
 
   /** With further options of the server's command line. */
   public Postgres(String options) {
+    this.options = options;
     asOwner(
         BIN + "/initdb",
         "-A",
@@ -34,6 +37,10 @@ public final class Postgres implements Server {
         "--no-sync",
         "-D",
         directory);
+    start();
+  }
+
+  private void start() {
     asOwner(
         BIN + "/pg_ctl",
         "-D",
@@ -48,6 +55,13 @@ public final class Postgres implements Server {
             + " -h 127.0.0.1 -F -c timezone=UTC -c jit=off "
             + options,
         "start");
+  }
+
+  /** Restarts the server, and meanwhile runs a shell script whose $0 is its data directory. */
+  public void whileStopped(String script) {
+    asOwner(BIN + "/pg_ctl", "-D", directory, "-m", "fast", "stop");
+    asOwner("sh", "-ec", script, directory);
+    start();
   }
 
   /** PostgreSQL refuses to run as root. */

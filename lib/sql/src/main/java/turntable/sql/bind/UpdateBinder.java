@@ -116,6 +116,8 @@ final class UpdateBinder {
         target.noteSet(index);
         Definition.TableColumn column = target.columns().get(index);
         Expression written = clause.parenthesized() ? part(clause, i) : clause.value();
+        Expression replicated = replicated(written, scope);
+        written = replicated == null ? written : replicated;
         boolean inPart = !clause.subscripts().isEmpty();
         row.set(
             index,
@@ -132,7 +134,9 @@ final class UpdateBinder {
               SqlState.SYNTAX_ERROR,
               "multiple assignments to same column \"" + column.name() + '"');
         }
-        if ((column.generated() || target.declared(index).identity() == Definition.Identity.ALWAYS)
+        if ((column.generated()
+                || (target.declared(index).identity() == Definition.Identity.ALWAYS
+                    && replicated == null))
             && (!(written instanceof Expression.Default) || target.isView())) {
           throw new SqlException(
               SqlState.GENERATED_ALWAYS,
@@ -141,6 +145,16 @@ final class UpdateBinder {
       }
     }
     return row;
+  }
+
+  /** The value in {@code turntable.replicated(value)}, by which a replica sets an identity. */
+  private static @Nullable Expression replicated(@Nullable Expression written, Scope scope) {
+    return written instanceof Expression.FunctionCall call
+            && call.name().toString().equals("turntable.replicated")
+            && call.arguments().size() == 1
+            && scope.binding().slots().namespace().mayReplicate()
+        ? call.arguments().getFirst()
+        : null;
   }
 
   /** One field of the row that several columns are set to, or null if that row is a subquery. */

@@ -144,6 +144,12 @@ final class AlterParser {
     if (in.accept("validate", "constraint")) {
       return new ValidateConstraint(in.name());
     }
+    if (in.accept("replica", "identity")) {
+      return in.accept("using", "index")
+          ? new SchemaChange.SetReplicaIdentity('i', in.name())
+          : new SchemaChange.SetReplicaIdentity(
+              in.expectAny("default", "full", "nothing").charAt(0), "");
+    }
     if (in.at("enable", "row")
         || in.at("disable", "row")
         || in.at("force")

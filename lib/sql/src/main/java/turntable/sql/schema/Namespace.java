@@ -44,6 +44,11 @@ public interface Namespace {
     return null;
   }
 
+  /** Whether the session is a replica's. True too if the text was checked before. */
+  default boolean mayReplicate() {
+    return true;
+  }
+
   /** Whether a generated statement was given the relation, and so did not look in its schema. */
   default boolean isAlias(Relation relation) {
     return false;

@@ -310,6 +310,9 @@ public sealed interface SchemaChange extends Statement {
   /** ENABLE or DISABLE ROW LEVEL SECURITY, or with {@code forOwner} FORCE or NO FORCE. */
   record SetRowSecurity(boolean on, boolean forOwner) implements Alteration {}
 
+  /** {@code kind} is as in pg_class.relreplident, and only 'i' has an index. */
+  record SetReplicaIdentity(char kind, String index) implements Alteration {}
+
   record SetStatistics(String column, long target) implements Alteration {}
 
   /** For a sequence. A null column means NONE. */

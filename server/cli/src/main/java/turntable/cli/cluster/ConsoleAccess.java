@@ -3,7 +3,10 @@ package turntable.cli.cluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ record ConsoleAccess(
     ClusterDirectory directory, ClusterDescription cluster, CatalogClient catalog) {
   private static final Duration STATUS_WAIT = Duration.ofSeconds(1);
 
+  /** A proxy that only pauses comes back, and a long copy through it need not start again. */
+  private static final int LOOKS_FOR_PROXY = 3;
+
   /** A table's copy may take any time. */
   static final Map<String, String> FOR_SUBSCRIPTIONS =
       Map.of(
@@ -39,25 +45,58 @@ record ConsoleAccess(
       Map.of("connectTimeout", "1", "sslResponseTimeout", "1000", "socketTimeout", "5");
 
   Connection connect(String user, String password, @Nullable String database) throws SQLException {
-    return connect(user, password, database, TIME_LIMITS);
+    return endpoint(user, password, database, proxies()).connect(TIME_LIMITS);
   }
 
+  /** For statements with no time limit. The connection is cut once its proxy has left the fleet. */
   Connection connect(
       String user, String password, @Nullable String database, Map<String, String> settings)
       throws SQLException {
+    List<NodeDescription> proxies = new ArrayList<>(proxies());
+    Collections.shuffle(proxies);
+    for (Iterator<NodeDescription> left = proxies.iterator(); ; ) {
+      NodeDescription proxy = left.next();
+      try {
+        Connection opened = endpoint(user, password, database, List.of(proxy)).connect(settings);
+        Thread.startVirtualThread(() -> cutWhenGone(opened, proxy));
+        return opened;
+      } catch (SQLException e) {
+        if (!left.hasNext() || !Endpoint.isDoubt(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void cutWhenGone(Connection connection, NodeDescription proxy) {
+    try {
+      for (int missed = 0; !connection.isClosed(); Thread.sleep(STATUS_WAIT)) {
+        missed = stateOf(proxy, catalog.fleet()) == NodeHealth.State.DOWN ? missed + 1 : 0;
+        if (missed > LOOKS_FOR_PROXY) {
+          connection.abort(Runnable::run);
+        }
+      }
+    } catch (SQLException | InterruptedException _) {
+      // It is broken already, or the node is stopping.
+    }
+  }
+
+  private List<NodeDescription> proxies() {
     Fleet fleet = catalog.fleet();
     List<NodeDescription> all = cluster.withRole(Member.Role.PROXY);
     List<NodeDescription> up =
         all.stream().filter(proxy -> stateOf(proxy, fleet) == NodeHealth.State.UP).toList();
+    return up.isEmpty() ? all : up;
+  }
+
+  private Endpoint endpoint(
+      String user, String password, @Nullable String database, List<NodeDescription> proxies) {
     Map<String, String> environment = new HashMap<>(directory.environment(cluster, user, password));
     if (database != null) {
       environment.put("PGDATABASE", database);
     }
     return Endpoint.fromEnvironment(environment)
-        .at(
-            (up.isEmpty() ? all : up)
-                .stream().map(proxy -> proxy.address().host() + ":" + proxy.sqlPort()).toList())
-        .connect(settings);
+        .at(proxies.stream().map(proxy -> proxy.address().host() + ":" + proxy.sqlPort()).toList());
   }
 
   NodeHealth health() {

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Applying;
 import turntable.sql.SqlState;
@@ -16,34 +19,29 @@ final class Applier {
   private final Source source;
   private final Sql target;
   private final Progress progress;
-  private final long listedAt;
   private final long oneByOneUntil;
-  private final Map<Integer, Output.Relation> relations = new HashMap<>();
-  private final Map<Integer, NetChanges> tables = new HashMap<>();
-  private final boolean firesTriggers;
+  private final boolean stopsAtDoubt;
+
+  // All by the tables' ids on the source.
+  private final Map<Long, Output.Relation> relations = new HashMap<>();
+  private final Map<Long, NetChanges> tables = new HashMap<>();
+  private final Set<Long> newlyDescribed = new HashSet<>();
+  private final Set<Long> skipped = new HashSet<>();
+  private long beingWritten;
+
   private long transaction;
   private @Nullable Applying announced;
 
   /**
-   * @param listedAt every table that was published at this position has been copied
    * @param oneByOneUntil up to this position, no change is gathered with another
-   * @param firesTriggers whether none ever is
+   * @param stopsAtDoubt whether it starts over at a table that needs a comparison
    */
-  Applier(
-      Source source,
-      Sql target,
-      Progress progress,
-      long listedAt,
-      long oneByOneUntil,
-      boolean firesTriggers)
-      throws SQLException {
+  Applier(Source source, Sql target, Progress progress, long oneByOneUntil, boolean stopsAtDoubt) {
     this.source = source;
     this.target = target;
     this.progress = progress;
-    this.listedAt = listedAt;
     this.oneByOneUntil = oneByOneUntil;
-    this.firesTriggers = firesTriggers;
-    target.connection().setAutoCommit(false);
+    this.stopsAtDoubt = stopsAtDoubt;
   }
 
   /** The position of the commit of the newest transaction that has begun. */
@@ -56,12 +54,14 @@ final class Applier {
   }
 
   boolean goesOneByOne() {
-    return firesTriggers || transaction <= oneByOneUntil;
+    return transaction <= oneByOneUntil;
   }
 
-  private void begin(long position) throws SQLException {
-    transaction = position;
-    Applying now = goesOneByOne() ? Applying.ONE_BY_ONE : Applying.GATHERED;
+  private Applying usually() {
+    return goesOneByOne() ? Applying.ONE_BY_ONE : Applying.GATHERED;
+  }
+
+  private void announce(Applying now) throws SQLException {
     if (now != announced) {
       target.run("SET " + Applying.SETTING + " = '" + now + "'");
       announced = now;
@@ -70,9 +70,14 @@ final class Applier {
 
   void take(Output message) throws SQLException {
     switch (message) {
-      case Output.Begin begin -> begin(begin.commitPosition());
+      case Output.Begin begin -> {
+        transaction = begin.commitPosition();
+        if (transaction >= progress.position()) {
+          announce(usually());
+        }
+      }
       case Output.Relation relation -> {
-        requireCopied(relation.name());
+        newlyDescribed.add(relation.id());
         if (!relation.equals(relations.put(relation.id(), relation))) {
           flush();
           tables.remove(relation.id());
@@ -81,72 +86,124 @@ final class Applier {
       case Output.Change change -> {
         NetChanges table = tableFor(change.relation());
         if (table != null && goesOneByOne()) {
+          beingWritten = change.relation();
           table.writer.write(change);
+          beingWritten = 0;
         } else if (table != null) {
           table.add(change);
         }
       }
-      case Output.Truncate truncate -> truncate(truncate.relations());
+      case Output.Truncate truncate -> truncate(truncate);
       case Output.Commit _, Output.Remark _ -> {}
     }
   }
 
-  /** The source describes a table before its first change, and again once it is published anew. */
-  private void requireCopied(String table) throws SQLException {
-    if (transaction < listedAt) {
-      return;
+  /** Some commands change rows and are followed by no message. */
+  void requireAllFollowed() throws SQLException {
+    // A commit can arrive before the source's other sessions see the table that it made.
+    Set<Long> ids = new HashSet<>(skipped);
+    ids.addAll(progress.followedIds());
+    requireFollowed(ids);
+  }
+
+  private void requireFollowed(Collection<Long> ids) throws SQLException {
+    // Only the whole list says whether a partition is published by itself or by its root.
+    if (Published.among(source, ids).stream().anyMatch(this::needsAttention)
+        && source.published().stream().anyMatch(this::needsAttention)) {
+      throw new StartOver("a table must be copied or compared");
     }
-    List<String> memberships = source.memberships(table);
-    if (memberships.isEmpty()
-        ? progress.copiedAt(table) == null
-        : !progress.follows(table, memberships)) {
-      throw Sql.refusal(
-          SqlState.SERIALIZATION_FAILURE, "%s is newly published, and must be copied", table);
+  }
+
+  private boolean needsAttention(Published table) {
+    return !progress.follows(table) || (stopsAtDoubt && progress.doubts(table));
+  }
+
+  /** A row is missing or in the way. If that may come from unsent changes, only a copy cures it. */
+  void giveUpIfRowsWereMissed(SQLException failure) throws SQLException {
+    if (Sql.is(failure, SqlState.UNIQUE_VIOLATION, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+        && Published.among(source, List.of(beingWritten)).stream().anyMatch(progress::doubts)) {
+      progress.giveUp(target, beingWritten);
+      throw new StartOver("a table must be copied again");
     }
   }
 
   /** Null if this cluster has the transaction's changes to it already, or does not want them. */
-  private @Nullable NetChanges tableFor(int id) throws SQLException {
-    Output.Relation relation = requireNonNull(relations.get(id));
-    Long copiedAt = progress.copiedAt(relation.name());
-    if (copiedAt == null || transaction < Math.max(copiedAt, progress.position())) {
+  private @Nullable NetChanges tableFor(long id) throws SQLException {
+    if (transaction < progress.position()) {
+      return null;
+    }
+    // The source describes a table before its first change, and again after any command on it.
+    if (newlyDescribed.remove(id)) {
+      requireFollowed(List.of(id));
+    }
+    Progress.Copy copy = progress.copyOf(id);
+    if (copy == null) {
+      skipped.add(id);
+    }
+    if (copy == null || transaction < copy.position()) {
       return null;
     }
     if (!tables.containsKey(id)) {
-      tables.put(id, new NetChanges(new RowWriter(target, relation)));
+      Layout layout = Layout.of(source, requireNonNull(relations.get(id)), target, copy.name());
+      tables.put(id, new NetChanges(new RowWriter(target, layout)));
     }
     return tables.get(id);
   }
 
-  private void truncate(List<Integer> ids) throws SQLException {
+  private void truncate(Output.Truncate truncate) throws SQLException {
     flush();
     List<String> names = new ArrayList<>();
-    for (int id : ids) {
+    boolean inPart = false;
+    for (long id : truncate.relations()) {
       NetChanges table = tableFor(id);
+      inPart |= table == null || table.writer.layout.isPartition();
       if (table != null) {
-        names.add(table.writer.table.name());
+        names.add(table.writer.layout.table().name());
       }
     }
-    if (names.size() == ids.size()) {
-      target.run("TRUNCATE " + String.join(", ", names));
-    } else {
-      // A table that was copied later may refer to these, which forbids TRUNCATE.
-      for (String name : names) {
-        target.run("DELETE FROM " + name);
-      }
+    if (!names.isEmpty()) {
+      announce(inPart ? Applying.PART_OF_TRUNCATE : usually());
+      target.run(
+          "TRUNCATE "
+              + String.join(", ", names)
+              + (truncate.restartsIdentity() ? " RESTART IDENTITY" : ""));
+      announce(usually());
     }
   }
 
   void flush() throws SQLException {
+    requireNoTriggerMissed();
     for (NetChanges table : tables.values()) {
       table.flush();
     }
   }
 
+  /** The proxy refuses a gathered write that meets a trigger, but cannot see one never sent. */
+  private void requireNoTriggerMissed() throws SQLException {
+    List<Table> merged = new ArrayList<>();
+    for (NetChanges table : tables.values()) {
+      if (table.takeWhetherAnyWasHidden()) {
+        merged.add(table.writer.layout.table());
+      }
+    }
+    if (merged.isEmpty()) {
+      return;
+    }
+    for (long triggered :
+        target.query(
+            row -> row.getLong(1),
+            "SELECT tgrelid::int8 FROM pg_trigger WHERE tgenabled IN ('R', 'A') AND tgtype & 1 = 1")) {
+      if (merged.stream().anyMatch(table -> table.id() == triggered || table.partitioned())) {
+        throw Sql.refusal(
+            SqlState.TRIGGER_PROTOCOL_VIOLATED, "a trigger needs each change by itself");
+      }
+    }
+  }
+
   /** Only between the source's transactions, when all before {@code position} have been taken. */
-  void commit(long position) throws SQLException {
+  void commit(long position, History history) throws SQLException {
     flush();
-    progress.advance(target, position);
+    progress.advance(target, position, history);
     target.connection().commit();
   }
 }

@@ -1,22 +1,16 @@
 package turntable.control.subscription;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.copy.PGCopyOutputStream;
 import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 import turntable.client.Endpoint;
 import turntable.controlapi.Subscription;
 import turntable.net.Deadline;
@@ -24,26 +18,39 @@ import turntable.sql.SqlState;
 
 /** Brings this cluster up to a position of the source. Each attempt starts from stored progress. */
 final class Follower {
+  static final long FOR_EVER = Long.MAX_VALUE;
+
   /** Of changes that are gathered in memory. A larger transaction is written in several steps. */
   private static final int GATHERED_BYTES = 2 << 20;
+
+  /** Of the source's log. A transaction that could not be gathered often has more like it after. */
+  private static final int ONE_BY_ONE_BYTES = 64 << 10;
 
   private static final Duration POLL = Duration.ofMillis(5);
 
   /** How long the source must keep log that has nothing for us. */
   private static final Duration IDLE_ADVANCE = Duration.ofSeconds(2);
 
-  /** How often a silent source is asked whether it is still there. */
-  private static final Duration PING = Duration.ofMillis(500);
+  /** How often the source is asked for commands that may have changed rows without a word. */
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
+
+  /** How long a command bears faults that let no change through. */
+  private static final Duration LONGEST_FAULT = Duration.ofSeconds(30);
 
   private final Subscription subscription;
   private final AtomicInteger copied = new AtomicInteger();
+  private final Pulse pulse = new Pulse();
   private volatile int tables;
   private volatile long applied;
   private volatile boolean ofOneMoment;
+  private volatile boolean compares;
   private volatile @Nullable Instant currentAsOf;
   private volatile @Nullable SQLException failure;
+
+  /** The position of the newest transaction that could not be applied. */
+  private long failedAt;
+
   private long oneByOneUntil;
-  private boolean firesTriggers;
 
   Follower(Subscription subscription) {
     this.subscription = subscription;
@@ -55,7 +62,7 @@ final class Follower {
     String state =
         error != null
             ? (isPassing(error) ? "retrying" : "stopped")
-            : asOf == null || !ofOneMoment ? "copying" : "following";
+            : compares ? "waiting" : asOf == null || !ofOneMoment ? "copying" : "following";
     return new Subscription.Status(
         subscription.id(),
         state,
@@ -73,21 +80,51 @@ final class Follower {
         || "55006".equals(error.getSQLState());
   }
 
+  /** Brings this cluster to exactly the state that the source has now. */
+  static Snapshot catchUp(Servers servers) throws SQLException {
+    Snapshot snapshot = Snapshot.take(servers);
+    Follower follower = new Follower(servers.subscription);
+    long reached = -1;
+    for (Deadline end = Deadline.after(LONGEST_FAULT); ; ) {
+      try {
+        follower.attempt(servers, snapshot.position());
+        return snapshot;
+      } catch (SQLException e) {
+        end = follower.applied > reached ? Deadline.after(LONGEST_FAULT) : end;
+        reached = follower.applied;
+        if (!isPassing(e) || end.passed()) {
+          throw e;
+        }
+        LockSupport.parkNanos(Worker.AFTER_FAULT.toNanos());
+      }
+    }
+  }
+
   /** Returns once exactly the transactions whose commits lie before {@code until} are applied. */
   void attempt(Servers servers, long until) throws SQLException {
     try (Sql target = servers.target();
         Sql asked = servers.source()) {
+      asked.limitSilence(Pulse.LONGEST_SILENCE);
       Source source = new Source(asked, subscription);
       Progress progress = new Progress(target, subscription);
       applied = progress.position();
-      long listedAt = copyNewTables(servers, source, target, progress);
-      try (Sql replication = servers.replication()) {
-        Applier applier =
-            new Applier(source, target, progress, listedAt, oneByOneUntil, firesTriggers);
-        PGReplicationStream stream = open(replication);
-        requireNoGap(source);
-        followOrSlowDown(source, stream, applier, until);
+      source.requireSameServer(progress);
+      List<Published> published = source.published();
+      adoptEarlierProgress(target, progress, published);
+      copyNewTables(new Copier(servers, source, target, progress), published);
+      List<Published> doubted = published.stream().filter(progress::doubts).toList();
+      // A command compares the tables itself.
+      compares = until == FOR_EVER && !doubted.isEmpty();
+      if (compares) {
+        try (Snapshot snapshot = Snapshot.take(servers)) {
+          apply(servers, source, target, progress, snapshot.position());
+          settle(servers, target, progress, doubted, snapshot);
+        }
+        throw new StartOver("tables have been compared");
       }
+      apply(servers, source, target, progress, until);
+    } catch (StartOver e) {
+      throw e;
     } catch (SQLException e) {
       throw noted(e);
     } catch (RuntimeException e) {
@@ -100,183 +137,145 @@ final class Follower {
     return error;
   }
 
-  private long copyNewTables(Servers servers, Source source, Sql target, Progress progress)
+  /** Earlier releases stored no stamps, and left copy_data = false to the first attempt. */
+  private void adoptEarlierProgress(Sql target, Progress progress, List<Published> published)
       throws SQLException {
-    long listedAt =
-        LogSequenceNumber.valueOf(source.sql().texts("SELECT pg_current_wal_lsn()").getFirst())
-            .asLong();
-    Map<String, List<String>> uncopied = source.uncopiedTables(progress);
-    List<Table> published = source.tablesFitting(target, uncopied.keySet());
-    ofOneMoment = published.isEmpty() && progress.isOfOneMoment();
-    tables = source.publishedTables().size();
-    copied.set(tables - published.size());
-    // As in PostgreSQL, copy_data speaks only of the tables that the subscription starts with.
-    if (!subscription.copiesData() && progress.hasNoTables() && applied == subscription.start()) {
-      target.connection().setAutoCommit(false);
-      for (Map.Entry<String, List<String>> table : uncopied.entrySet()) {
-        progress.noteCopy(target, table.getKey(), 0, table.getValue());
+    boolean skipsCopies =
+        !subscription.copiesData()
+            && progress.history().system() == 0
+            && progress.names().isEmpty()
+            && applied == subscription.start();
+    target.atomically(() -> {
+      for (Published table : published) {
+        Progress.Copy copy = progress.copyOf(table.id());
+        if (skipsCopies) {
+          progress.noteCopy(target, table, 0);
+        } else if (copy != null && copy.stamp().isEmpty() && progress.follows(table)) {
+          progress.noteAgreement(target, table);
+        }
       }
-      target.connection().commit();
-      copied.set(tables);
-    } else if (!published.isEmpty()) {
-      for (Table table : published) {
-        requireEmpty(target, table);
-      }
+    });
+  }
+
+  private void copyNewTables(Copier copier, List<Published> published) throws SQLException {
+    List<Published> uncopied =
+        published.stream().filter(table -> !copier.progress().follows(table)).toList();
+    ofOneMoment = uncopied.isEmpty() && copier.progress().isOfOneMoment();
+    tables = published.size();
+    copied.set(tables - uncopied.size());
+    if (!uncopied.isEmpty()) {
+      copier.requireEmpty(uncopied);
+      compares = false;
       failure = null;
-      try (Snapshot snapshot = Snapshot.take(servers)) {
-        servers.forEach(
-            published,
-            snapshot,
-            (reader, table) ->
-                copy(
-                    reader,
-                    table,
-                    requireNonNull(uncopied.get(table.name())),
-                    servers,
-                    progress,
-                    snapshot));
+      copier.copy(uncopied, copied);
+    }
+  }
+
+  private static void settle(
+      Servers servers, Sql target, Progress progress, List<Published> doubted, Snapshot snapshot)
+      throws SQLException {
+    Map<String, Comparison.Verdict> verdicts =
+        Comparison.of(servers, doubted.stream().map(Published::name).toList(), snapshot);
+    for (Published table : doubted) {
+      Comparison.Verdict verdict = verdicts.get(table.name());
+      if (verdict != null && verdict.same()) {
+        progress.noteAgreement(target, table);
+      } else if (verdict != null) {
+        progress.giveUp(target, table.id());
       }
     }
-    return listedAt;
   }
 
-  private static void requireEmpty(Sql target, Table table) throws SQLException {
-    if (!target.texts("SELECT 1 FROM " + table.name() + " LIMIT 1").isEmpty()) {
-      throw Sql.refusal(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "%s must be empty to be copied", table.name());
-    }
-  }
-
-  private void copy(
-      Sql source,
-      Table table,
-      List<String> memberships,
-      Servers servers,
-      Progress progress,
-      Snapshot snapshot)
-      throws SQLException, IOException {
-    String columns = Sql.list(table.storedColumns());
-    try (Sql target = servers.target()) {
-      target.connection().setAutoCommit(false);
-      PGCopyOutputStream rows =
-          new PGCopyOutputStream(
-              target.driver(), "COPY %s (%s) FROM STDIN".formatted(table.name(), columns));
-      source
-          .copy()
-          .copyOut("COPY (SELECT %s FROM %s) TO STDOUT".formatted(columns, table.ownRows()), rows);
-      rows.endCopy();
-      progress.noteCopy(target, table.name(), snapshot.position(), memberships);
-      target.connection().commit();
-    }
-    copied.incrementAndGet();
-  }
-
-  private PGReplicationStream open(Sql replication) throws SQLException {
-    return replication
-        .driver()
-        .getReplicationAPI()
-        .replicationStream()
-        .logical()
-        .withSlotName("\"" + requireNonNull(subscription.slot()).replace("\"", "\"\"") + "\"")
-        .withStartPosition(LogSequenceNumber.valueOf(applied))
-        .withSlotOption("proto_version", 1)
-        .withSlotOption(
-            "publication_names", Sql.list(subscription.publications()).replace("'", "''"))
-        .withStatusInterval(1, TimeUnit.SECONDS)
-        .withAutomaticFlush(false)
-        .start();
-  }
-
-  /** The source would skip ahead without a word. Asked while we hold the slot. */
-  private void requireNoGap(Source source) throws SQLException {
-    if (source.slotPosition() > applied) {
-      throw Sql.refusal(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "another reader has taken changes from the slot, or it was made anew; empty the tables and subscribe again");
-    }
-  }
-
-  /**
-   * Gathered changes can break a unique key where the source's order does not. Nor do triggers take
-   * them.
-   */
-  private void followOrSlowDown(
-      Source source, PGReplicationStream stream, Applier applier, long until) throws SQLException {
-    try {
-      follow(source, stream, applier, until);
-    } catch (SQLException e) {
-      if (isPassing(e) || applier.goesOneByOne()) {
-        throw e;
+  private void apply(Servers servers, Source source, Sql target, Progress progress, long until)
+      throws SQLException {
+    try (ChangeStream stream = ChangeStream.open(servers, source, progress)) {
+      Applier applier = new Applier(source, target, progress, oneByOneUntil, until == FOR_EVER);
+      try {
+        target.atomically(() -> follow(source, stream, applier, until));
+      } catch (SQLException e) {
+        if (isPassing(e)) {
+          throw e;
+        }
+        failedAt = Math.max(failedAt, applier.transaction());
+        if (applier.goesOneByOne()) {
+          applier.giveUpIfRowsWereMissed(e);
+          throw e;
+        }
+        // Gathered changes can break a unique key where the source's order does not.
+        oneByOneUntil =
+            SqlState.TRIGGER_PROTOCOL_VIOLATED.code().equals(e.getSQLState())
+                ? FOR_EVER
+                : applier.transaction() + ONE_BY_ONE_BYTES;
+        throw new StartOver(String.valueOf(e.getMessage()));
       }
-      oneByOneUntil = applier.transaction();
-      firesTriggers = SqlState.TRIGGER_PROTOCOL_VIOLATED.code().equals(e.getSQLState());
-      throw new SQLException(e.getMessage(), SqlState.SERIALIZATION_FAILURE.code(), e);
     }
   }
 
-  private void follow(Source source, PGReplicationStream stream, Applier applier, long until)
+  private void follow(Source source, ChangeStream stream, Applier applier, long until)
       throws SQLException {
     long taken = applied;
-    int gathered = 0;
+    long written = 0;
     Output.Begin open = null;
     Instant newest = null;
     Deadline idleAdvance = Deadline.after(Duration.ZERO);
-    Deadline ping = Deadline.after(PING);
+    Deadline look = Deadline.after(Duration.ZERO);
+    pulse.noteNewStream();
     while (applied < until) {
-      ByteBuffer bytes = stream.readPending();
-      if (bytes != null) {
-        gathered += bytes.remaining();
-        Output message = Output.read(bytes);
-        if (message instanceof Output.Begin begin && begin.commitPosition() >= until) {
-          commit(stream, applier, Math.max(taken, until));
-          return;
-        }
+      if (look.passed() && open == null && taken == applied) {
+        applier.requireAllFollowed();
+        look = Deadline.after(LOOK_EVERY);
+      }
+      Output message = stream.next();
+      if (message instanceof Output.Begin begin && begin.commitPosition() >= until) {
+        commit(stream, applier, Math.max(taken, until));
+        return;
+      } else if (message != null) {
         applier.take(message);
         if (message instanceof Output.Begin begin) {
           open = begin;
         } else if (message instanceof Output.Commit commit) {
-          taken = Math.max(taken, commit.endPosition());
-          newest = requireNonNull(open).committedAt();
+          if (commit.endPosition() > taken) {
+            taken = commit.endPosition();
+            stream.noteTaken(requireNonNull(open));
+            newest = open.committedAt();
+          }
           open = null;
         }
-      } else if (open == null) {
-        long seen = Math.min(stream.getLastReceiveLSN().asLong(), until);
-        taken = seen == until || idleAdvance.passed() ? Math.max(taken, seen) : taken;
+      } else {
+        Instant sentBy = pulse.feel(source, stream);
+        if (open == null && !stream.repeats()) {
+          newest = sentBy == null ? newest : sentBy;
+          long seen = Math.min(stream.seen(), until);
+          taken = seen == until || idleAdvance.passed() ? Math.max(taken, seen) : taken;
+        }
       }
-      if (open == null && (bytes == null || gathered > GATHERED_BYTES || applier.goesOneByOne())) {
+      long gathered = stream.bytes() - written;
+      if (open == null
+          && (message == null || gathered > GATHERED_BYTES || applier.goesOneByOne())) {
         if (taken > applied) {
           commit(stream, applier, taken);
           idleAdvance = Deadline.after(IDLE_ADVANCE);
         }
-        if (newest == null && ping.passed()) {
-          // Silence means that nothing has changed only as long as the source answers.
-          source.sql().run("SELECT");
-          ping = Deadline.after(PING);
-        }
-        if (applied > oneByOneUntil) {
+        if (newest != null && applied > failedAt) {
           ofOneMoment = ofOneMoment || applier.isOfOneMoment();
+          currentAsOf = newest;
           failure = null;
-          currentAsOf = requireNonNullElse(newest, Instant.now());
         }
         newest = null;
-        gathered = 0;
+        written = stream.bytes();
       } else if (gathered > 2 * GATHERED_BYTES) {
         applier.flush();
-        gathered = GATHERED_BYTES;
+        written = stream.bytes() - GATHERED_BYTES;
       }
-      if (bytes == null) {
+      if (message == null) {
         LockSupport.parkNanos(POLL.toNanos());
       }
     }
   }
 
-  /** The source hears only of positions that are stored here, so it never forgets a later one. */
-  private void commit(PGReplicationStream stream, Applier applier, long position)
-      throws SQLException {
-    applier.commit(position);
+  private void commit(ChangeStream stream, Applier applier, long position) throws SQLException {
+    applier.commit(position, stream.history());
     applied = position;
-    stream.setFlushedLSN(LogSequenceNumber.valueOf(position));
-    stream.setAppliedLSN(LogSequenceNumber.valueOf(position));
-    stream.forceUpdateStatus();
+    stream.confirm(position);
   }
 }

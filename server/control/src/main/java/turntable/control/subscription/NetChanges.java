@@ -21,6 +21,8 @@ final class NetChanges {
   private final Map<List<@Nullable String>, Row> updated = new HashMap<>();
   private final Map<Object, Row> inserted = new LinkedHashMap<>();
 
+  private boolean hidesAny;
+
   NetChanges(RowWriter writer) {
     this.writer = writer;
   }
@@ -30,28 +32,61 @@ final class NetChanges {
     Map<Integer, @Nullable String> after = change.after();
     if (before == null) {
       insert(requireNonNull(after));
-    } else if (writer.key.isEmpty()) {
+    } else if (writer.key.isEmpty()
+        && writer.layout.wholeRows()
+        && !writer.layout.hasOwnColumns()) {
       flush();
       writer.write(new Output.Change(change.relation(), before, null));
       if (after != null) {
+        hidesAny = true;
         insert(over(before, after));
       }
-    } else if (after == null) {
-      updated.remove(keyOf(before));
-      if (inserted.remove(keyOf(before)) == null) {
-        deleted.put(keyOf(before), new Row(before, before));
-      }
-    } else if (keyOf(before).equals(keyOf(over(before, after)))) {
-      Map<? super List<@Nullable String>, Row> rows =
-          inserted.containsKey(keyOf(before)) ? inserted : updated;
-      rows.merge(
-          keyOf(before),
-          new Row(before, after),
-          (earlier, later) -> new Row(earlier.found(), over(earlier.values(), later.values())));
-    } else {
+    } else if (writer.key.isEmpty()
+        || writer.layout.keyIsPartial()
+        || !(after == null ? delete(before) : update(before, after))) {
       flush();
       writer.write(change);
     }
+  }
+
+  /** Whether some change has got no statement of its own kind, since this was last asked. */
+  boolean takeWhetherAnyWasHidden() {
+    boolean hid = hidesAny;
+    hidesAny = false;
+    return hid;
+  }
+
+  /** Under a deferred key the source has two rows with one key for a while. All values tell. */
+  private boolean isInserted(Map<Integer, @Nullable String> row) {
+    Row pending = inserted.get(keyOf(row));
+    return pending != null && (!writer.layout.wholeRows() || pending.values().equals(row));
+  }
+
+  /** False if it cannot be gathered. */
+  private boolean delete(Map<Integer, @Nullable String> row) {
+    if (isInserted(row)) {
+      inserted.remove(keyOf(row));
+      hidesAny = true;
+      return true;
+    }
+    hidesAny |= updated.remove(keyOf(row)) != null;
+    return deleted.putIfAbsent(keyOf(row), new Row(row, row)) == null;
+  }
+
+  /** False if it cannot be gathered. */
+  private boolean update(
+      Map<Integer, @Nullable String> before, Map<Integer, @Nullable String> after) {
+    if (!keyOf(before).equals(keyOf(over(before, after)))) {
+      return false;
+    }
+    Map<? super List<@Nullable String>, Row> rows = isInserted(before) ? inserted : updated;
+    rows.merge(
+        keyOf(before),
+        new Row(before, after),
+        (earlier, later) -> new Row(earlier.found(), over(earlier.values(), later.values())));
+    // Even a lone update is written without its key's columns, which a trigger may be watching.
+    hidesAny = true;
+    return true;
   }
 
   private void insert(Map<Integer, @Nullable String> values) throws SQLException {

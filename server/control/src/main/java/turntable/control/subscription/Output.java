@@ -18,26 +18,30 @@ import turntable.sql.SqlState;
 sealed interface Output {
   Instant EPOCH = Instant.parse("2000-01-01T00:00:00Z");
 
-  record Begin(long commitPosition, Instant committedAt) implements Output {}
+  record Begin(long commitPosition, long micros) implements Output {
+    Instant committedAt() {
+      return EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+  }
 
   record Commit(long endPosition) implements Output {}
 
   record Field(String name, boolean identifies, long typeId, int modifier) {}
 
   /** With {@code wholeRows}, old rows come with all their fields, and need not be unique. */
-  record Relation(int id, String name, boolean wholeRows, List<Field> fields) implements Output {}
+  record Relation(long id, String name, boolean wholeRows, List<Field> fields) implements Output {}
 
   /**
    * Rows are texts by the field's number, without large values that did not change. An insert has
    * no {@code before}, and a delete no {@code after}.
    */
   record Change(
-      int relation,
+      long relation,
       @Nullable Map<Integer, @Nullable String> before,
       @Nullable Map<Integer, @Nullable String> after)
       implements Output {}
 
-  record Truncate(List<Integer> relations) implements Output {}
+  record Truncate(List<Long> relations, boolean restartsIdentity) implements Output {}
 
   /** The name of an origin or of a type. */
   record Remark() implements Output {}
@@ -52,18 +56,18 @@ sealed interface Output {
 
   private static Output readKind(byte kind, ByteBuffer in) {
     return switch (kind) {
-      case 'B' -> new Begin(in.getLong(), EPOCH.plus(in.getLong(), ChronoUnit.MICROS));
+      case 'B' -> new Begin(in.getLong(), in.getLong());
       case 'C' -> new Commit(in.getLong(in.position() + 1 + Long.BYTES));
       case 'R' -> relation(in);
       case 'I', 'U', 'D' -> change(kind, in);
       case 'T' -> {
-        List<Integer> relations = new ArrayList<>();
+        List<Long> relations = new ArrayList<>();
         int count = in.getInt();
-        in.get();
+        boolean restartsIdentity = (in.get() & 2) != 0;
         while (relations.size() < count) {
-          relations.add(in.getInt());
+          relations.add(id(in));
         }
-        yield new Truncate(relations);
+        yield new Truncate(relations, restartsIdentity);
       }
       case 'O', 'Y' -> new Remark();
       default -> throw new IllegalArgumentException("kind " + kind);
@@ -71,19 +75,19 @@ sealed interface Output {
   }
 
   private static Relation relation(ByteBuffer in) {
-    int id = in.getInt();
+    long id = id(in);
     String name = Table.nameOf(name(in), name(in));
     boolean wholeRows = in.get() == 'f';
     List<Field> fields = new ArrayList<>();
     for (int left = in.getShort(); left > 0; left--) {
       boolean identifies = (in.get() & 1) != 0;
-      fields.add(new Field(name(in), identifies, Integer.toUnsignedLong(in.getInt()), in.getInt()));
+      fields.add(new Field(name(in), identifies, id(in), in.getInt()));
     }
     return new Relation(id, name, wholeRows, fields);
   }
 
   private static Change change(byte kind, ByteBuffer in) {
-    int relation = in.getInt();
+    long relation = id(in);
     Map<Integer, @Nullable String> first = row(in);
     // An update has an old row only if its key changed, or the whole row is its identity.
     return new Change(
@@ -104,6 +108,10 @@ sealed interface Output {
       }
     }
     return row;
+  }
+
+  private static long id(ByteBuffer in) {
+    return Integer.toUnsignedLong(in.getInt());
   }
 
   private static String name(ByteBuffer in) {

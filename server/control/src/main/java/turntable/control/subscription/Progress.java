@@ -1,11 +1,11 @@
 package turntable.control.subscription;
 
-import static java.util.Objects.requireNonNull;
-
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Subscription;
@@ -16,32 +16,64 @@ import turntable.sql.SqlState;
  * change fails if another has made it first, so two controllers never apply anything twice.
  */
 final class Progress {
-  /** The row of the stream's position. Each other has the position of a table's copy. */
+  /** The row of the stream's position and {@link History}. Each other is a table's copy. */
   private static final String STREAM = "";
 
+  /** A stamp is stored after the memberships, where earlier releases take it for one that ended. */
+  private static final String STAMP = " #";
+
+  /**
+   * A table here that has every commit before {@code position}.
+   *
+   * @param memberships as when it was copied. None if it has missed changes since.
+   * @param stamp as when the rows were last known to agree. Empty if an earlier release copied it.
+   */
+  record Copy(String name, long position, List<String> memberships, String stamp) {
+    private static Copy read(String name, long position, String text) {
+      String[] parts = text.split(STAMP, 2);
+      return new Copy(
+          name,
+          position,
+          parts[0].isEmpty() ? List.of() : List.of(parts[0].split(" ")),
+          parts.length > 1 ? parts[1] : "");
+    }
+
+    /** The table's id on the source, or 0. */
+    private long id() {
+      return memberships.isEmpty() ? 0 : Long.parseLong(memberships.getFirst().split("/", 2)[0]);
+    }
+  }
+
+  private record Stored(String name, long position, String text) {}
+
   private final String table;
-  private final Map<String, Long> positions = new ConcurrentHashMap<>();
-
-  /** What had published each table when it was copied. See {@link Source#memberships}. */
-  private final Map<String, List<String>> memberships = new ConcurrentHashMap<>();
-
-  private record Stored(String name, long position, String memberships) {}
+  private final Map<String, Copy> byName = new ConcurrentHashMap<>();
+  private final Map<Long, Copy> byId = new ConcurrentHashMap<>();
+  private long position;
+  private History history = History.read("", 0);
 
   Progress(Sql target, Subscription subscription) throws SQLException {
     table = schemaOf(subscription) + ".progress";
-    if (target.texts("SELECT 1 WHERE to_regclass(?) IS NOT NULL", table).isEmpty()) {
+    if (!target.has(table)) {
       target.run(
           "CREATE SCHEMA IF NOT EXISTS %s; CREATE TABLE %2$s (name text PRIMARY KEY, lsn bigint NOT NULL, memberships text NOT NULL); INSERT INTO %2$s VALUES (?, ?, '')"
               .formatted(schemaOf(subscription), table),
           STREAM,
           subscription.start());
     }
-    for (Stored each :
+    List<Stored> rows =
         target.query(
             row -> new Stored(row.getString(1), row.getLong(2), row.getString(3)),
-            "SELECT name, lsn, memberships FROM " + table)) {
-      positions.put(each.name(), each.position());
-      memberships.put(each.name(), List.of(each.memberships().split(" ")));
+            "SELECT name, lsn, memberships FROM " + table);
+    // Of a table that was copied under two names, the newer copy counts.
+    rows.sort(Comparator.comparingLong(Stored::position));
+    for (Stored each : rows) {
+      if (each.name().equals(STREAM)) {
+        position = each.position();
+        history = History.read(each.text(), position);
+      } else {
+        remember(Copy.read(each.name(), each.position(), each.text()));
+      }
     }
   }
 
@@ -55,43 +87,104 @@ final class Progress {
 
   /** Every commit before it has been applied. */
   long position() {
-    return requireNonNull(positions.get(STREAM));
+    return position;
   }
 
-  void advance(Sql target, long position) throws SQLException {
-    String update = "UPDATE " + table + " SET lsn = ? WHERE name = ? AND lsn = ?";
-    if (target.run(update, position, STREAM, position()) != 1) {
-      throw Sql.refusal(SqlState.SERIALIZATION_FAILURE, "another controller has gone ahead");
+  History history() {
+    return history;
+  }
+
+  void advance(Sql target, long to, History now) throws SQLException {
+    update(target, STREAM, position, to, now.text(to));
+    position = to;
+    history = now;
+  }
+
+  private void update(Sql target, String name, long from, long to, String text)
+      throws SQLException {
+    String update = "UPDATE " + table + " SET lsn = ?, memberships = ? WHERE name = ? AND lsn = ?";
+    if (target.run(update, to, text, name, from) != 1) {
+      throw overtaken();
     }
-    positions.put(STREAM, position);
   }
 
-  /** The table's copy has every commit before this. Null if it has not been copied. */
-  @Nullable Long copiedAt(String name) {
-    return positions.get(name);
+  static SQLException overtaken() {
+    return Sql.refusal(SqlState.SERIALIZATION_FAILURE, "another controller has gone ahead");
   }
 
-  /** Whether it has been copied, and one of these memberships has lasted ever since. */
-  boolean follows(String name, List<String> present) {
-    return !Collections.disjoint(memberships.getOrDefault(name, List.of()), present);
+  /** Where the changes of the source's table go, whatever its name was when they were made. */
+  @Nullable Copy copyOf(long id) {
+    return byId.get(id);
+  }
+
+  Set<Long> followedIds() {
+    return byId.keySet();
+  }
+
+  /** Of all the tables that have ever been copied. */
+  Set<String> names() {
+    return byName.keySet();
+  }
+
+  /** Whether it has been copied, and one of its memberships has lasted ever since. */
+  boolean follows(Published published) {
+    Copy copy = copyOf(published.id());
+    return copy != null
+        && copy.name().equals(published.name())
+        && !Collections.disjoint(copy.memberships(), published.memberships());
+  }
+
+  /** Whether only a comparison can tell that no change was left out. */
+  boolean doubts(Published published) {
+    Copy copy = copyOf(published.id());
+    return copy != null && published.complete() && !copy.stamp().equals(published.stamp());
+  }
+
+  /** The position that the source must have reached at some time. */
+  long furthest() {
+    return byName.values().stream().mapToLong(Copy::position).reduce(position, Math::max);
   }
 
   /** Until the stream has reached every copy's position, the tables show different moments. */
   boolean isOfOneMoment() {
-    return position() == Collections.max(positions.values());
+    return position == furthest();
   }
 
-  boolean hasNoTables() {
-    return positions.size() == 1;
+  void noteCopy(Sql target, Published published, long at) throws SQLException {
+    store(target, new Copy(published.name(), at, published.memberships(), published.stamp()));
   }
 
-  void noteCopy(Sql target, String name, long position, List<String> present) throws SQLException {
-    if (copiedAt(name) != null) {
-      target.run("DELETE FROM " + table + " WHERE name = ? AND lsn = ?", name, copiedAt(name));
+  void noteAgreement(Sql target, Published published) throws SQLException {
+    Copy copy = copyOf(published.id());
+    if (copy != null) {
+      noteCopy(target, published, copy.position());
     }
-    target.run(
-        "INSERT INTO " + table + " VALUES (?, ?, ?)", name, position, String.join(" ", present));
-    memberships.put(name, present);
-    positions.put(name, position);
+  }
+
+  /** The table must be copied again before any more of its changes are applied. */
+  void giveUp(Sql target, long id) throws SQLException {
+    Copy copy = copyOf(id);
+    if (copy != null) {
+      store(target, new Copy(copy.name(), copy.position(), List.of(), ""));
+    }
+  }
+
+  private void store(Sql target, Copy copy) throws SQLException {
+    String text = String.join(" ", copy.memberships()) + STAMP + copy.stamp();
+    Copy old = byName.get(copy.name());
+    if (old == null) {
+      target.run("INSERT INTO " + table + " VALUES (?, ?, ?)", copy.name(), copy.position(), text);
+    } else {
+      update(target, copy.name(), old.position(), copy.position(), text);
+      byId.remove(old.id(), old);
+    }
+    remember(copy);
+  }
+
+  private void remember(Copy copy) {
+    byName.put(copy.name(), copy);
+    if (copy.id() != 0) {
+      byId.put(copy.id(), copy);
+    }
   }
 }

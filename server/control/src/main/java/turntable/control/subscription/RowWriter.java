@@ -8,10 +8,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +21,6 @@ import turntable.sql.parse.Identifiers;
  * Writes the source's rows to one table, many in a statement. Columns go by the source's numbers.
  */
 final class RowWriter {
-  /** The ids of PostgreSQL's own types are below this, and the same everywhere. */
-  private static final long FIRST_USER_ID = 16_384;
-
   /** Lists are padded to one of few lengths, since each length is planned and checked anew. */
   private static final int[] LENGTHS = {1, 16, 256};
 
@@ -34,60 +29,41 @@ final class RowWriter {
   /** {@code found} has the key that the row has now. */
   record Row(Map<Integer, @Nullable String> found, Map<Integer, @Nullable String> values) {}
 
-  final Table table;
-
-  /** The columns that find a row. Empty if it takes all of them, and rows may repeat. */
+  final Layout layout;
   final List<Integer> key;
-
+  private final Table table;
   private final Sql target;
-  private final List<Table.Column> columns = new ArrayList<>();
 
-  RowWriter(Sql target, Output.Relation relation) throws SQLException {
+  RowWriter(Sql target, Layout layout) {
     this.target = target;
-    table = Table.read(target, relation.name());
-    for (Output.Field field : relation.fields()) {
-      Table.Column column = table.column(field.name());
-      if (Math.min(field.typeId(), FIRST_USER_ID) != Math.min(column.typeId(), FIRST_USER_ID)
-          || field.modifier() != column.modifier()) {
-        throw Sql.refusal(
-            SqlState.DATATYPE_MISMATCH,
-            "column \"%s\" of %s has another type on the source than %s",
-            field.name(),
-            table.name(),
-            column.type());
-      }
-      columns.add(column);
-    }
-    List<String> names =
-        relation.wholeRows()
-            ? table.primaryKey(target)
-            : relation.fields().stream()
-                .filter(Output.Field::identifies)
-                .map(Output.Field::name)
-                .toList();
-    List<Integer> sent = all().stream().filter(i -> names.contains(columns.get(i).name())).toList();
-    key = sent.size() == names.size() ? sent : List.of();
+    this.layout = layout;
+    table = layout.table();
+    key = layout.key();
   }
 
   private List<Integer> all() {
-    return IntStream.range(0, columns.size()).boxed().toList();
+    return List.copyOf(layout.columns().keySet());
+  }
+
+  private Table.Column column(int field) {
+    return requireNonNull(layout.columns().get(field));
+  }
+
+  private List<Integer> storedAmong(Collection<Integer> fields) {
+    return all().stream().filter(i -> fields.contains(i) && !column(i).generated()).toList();
   }
 
   void insert(List<Row> rows) throws SQLException {
     if (rows.isEmpty()) {
       return;
     }
-    List<Integer> stored = all().stream().filter(i -> !columns.get(i).generated()).toList();
+    List<Integer> stored = storedAmong(all());
     StringBuilder lines = new StringBuilder();
     for (Row row : rows) {
       lines.append(each(stored, "\t", i -> asCopyText(row.values().get(i)))).append('\n');
     }
     byte[] bytes = lines.toString().getBytes(UTF_8);
-    CopyIn copy =
-        target
-            .copy()
-            .copyIn(
-                "COPY %s (%s) FROM STDIN".formatted(table.name(), each(stored, ", ", this::name)));
+    CopyIn copy = target.copyIn(table.name(), stored.stream().map(i -> column(i).name()).toList());
     copy.writeToCopy(bytes, 0, bytes.length);
     copy.endCopy();
   }
@@ -109,8 +85,8 @@ final class RowWriter {
   /** All the rows have values for the same columns. */
   void update(List<Row> rows) throws SQLException {
     List<Integer> given =
-        rows.getFirst().values().keySet().stream()
-            .filter(i -> !columns.get(i).generated() && !key.contains(i))
+        storedAmong(rows.getFirst().values().keySet()).stream()
+            .filter(i -> !key.contains(i))
             .toList();
     List<Integer> fixed = fixedAmong(given);
     List<Integer> set = given.stream().filter(i -> !fixed.contains(i)).toList();
@@ -126,7 +102,7 @@ final class RowWriter {
 
   private void change(String verb, List<Integer> given, String conditions, List<Row> rows)
       throws SQLException {
-    int width = key.size() + given.size();
+    int width = 1 + key.size() + given.size();
     for (int from = 0; from < rows.size(); ) {
       int left = rows.size() - from;
       int fitting =
@@ -134,14 +110,21 @@ final class RowWriter {
       int length = Math.min(fitting, MAX_PARAMETERS / width);
       List<Row> part = rows.subList(from, from + Math.min(left, length));
       List<@Nullable String> parameters = new ArrayList<>();
-      for (Row row : part) {
-        key.forEach(i -> parameters.add(row.found().get(i)));
-        given.forEach(i -> parameters.add(row.values().get(i)));
+      // A domain may refuse a null, so the padding repeats a row and marks it as not wanted.
+      for (int n = 0; n < length; n++) {
+        Row row = part.get(Math.min(n, part.size() - 1));
+        boolean wanted = n < part.size();
+        parameters.add(String.valueOf(wanted));
+        key.forEach(i -> parameters.add(wanted || isOfUser(i) ? row.found().get(i) : null));
+        given.forEach(i -> parameters.add(wanted || isOfUser(i) ? row.values().get(i) : null));
       }
       String tuple =
-          "(" + each(key, ", ", this::parameter) + each(given, "", i -> ", " + parameter(i)) + ")";
+          "(?::bool, "
+              + each(key, ", ", this::parameter)
+              + each(given, "", i -> ", " + parameter(i))
+              + ")";
       String statement =
-          "%s(VALUES %s) v (%s%s) WHERE %s%s"
+          "%s(VALUES %s) v (wanted, %s%s) WHERE v.wanted AND %s%s"
               .formatted(
                   verb,
                   String.join(", ", Collections.nCopies(length, tuple)),
@@ -149,7 +132,7 @@ final class RowWriter {
                   each(given, "", i -> ", v" + i),
                   each(key, " AND ", i -> "t." + name(i) + " = v.k" + i),
                   conditions);
-      @Nullable Object[] padded = parameters.toArray(new Object[length * width]);
+      @Nullable Object[] padded = parameters.toArray();
       long found =
           verb.startsWith("SELECT")
               ? target.texts(statement, padded).size()
@@ -169,32 +152,35 @@ final class RowWriter {
       insert(List.of(new Row(requireNonNull(after), after)));
       return;
     }
-    Row row = new Row(before, after == null ? Map.of() : after);
-    List<Integer> given =
-        row.values().keySet().stream().filter(i -> !columns.get(i).generated()).toList();
-    List<Integer> fixed = fixedAmong(given);
-    List<Integer> set = given.stream().filter(i -> !fixed.contains(i)).toList();
-    if (key.isEmpty()
-        && !fixed.stream().allMatch(i -> Objects.equals(before.get(i), row.values().get(i)))) {
-      Map<Integer, @Nullable String> whole = new HashMap<>(before);
-      whole.putAll(row.values());
-      write(new Output.Change(change.relation(), before, null));
-      insert(List.of(new Row(whole, whole)));
-      return;
+    if (key.isEmpty() && !layout.wholeRows()) {
+      throw Sql.refusal(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the source sends no column of the key of %s, which needs REPLICA IDENTITY FULL",
+          table.name());
     }
+    changeOne(new Row(before, after == null ? Map.of() : after), after == null, false);
+  }
+
+  /** An update sets a column that is GENERATED ALWAYS AS IDENTITY only if {@code overriding}. */
+  private void changeOne(Row row, boolean deletes, boolean overriding) throws SQLException {
+    List<Integer> given = storedAmong(row.values().keySet());
+    List<Integer> fixed = overriding ? List.of() : fixedAmong(given);
+    List<Integer> set = given.stream().filter(i -> !fixed.contains(i)).toList();
+    // A partition's rows have a ctid only in their root, where their values keep them apart.
+    String written = key.isEmpty() ? layout.root() : table.name();
     List<Integer> by = key.isEmpty() ? all() : key;
     String where = " WHERE " + oneRow() + each(fixed, "", i -> " AND " + equation(i));
     List<@Nullable String> parameters = new ArrayList<>();
     set.forEach(i -> parameters.add(row.values().get(i)));
-    by.forEach(i -> parameters.add(before.get(i)));
+    by.forEach(i -> parameters.add(row.found().get(i)));
     fixed.forEach(i -> parameters.add(row.values().get(i)));
     long changed = 0;
-    if (after == null) {
-      changed = target.run("DELETE FROM " + table.name() + where, parameters.toArray());
+    if (deletes) {
+      changed = target.run("DELETE FROM " + written + where, parameters.toArray());
     } else if (!set.isEmpty()) {
       changed =
           target.run(
-              "UPDATE " + table.name() + " SET " + each(set, ", ", this::equation) + where,
+              "UPDATE " + written + " SET " + each(set, ", ", this::assignment) + where,
               parameters.toArray());
     }
     // A trigger may have skipped a row that is there.
@@ -202,38 +188,44 @@ final class RowWriter {
       changed =
           target
               .texts(
-                  "SELECT 1 FROM " + table.name() + where,
+                  "SELECT 1 FROM " + written + where,
                   parameters.subList(set.size(), parameters.size()).toArray())
               .size();
     }
-    if (changed != 1) {
+    if (!fixed.isEmpty() && (changed == 0 || set.isEmpty())) {
+      changeOne(row, false, true);
+    } else if (changed != 1) {
       throw notFound(by, row);
     }
   }
 
   /** A condition that finds a row by its key, or else one of several equal rows. */
-  private String oneRow() throws SQLException {
+  private String oneRow() {
     if (!key.isEmpty()) {
       return each(key, " AND ", this::equation);
     }
-    if (!columns.stream().map(Table.Column::name).toList().containsAll(table.storedColumns())) {
-      throw Sql.refusal(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "%s has more columns than on the source, and so needs a primary key",
-          table.name());
-    }
     return "ctid IN (SELECT ctid FROM %s WHERE %s LIMIT 1)"
         .formatted(
-            table.name(),
+            layout.root(),
             each(
                 all(),
                 " AND ",
                 i -> name(i) + "::text IS NOT DISTINCT FROM " + parameter(i) + "::text"));
   }
 
-  /** No statement may set these, so a row in which one has changed is not found. */
+  /** An ordinary update may not set these, so a row in which one has changed is not found. */
   private List<Integer> fixedAmong(List<Integer> given) {
-    return given.stream().filter(i -> columns.get(i).alwaysIdentity()).toList();
+    return given.stream().filter(i -> column(i).alwaysIdentity()).toList();
+  }
+
+  private boolean isOfUser(int column) {
+    return column(column).typeId() >= Source.FIRST_USER_ID;
+  }
+
+  private String assignment(int column) {
+    return column(column).alwaysIdentity()
+        ? "%s = turntable.replicated(%s)".formatted(name(column), parameter(column))
+        : equation(column);
   }
 
   private String equation(int column) {
@@ -250,11 +242,11 @@ final class RowWriter {
   }
 
   private String name(int column) {
-    return Identifiers.quote(columns.get(column).name());
+    return Identifiers.quote(column(column).name());
   }
 
   private String parameter(int column) {
-    return "?::" + columns.get(column).bareType();
+    return "?::" + column(column).bareType();
   }
 
   private static String each(Collection<Integer> chosen, String between, IntFunction<String> text) {

@@ -1,6 +1,5 @@
 package turntable.control.subscription;
 
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -13,6 +12,8 @@ import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.QueryExecutor;
 import turntable.controlapi.Subscription;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
@@ -29,8 +30,13 @@ final class Servers implements AutoCloseable {
           + " SET default_transaction_read_only = off;"
           + " SET default_transaction_isolation = 'read committed'";
 
-  interface Task {
-    void run(Sql source, Table table) throws SQLException, IOException;
+  /** A source's own settings must not end our work, or change how types are named. */
+  private static final String PLAIN_SOURCE =
+      "SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN"
+          + " ('lock_timeout', 'idle_session_timeout', 'transaction_timeout', 'quote_all_identifiers')";
+
+  interface Task<T> {
+    void run(Sql source, T table) throws SQLException;
   }
 
   final Subscription subscription;
@@ -44,6 +50,7 @@ final class Servers implements AutoCloseable {
   }
 
   Sql target() throws SQLException {
+    requireOpen();
     Sql target = adopt(cluster.connect(subscription.owner(), subscription.database()));
     target.run("SET session_replication_role = replica");
     return target;
@@ -67,7 +74,16 @@ final class Servers implements AutoCloseable {
   private Sql source(Map<String, String> settings) throws SQLException {
     Map<String, String> all = new HashMap<>(settings);
     all.putAll(Map.of("tcpKeepAlive", "true", "loginTimeout", "20"));
-    return adopt(ConnectionString.parse(subscription.connection()).connect(all));
+    requireOpen();
+    Sql source = adopt(ConnectionString.parse(subscription.connection()).connect(all));
+    source.run(PLAIN_SOURCE);
+    return source;
+  }
+
+  void requireOpen() throws SQLException {
+    if (closed) {
+      throw Sql.refusal(SqlState.QUERY_CANCELED, "the command was given up");
+    }
   }
 
   private Sql adopt(Connection connection) throws SQLException {
@@ -83,8 +99,8 @@ final class Servers implements AutoCloseable {
   }
 
   /** Runs a task for each table, several at once, on the source as it was at the snapshot. */
-  void forEach(Collection<Table> tables, Snapshot snapshot, Task task) throws SQLException {
-    Queue<Table> left = new ConcurrentLinkedQueue<>(tables);
+  <T> void forEach(Collection<T> tables, Snapshot snapshot, Task<T> task) throws SQLException {
+    Queue<T> left = new ConcurrentLinkedQueue<>(tables);
     Queue<SQLException> failures = new ConcurrentLinkedQueue<>();
     try (ExecutorService workers = Executors.newCachedThreadPool()) {
       for (int i = 0; i < Math.min(TABLES_AT_ONCE, tables.size()); i++) {
@@ -92,13 +108,12 @@ final class Servers implements AutoCloseable {
           try (Sql source = source()) {
             source.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
             source.run("SET TRANSACTION SNAPSHOT " + Identifiers.literal(snapshot.name()));
-            for (Table table; failures.isEmpty() && (table = left.poll()) != null; ) {
-              table.requireSameFiles(source);
+            for (T table; failures.isEmpty() && (table = left.poll()) != null; ) {
               task.run(source, table);
             }
           } catch (SQLException e) {
             failures.add(e);
-          } catch (IOException | RuntimeException | OutOfMemoryError e) {
+          } catch (RuntimeException | OutOfMemoryError e) {
             failures.add(Sql.refusal(SqlState.INTERNAL_ERROR, "%s", e));
           }
         });
@@ -109,13 +124,26 @@ final class Servers implements AutoCloseable {
     }
   }
 
+  /** A statement that waits does not notice that its client has gone, and would keep its slot. */
+  private static void cancel(QueryExecutor session) {
+    try {
+      session.sendQueryCancel();
+    } catch (SQLException _) {
+      // The server is out of reach.
+    }
+  }
+
   @Override
   public void close() {
     closed = true;
     synchronized (opened) {
       for (Connection connection : opened) {
         try {
-          connection.abort(Runnable::run);
+          if (!connection.isClosed()) {
+            QueryExecutor session = connection.unwrap(BaseConnection.class).getQueryExecutor();
+            connection.abort(Runnable::run);
+            Thread.startVirtualThread(() -> cancel(session));
+          }
         } catch (SQLException _) {
           // It was broken already.
         }

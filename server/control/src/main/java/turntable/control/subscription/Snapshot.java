@@ -9,7 +9,6 @@ record Snapshot(Sql holder, String name, long position) implements AutoCloseable
   /** Only a new slot says which position a snapshot has. It goes with its connection. */
   static Snapshot take(Servers servers) throws SQLException {
     Sql holder = servers.replication();
-    String slot = "turntable_" + UUID.randomUUID().toString().replace("-", "");
     return holder
         .query(
             row ->
@@ -17,8 +16,14 @@ record Snapshot(Sql holder, String name, long position) implements AutoCloseable
                     holder,
                     row.getString("snapshot_name"),
                     LogSequenceNumber.valueOf(row.getString("consistent_point")).asLong()),
-            "CREATE_REPLICATION_SLOT " + slot + " TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT")
+            "CREATE_REPLICATION_SLOT "
+                + newSlotName()
+                + " TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT")
         .getFirst();
+  }
+
+  static String newSlotName() {
+    return "turntable_" + UUID.randomUUID().toString().replace("-", "");
   }
 
   @Override

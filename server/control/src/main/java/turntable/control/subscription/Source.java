@@ -3,87 +3,98 @@ package turntable.control.subscription;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.postgresql.replication.LogSequenceNumber;
 import turntable.controlapi.Subscription;
 import turntable.sql.SqlState;
-import turntable.sql.parse.Identifiers;
 
 /** What a subscription asks of its PostgreSQL, apart from rows. */
 record Source(Sql sql, Subscription subscription) {
   private static final Duration POLL = Duration.ofMillis(10);
+  private static final String SLOT = " FROM pg_replication_slots WHERE slot_name = ?";
 
-  /** Refuses a table that this cluster would store, compare or sort in another way. */
-  List<Table> tablesFitting(Sql target, Collection<String> names) throws SQLException {
+  /** The ids of PostgreSQL's own objects are below this, and those of its types the same here. */
+  static final long FIRST_USER_ID = 16_384;
+
+  /** Their definitions, in the same order. */
+  List<Table> tablesFitting(Sql target, List<Published> published) throws SQLException {
     List<Table> tables = new ArrayList<>();
-    for (String name : names) {
-      Table theirs = Table.read(sql, name);
-      Table ours = Table.read(target, name);
-      for (Table.Column column : theirs.columns().values()) {
-        Table.Column own = ours.column(column.name());
-        if (!own.type().equals(column.type()) || own.generated() != column.generated()) {
-          throw Sql.refusal(
-              SqlState.DATATYPE_MISMATCH,
-              "column \"%s\" of %s is %s on the source, and %s here",
-              column.name(),
-              name,
-              describe(column),
-              describe(own));
-        }
-      }
-      if (!subscription.acceptsCollation()) {
-        requireCollationC(name);
-      }
-      tables.add(theirs);
+    for (Published each : published) {
+      tables.add(Table.read(sql, each.name()));
+      requireFit(tables.getLast(), target);
     }
     return tables;
   }
 
-  private static String describe(Table.Column column) {
-    return (column.generated() ? "a generated " : "") + column.type();
+  /** Refuses a table that this cluster would store, compare or sort in another way. */
+  void requireFit(Table theirs, Sql target) throws SQLException {
+    Table ours = Table.read(target, theirs.name());
+    for (Table.Column column : theirs.columns().values()) {
+      ours.requireLike(column);
+    }
+    if (!subscription.acceptsCollation()) {
+      requireCollationC(theirs.name());
+    }
   }
 
-  /**
-   * Each way in which the table is published, by the ids of the table and of the catalog's row that
-   * says so. One that ends never comes back, so while one lasts, no change has been left out.
-   */
-  List<String> memberships(String table) throws SQLException {
-    String bySchema =
-        "UNION SELECT n.oid FROM pg_publication_namespace n WHERE pnpubid = p.oid AND pnnspid = a.relnamespace";
-    return sql.texts(
-        """
-        SELECT t::oid || '/' || m.id FROM to_regclass(?) t, pg_class a, pg_publication p,
-          LATERAL (SELECT p.oid WHERE puballtables
-            UNION SELECT r.oid FROM pg_publication_rel r WHERE prpubid = p.oid AND prrelid = a.oid %s) m (id)
-        WHERE a.oid = ANY (t::oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(t))) AND pubname = ANY (?)
-        """
-            .formatted(
-                sql.connection().getMetaData().getDatabaseMajorVersion() < 15 ? "" : bySchema),
-        table,
-        publications());
-  }
-
-  /** The published tables that need a copy, largest first, with their memberships. */
-  Map<String, List<String>> uncopiedTables(Progress progress) throws SQLException {
-    Map<String, List<String>> uncopied = new LinkedHashMap<>();
-    for (String name : publishedTables()) {
-      List<String> memberships = memberships(name);
-      if (!progress.follows(name, memberships)) {
-        uncopied.put(name, memberships);
+  /** The published tables, which must all have been copied. */
+  List<Published> copiedTables(Sql target) throws SQLException {
+    Progress progress = new Progress(target, subscription);
+    requireSameServer(progress);
+    List<Published> published = published();
+    for (Published table : published) {
+      if (!progress.follows(table)) {
+        throw Sql.refusal(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "%s has not been copied yet", table.name());
       }
     }
-    return uncopied;
+    return published;
   }
 
-  private Object publications() {
+  long system() throws SQLException {
+    return Long.parseLong(
+        sql.texts("SELECT system_identifier FROM pg_control_system()").getFirst());
+  }
+
+  /** Of the log that is on disk, which is all that the source sends. */
+  long logEnd() throws SQLException {
+    return LogSequenceNumber.valueOf(sql.texts("SELECT pg_current_wal_flush_lsn()").getFirst())
+        .asLong();
+  }
+
+  void requireSameServer(Progress progress) throws SQLException {
+    long known = progress.history().system();
+    if ((known != 0 && known != system()) || logEnd() < progress.furthest()) {
+      throw goneBack();
+    }
+  }
+
+  static SQLException goneBack() {
+    return Sql.refusal(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the source is another server than before, or has gone back in time; empty the tables and subscribe again");
+  }
+
+  boolean hasGeneratedKey(long table) throws SQLException {
+    return !sql.texts(
+            """
+            SELECT 1 FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
+            WHERE indrelid = ?::oid AND (indisprimary OR indisreplident) AND attgenerated <> ''
+            """,
+            table)
+        .isEmpty();
+  }
+
+  Object publications() {
     return subscription.publications().toArray(String[]::new);
   }
 
-  List<String> publishedTables() throws SQLException {
+  /** Largest first. */
+  List<Published> published() throws SQLException {
     List<String> existing = sql.texts("SELECT pubname FROM pg_publication");
     for (String publication : subscription.publications()) {
       if (!existing.contains(publication)) {
@@ -108,16 +119,20 @@ record Source(Sql sql, Subscription subscription) {
           filtered.getFirst());
     }
     // A partition that one publication names is sent as its root's if another says so.
-    return sql.query(
-        row -> Table.nameOf(row.getString(1), row.getString(2)),
-        """
-        WITH t AS (SELECT DISTINCT schemaname, tablename, format('%I.%I', schemaname, tablename)::regclass AS id
-          FROM pg_publication_tables WHERE pubname = ANY (?))
-        SELECT schemaname, tablename FROM t WHERE NOT EXISTS
-          (SELECT FROM pg_partition_ancestors(t.id) a WHERE a.relid <> t.id AND a.relid IN (SELECT id FROM t))
-        ORDER BY pg_relation_size(id) DESC
-        """,
-        publications());
+    List<Long> ids =
+        sql.query(
+            row -> row.getLong(1),
+            """
+            WITH t AS (SELECT DISTINCT to_regclass(format('%I.%I', schemaname, tablename)) AS id
+              FROM pg_publication_tables WHERE pubname = ANY (?))
+            SELECT id::oid::int8 FROM t WHERE NOT EXISTS
+              (SELECT FROM pg_partition_ancestors(t.id) a WHERE a.relid <> t.id AND a.relid IN (SELECT id FROM t))
+            ORDER BY pg_relation_size(id) DESC
+            """,
+            publications());
+    Map<Long, Published> found = new HashMap<>();
+    Published.among(this, ids).forEach(table -> found.put(table.id(), table));
+    return ids.stream().flatMap(id -> Stream.ofNullable(found.get(id))).toList();
   }
 
   private void requireCollationC(String table) throws SQLException {
@@ -141,8 +156,24 @@ record Source(Sql sql, Subscription subscription) {
     }
   }
 
-  void createSlot() throws SQLException {
-    sql.run("SELECT pg_create_logical_replication_slot(?, 'pgoutput')", subscription.slot());
+  /**
+   * A new slot waits for the source's open transactions. This one goes with its connection, so
+   * giving up on it leaves nothing behind.
+   */
+  String draftSlot() throws SQLException {
+    if (!sql.texts("SELECT 1" + SLOT, subscription.slot()).isEmpty()) {
+      throw Sql.refusal(
+          SqlState.DUPLICATE_OBJECT,
+          "replication slot \"%s\" already exists",
+          String.valueOf(subscription.slot()));
+    }
+    String draft = Snapshot.newSlotName();
+    sql.run("SELECT pg_create_logical_replication_slot(?, 'pgoutput', true)", draft);
+    return draft;
+  }
+
+  void keepSlot(String draft) throws SQLException {
+    sql.run("SELECT pg_copy_logical_replication_slot(?, ?, false)", draft, subscription.slot());
   }
 
   /** The source has forgotten the commits before it. */
@@ -161,104 +192,15 @@ record Source(Sql sql, Subscription subscription) {
   }
 
   /** The slot's last reader takes a moment to go. */
-  void dropSlot() throws SQLException {
-    String slot = " FROM pg_replication_slots WHERE slot_name = ?";
+  void awaitFreeSlot() throws SQLException {
     for (int i = 0;
-        i < 300 && !sql.texts("SELECT 1" + slot + " AND active", subscription.slot()).isEmpty();
+        i < 300 && !sql.texts("SELECT 1" + SLOT + " AND active", subscription.slot()).isEmpty();
         i++) {
       LockSupport.parkNanos(POLL.toNanos());
     }
-    sql.run("SELECT pg_drop_replication_slot(slot_name)" + slot, subscription.slot());
   }
 
-  /** Refuses a cutover that would leave rows, changes or writers behind. */
-  void requireFitToFreeze() throws SQLException {
-    requireAllTablesPublished();
-    List<String> obstacles =
-        sql.texts(
-            """
-            SELECT format('publication "%s" leaves out some kinds of change', pubname) FROM pg_publication
-            WHERE pubname = ANY (?) AND NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate)
-            UNION ALL
-            SELECT format('role %s has its own default_transaction_read_only', setrole::regrole)
-            FROM pg_db_role_setting, pg_options_to_table(setconfig), pg_database d
-            WHERE setrole <> 0 AND datname = current_database() AND setdatabase IN (0, d.oid)
-              AND CASE option_name WHEN 'default_transaction_read_only' THEN NOT option_value::bool END
-            """,
-            publications());
-    if (!obstacles.isEmpty()) {
-      throw Sql.refusal(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "a cutover could lose writes, since the source's %s; stop the writers yourself, and compare",
-          obstacles.getFirst());
-    }
-  }
-
-  private void requireAllTablesPublished() throws SQLException {
-    List<String> others =
-        sql.query(
-            row -> Table.nameOf(row.getString(1), row.getString(2)),
-            """
-            SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-            WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384 AND NOT EXISTS
-              (SELECT FROM (SELECT c.oid UNION SELECT relid FROM pg_partition_ancestors(c.oid)) a (id)
-               WHERE id IN (SELECT unnest(?)::regclass))
-            """,
-            (Object) publishedTables().toArray(String[]::new));
-    if (!others.isEmpty()) {
-      throw Sql.refusal(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the source also has tables such as %s, so it cannot be made read-only; stop the writers of the published ones yourself",
-          others.getFirst());
-    }
-  }
-
-  /** Ends its clients' sessions, so that each connects again with the new setting. */
-  void setReadOnly(boolean readOnly) throws SQLException {
-    String database = Identifiers.quote(sql.texts("SELECT current_database()").getFirst());
-    sql.run(
-        "ALTER DATABASE "
-            + database
-            + (readOnly
-                ? " SET default_transaction_read_only = on"
-                : " RESET default_transaction_read_only"));
-    String changedAt = sql.texts("SELECT clock_timestamp()::text").getFirst();
-    while (!sql.texts(
-            """
-            SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-            WHERE datname = current_database() AND pid <> pg_backend_pid()
-              AND (backend_type = 'client backend' AND backend_start < ?::timestamptz) IS NOT FALSE
-            """,
-            changedAt)
-        .isEmpty()) {
-      LockSupport.parkNanos(POLL.toNanos());
-    }
-  }
-
-  /**
-   * Gives this cluster's sequences the states of their namesakes, and returns how many. Only one
-   * that cycles may go back, since a frozen controller may get here after clients have moved.
-   */
-  int copySequences(Sql target) throws SQLException {
-    String all = "SELECT schemaname, sequencename FROM pg_sequences";
-    Sql.Reader<String> name = row -> Table.nameOf(row.getString(1), row.getString(2));
-    List<String> shared = sql.query(name, all);
-    shared.retainAll(target.query(name, all));
-    for (String sequence : shared) {
-      Object[] state =
-          sql.query(
-                  row -> new Object[] {row.getLong(1), row.getBoolean(2), sequence},
-                  "SELECT last_value, is_called FROM " + sequence)
-              .getFirst();
-      target.run(
-          """
-          SELECT setval(seqrelid::regclass, theirs, called)
-          FROM %s, (VALUES (?::int8, ?::bool)) v (theirs, called), pg_sequence WHERE seqrelid = ?::regclass
-            AND (seqcycle OR CASE theirs WHEN last_value THEN called ELSE (theirs > last_value) = (seqincrement > 0) END)
-          """
-              .formatted(sequence),
-          state);
-    }
-    return shared.size();
+  void dropSlot() throws SQLException {
+    sql.run("SELECT pg_drop_replication_slot(slot_name)" + SLOT, subscription.slot());
   }
 }

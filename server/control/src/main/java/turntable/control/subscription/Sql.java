@@ -5,18 +5,27 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import turntable.sql.SqlState;
-import turntable.sql.parse.Identifiers;
 
 /** A connection to either server. */
 record Sql(Connection connection) implements AutoCloseable {
+  /** Writing a row takes several times its size. */
+  private static final long MAX_ROW_BYTES = Runtime.getRuntime().maxMemory() / 24;
+
+  interface Work {
+    void run() throws SQLException;
+  }
+
   interface Reader<T> {
     T read(ResultSet row) throws SQLException;
   }
@@ -26,8 +35,59 @@ record Sql(Connection connection) implements AutoCloseable {
     return new SQLException(format.formatted(arguments), state.code());
   }
 
+  static boolean is(SQLException error, SqlState... states) {
+    return Stream.of(states).anyMatch(state -> state.code().equals(error.getSQLState()));
+  }
+
+  static void requireRoomFor(long rowBytes) throws SQLException {
+    if (rowBytes > MAX_ROW_BYTES) {
+      throw refusal(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the source has sent a row of %,d bytes, and the controller's memory allows %,d",
+          rowBytes,
+          MAX_ROW_BYTES);
+    }
+  }
+
+  /** Quotes every part, since a newer source has keywords that are unknown here. */
+  static String quote(String... parts) {
+    return Stream.of(parts)
+        .map(part -> '"' + part.replace("\"", "\"\"") + '"')
+        .collect(Collectors.joining("."));
+  }
+
   static String list(Collection<String> names) {
-    return names.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
+    return names.stream().map(Sql::quote).collect(Collectors.joining(", "));
+  }
+
+  boolean has(String relation) throws SQLException {
+    return !texts("SELECT 1 WHERE to_regclass(?) IS NOT NULL", relation).isEmpty();
+  }
+
+  void limitSilence(Duration longest) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, (int) longest.toMillis());
+  }
+
+  void atomically(Work work) throws SQLException {
+    connection.setAutoCommit(false);
+    try {
+      work.run();
+      connection.commit();
+    } finally {
+      if (!connection.isClosed()) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    }
+  }
+
+  CopyIn copyIn(String table, Collection<String> columns) throws SQLException {
+    return copy()
+        .copyIn(
+            "COPY "
+                + table
+                + (columns.isEmpty() ? "" : " (" + list(columns) + ")")
+                + " FROM STDIN");
   }
 
   /** Returns how many rows it changed. */

@@ -2,39 +2,42 @@ package turntable.control.subscription;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import turntable.catalog.api.Entry;
+import turntable.client.Endpoint;
 import turntable.control.entries.EntryCache;
 import turntable.controlapi.Subscription;
 import turntable.controlapi.Subscription.Answer;
-import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.sql.SqlState;
 
 /** Runs a worker for each enabled subscription, and does what administrators ask of them. */
 public final class Subscriptions implements AutoCloseable {
-  private static final Duration LONGEST_FAULT = Duration.ofSeconds(30);
-
   /** Reaches this cluster's proxies. */
   public interface Cluster {
     Connection connect(String role, String database) throws SQLException;
   }
 
   private interface Errand {
-    List<List<String>> run(Servers servers) throws SQLException;
+    List<List<String>> run(Command command) throws SQLException;
   }
 
   private final EntryCache entries;
   private final Cluster cluster;
   private final Map<Long, Worker> workers = new ConcurrentHashMap<>();
 
-  /** Those whose worker stands aside for an errand. */
-  private final Set<Long> busy = ConcurrentHashMap.newKeySet();
+  /** When each worker's record was last put. Putting it again, even unchanged, restarts that. */
+  private final Map<Long, Long> versions = new HashMap<>();
+
+  /** A subscription's worker stands aside while it has one. */
+  private final Map<Long, Command> commands = new ConcurrentHashMap<>();
 
   private boolean closed;
 
@@ -43,14 +46,24 @@ public final class Subscriptions implements AutoCloseable {
     this.cluster = cluster;
     Map<Method<Subscription, Answer>, Errand> errands =
         Map.of(
-            Subscription.CREATE_SLOT, servers -> prepare(servers, true),
-            Subscription.USE_SLOT, servers -> prepare(servers, false),
-            Subscription.DISCARD, Subscriptions::discard,
-            Subscription.COMPARE, Subscriptions::compare,
-            Subscription.CUT_OVER, servers -> cutOver(servers, false),
-            Subscription.FREEZE_AND_CUT_OVER, servers -> cutOver(servers, true));
+            Subscription.CREATE_SLOT,
+            command -> prepare(command, true),
+            Subscription.USE_SLOT,
+            command -> prepare(command, false),
+            Subscription.DISCARD,
+            Subscriptions::discard,
+            Subscription.COMPARE,
+            Subscriptions::compare,
+            Subscription.CUT_OVER,
+            command -> new Cutover(command, false, true).run(),
+            Subscription.CUT_OVER_UNCOMPARED,
+            command -> new Cutover(command, false, false).run(),
+            Subscription.FREEZE_AND_CUT_OVER,
+            command -> new Cutover(command, true, true).run());
     errands.forEach(
         (method, errand) -> transport.serveBlocking(method, asked -> run(asked, errand)));
+    transport.serveBlocking(Subscription.STILL_WANTED, id -> tell(id, Command::renew));
+    transport.serveBlocking(Subscription.GIVE_UP, id -> tell(id, Command::abandon));
     transport.serveBlocking(
         Subscription.STATUS,
         _ ->
@@ -58,21 +71,41 @@ public final class Subscriptions implements AutoCloseable {
                 workers.values().stream().map(each -> each.follower.status()).toList()));
   }
 
+  private Method.Nothing tell(long id, Consumer<Command> news) {
+    Command command = commands.get(id);
+    if (command != null) {
+      news.accept(command);
+    }
+    return Method.NOTHING;
+  }
+
   /** Starts and stops workers to match the catalog. A controller that stands by has none. */
   public synchronized void tend(boolean active) {
+    commands.values().forEach(Command::abandonIfUnwanted);
     if (active) {
       entries.refresh();
     }
-    List<Subscription> wanted =
-        Subscription.TYPE.readAll(entries.records()).stream()
-            .filter(each -> active && !closed && each.enabled() && !busy.contains(each.id()))
-            .toList();
-    for (Worker worker : workers.values()) {
-      if (!wanted.contains(worker.subscription)) {
-        stop(worker.subscription.id());
+    Map<Long, Entry> wanted = new HashMap<>();
+    entries
+        .records()
+        .filter(each -> active && !closed && Subscription.TYPE.holds(each))
+        .forEach(each -> {
+          Subscription subscription = Subscription.TYPE.read(each);
+          if (subscription.enabled() && !commands.containsKey(subscription.id())) {
+            wanted.put(subscription.id(), each);
+          }
+        });
+    for (long id : workers.keySet()) {
+      Entry entry = wanted.get(id);
+      if (entry == null || entry.definedAt() != versions.getOrDefault(id, 0L)) {
+        stop(id);
       }
     }
-    wanted.forEach(each -> workers.computeIfAbsent(each.id(), _ -> new Worker(each, cluster)));
+    versions.clear();
+    wanted.forEach((id, entry) -> {
+      versions.put(id, entry.definedAt());
+      workers.computeIfAbsent(id, _ -> new Worker(Subscription.TYPE.read(entry), cluster));
+    });
   }
 
   private synchronized void stop(long id) {
@@ -83,110 +116,120 @@ public final class Subscriptions implements AutoCloseable {
   }
 
   private Answer run(Subscription subscription, Errand errand) {
-    if (!busy.add(subscription.id())) {
+    Command command = new Command(subscription, cluster);
+    if (commands.putIfAbsent(subscription.id(), command) != null) {
       return new Answer(
           List.of(), SqlState.OBJECT_IN_USE.code(), "another command is using the subscription");
     }
-    try (Servers servers = new Servers(subscription, cluster)) {
+    try (command) {
       stop(subscription.id());
-      return new Answer(errand.run(servers), null, "");
+      return new Answer(errand.run(command), null, "");
     } catch (SQLException e) {
       return new Answer(List.of(), String.valueOf(e.getSQLState()), String.valueOf(e.getMessage()));
     } finally {
-      busy.remove(subscription.id());
+      commands.remove(subscription.id());
     }
   }
 
-  private static List<List<String>> prepare(Servers servers, boolean createsSlot)
+  private static List<List<String>> prepare(Command command, boolean createsSlot)
       throws SQLException {
-    Source source = new Source(servers.source(), servers.subscription);
-    source.tablesFitting(servers.target(), source.publishedTables());
-    if (createsSlot) {
-      source.createSlot();
-    }
-    return List.of(List.of(String.valueOf(source.slotPosition())));
-  }
-
-  private static List<List<String>> discard(Servers servers) throws SQLException {
-    if (servers.subscription.slot() != null) {
-      new Source(servers.source(), servers.subscription).dropSlot();
-    }
-    Progress.drop(servers.target(), servers.subscription);
-    return List.of();
-  }
-
-  private static List<List<String>> compare(Servers servers) throws SQLException {
-    Sql target = servers.target();
-    List<Table> tables = copiedTables(new Source(servers.source(), servers.subscription), target);
-    try (Snapshot snapshot = catchUp(servers)) {
-      target.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
-      if (new Progress(target, servers.subscription).position() != snapshot.position()) {
-        throw Sql.refusal(SqlState.SERIALIZATION_FAILURE, "another controller has gone ahead");
-      }
-      return Comparison.of(servers, tables, snapshot, target);
-    }
-  }
-
-  /** Returns the number of sequences, and for how many milliseconds neither side took writes. */
-  private static List<List<String>> cutOver(Servers servers, boolean freezes) throws SQLException {
-    Source source = new Source(servers.source(), servers.subscription);
-    Sql target = servers.target();
-    copiedTables(source, target);
-    if (freezes) {
-      source.requireFitToFreeze();
-    }
-    // Both are done once before the pause, so that it is short and nothing fails in it.
-    source.copySequences(target);
-    catchUp(servers).close();
-    long start = System.nanoTime();
+    Subscription asked = command.servers.subscription;
+    Source source = new Source(command.servers.source(), asked);
+    Sql target = command.servers.target();
+    List<Published> published = source.published();
+    source.tablesFitting(target, published);
+    String draft = createsSlot ? source.draftSlot() : null;
+    command.resolveToFinish();
     try {
-      if (freezes) {
-        source.setReadOnly(true);
+      if (draft != null) {
+        source.keepSlot(draft);
       }
-      catchUp(servers).close();
-      int sequences = source.copySequences(target);
-      long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
-      return List.of(List.of(String.valueOf(sequences), String.valueOf(millis)));
+      long start = source.slotPosition();
+      Progress progress =
+          new Progress(target, asked.with(asked.connection(), asked.slot(), start, false));
+      target.atomically(() -> {
+        progress.advance(target, start, progress.history().of(source.system()));
+        // As in PostgreSQL, copy_data speaks only of the tables that are published now.
+        for (Published table : asked.copiesData() ? List.<Published>of() : published) {
+          progress.noteCopy(target, table, 0);
+        }
+      });
+      return List.of(List.of(String.valueOf(start)));
     } catch (SQLException e) {
-      if (freezes) {
-        source.setReadOnly(false);
-      }
+      command.insist(
+          "the subscription was not made, but its slot may have been",
+          fresh -> {
+            if (createsSlot && !Sql.is(e, SqlState.DUPLICATE_OBJECT)) {
+              new Source(fresh.source(), asked).dropSlot();
+            }
+            Progress.drop(fresh.target(), asked);
+          });
       throw e;
     }
   }
 
-  private static List<Table> copiedTables(Source source, Sql target) throws SQLException {
-    Set<String> uncopied =
-        source.uncopiedTables(new Progress(target, source.subscription())).keySet();
-    if (!uncopied.isEmpty()) {
-      throw Sql.refusal(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "%s has not been copied yet",
-          uncopied.iterator().next());
-    }
-    return source.tablesFitting(target, source.publishedTables());
-  }
-
-  /** Brings this cluster to exactly the state that the source has now. */
-  private static Snapshot catchUp(Servers servers) throws SQLException {
-    Snapshot snapshot = Snapshot.take(servers);
-    Follower follower = new Follower(servers.subscription);
-    for (Deadline end = null; ; LockSupport.parkNanos(Worker.AFTER_FAULT.toNanos())) {
+  private static List<List<String>> discard(Command command) throws SQLException {
+    Subscription subscription = command.servers.subscription;
+    String unfinished = "the subscription is only partly dropped, so drop it again";
+    if (subscription.slot() != null) {
+      Source source = new Source(command.servers.source(), subscription);
+      source.awaitFreeSlot();
+      command.resolveToFinish();
       try {
-        follower.attempt(servers, snapshot.position());
-        return snapshot;
+        source.dropSlot();
       } catch (SQLException e) {
-        end = end == null ? Deadline.after(LONGEST_FAULT) : end;
-        if (!Follower.isPassing(e) || end.passed()) {
+        if (!Endpoint.isDoubt(e)) {
           throw e;
         }
+        command.insist(unfinished, fresh -> new Source(fresh.source(), subscription).dropSlot());
       }
+    }
+    command.insist(unfinished, Subscriptions::dropProgress);
+    return List.of();
+  }
+
+  private static void dropProgress(Servers servers) throws SQLException {
+    try {
+      Progress.drop(servers.target(), servers.subscription);
+    } catch (SQLException e) {
+      // Its database is gone, or its owner cannot log in any more.
+      if (!Sql.is(e, SqlState.INVALID_CATALOG_NAME, SqlState.INSUFFICIENT_PRIVILEGE)
+          && !String.valueOf(e.getSQLState()).startsWith("28")) {
+        throw e;
+      }
+    }
+  }
+
+  /** For each table: its name, the rows on the source and here, and whether all are the same. */
+  private static List<List<String>> compare(Command command) throws SQLException {
+    Servers servers = command.servers;
+    Sql target = servers.target();
+    Source source = new Source(servers.source(), servers.subscription);
+    source.tablesFitting(target, source.copiedTables(target));
+    try (Snapshot snapshot = Follower.catchUp(servers)) {
+      Set<String> names = Comparison.tablesFor(source, target, source.copiedTables(target));
+      Map<String, Comparison.Verdict> verdicts = Comparison.of(servers, names, snapshot);
+      List<List<String>> rows = new ArrayList<>();
+      for (String name : names.stream().sorted().toList()) {
+        Comparison.Verdict verdict = verdicts.get(name);
+        if (verdict == null) {
+          throw Table.changedMeanwhile(name);
+        }
+        rows.add(
+            List.of(
+                name,
+                String.valueOf(verdict.sourceRows()),
+                String.valueOf(verdict.rows()),
+                String.valueOf(verdict.same())));
+      }
+      return rows;
     }
   }
 
   @Override
   public synchronized void close() {
     closed = true;
+    commands.values().forEach(Command::abandon);
     workers.keySet().forEach(this::stop);
   }
 }

@@ -1,90 +1,199 @@
 package turntable.control.subscription;
 
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyOut;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
 
 /**
  * A table's definition on one of the servers.
  *
- * @param name with its schema, as a statement would write it
+ * @param name with its schema, as a statement here would write it
+ * @param quoted the same for a server of any release, whatever its keywords
  */
-record Table(String name, boolean partitioned, Map<String, Column> columns) {
+record Table(
+    long id,
+    String name,
+    String quoted,
+    boolean partitioned,
+    boolean partition,
+    Map<String, Column> columns) {
   /** A cast to {@code bareType}, which has no length, cuts nothing off. */
   record Column(
       String name,
+      int number,
       String type,
       String bareType,
       long typeId,
       int modifier,
       boolean generated,
-      boolean alwaysIdentity) {}
+      boolean alwaysIdentity,
+      Values values) {
+    private String describe() {
+      return (generated ? "a generated " : "")
+          + type
+          + (values.base().equals(type) ? "" : " over " + values.base())
+          + (values.labels().isEmpty() ? "" : " " + values.labels());
+    }
+  }
 
-  private record Found(long id, boolean partitioned) {}
+  /** What a type comes to without its domains, and the labels if that is an enum. */
+  record Values(String base, List<String> labels) {
+    private static Values of(Sql server, long type, int modifier) throws SQLException {
+      return server
+          .query(
+              row -> {
+                if (row.getLong(2) != 0) {
+                  return of(server, row.getLong(2), row.getInt(3));
+                } else if (row.getLong(4) != 0) {
+                  Values element = of(server, row.getLong(4), modifier);
+                  return new Values(element.base() + "[]", element.labels());
+                }
+                return new Values(
+                    row.getString(1),
+                    server.texts(
+                        "SELECT enumlabel FROM pg_enum WHERE enumtypid = ?::oid ORDER BY enumsortorder",
+                        type));
+              },
+              "SELECT format_type(oid, ?), typbasetype::int8, typtypmod, typelem::int8 FROM pg_type WHERE oid = ?::oid",
+              modifier,
+              type)
+          .getFirst();
+    }
+
+    /** An enum gains its labels here first. */
+    private boolean hold(Values theirs) {
+      return base.equals(theirs.base)
+          && labels.stream().filter(theirs.labels::contains).toList().equals(theirs.labels);
+    }
+  }
 
   static Table read(Sql server, String name) throws SQLException {
-    Found found =
-        server
-            .query(
-                row -> new Found(row.getLong(1), row.getBoolean(2)),
-                "SELECT oid::int8, relkind = 'p' FROM pg_class WHERE oid = to_regclass(?) AND relkind IN ('r', 'p')",
-                name)
-            .stream()
-            .findFirst()
-            .orElseThrow(() ->
-                Sql.refusal(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name));
+    Table table = find(server, name);
+    if (table == null) {
+      throw Sql.refusal(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name);
+    }
+    return table;
+  }
+
+  static @Nullable Table find(Sql server, String name) throws SQLException {
+    return find(server, "to_regclass(?)", name);
+  }
+
+  static @Nullable Table find(Sql server, long id) throws SQLException {
+    return find(server, "?::oid", id);
+  }
+
+  private static @Nullable Table find(Sql server, String id, Object parameter) throws SQLException {
+    List<Table> found =
+        server.query(
+            row ->
+                new Table(
+                    row.getLong(1),
+                    nameOf(row.getString(2), row.getString(3)),
+                    Sql.quote(row.getString(2), row.getString(3)),
+                    row.getBoolean(4),
+                    row.getBoolean(5),
+                    columnsOf(server, row.getLong(1))),
+            """
+            SELECT c.oid::int8, nspname, relname, relkind = 'p', relispartition
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = %s AND relkind IN ('r', 'p')
+            """
+                .formatted(id),
+            parameter);
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private static Map<String, Column> columnsOf(Sql server, long id) throws SQLException {
     Map<String, Column> columns = new LinkedHashMap<>();
     server
         .query(
             row ->
                 new Column(
                     row.getString(1),
-                    row.getString(2),
+                    row.getInt(2),
                     row.getString(3),
-                    row.getLong(4),
-                    row.getInt(5),
-                    row.getBoolean(6),
-                    row.getBoolean(7)),
+                    row.getString(4),
+                    row.getLong(5),
+                    row.getInt(6),
+                    row.getBoolean(7),
+                    row.getBoolean(8),
+                    row.getLong(5) < Source.FIRST_USER_ID
+                        ? new Values(row.getString(3), List.of())
+                        : Values.of(server, row.getLong(5), row.getInt(6))),
             """
-            SELECT attname, format_type(atttypid, atttypmod), format_type(atttypid, -1),
+            SELECT attname, attnum, format_type(atttypid, atttypmod), format_type(atttypid, -1),
               atttypid::int8, atttypmod, attgenerated <> '', attidentity = 'a'
             FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum
             """,
-            found.id())
+            id)
         .forEach(column -> columns.put(column.name(), column));
-    return new Table(name, found.partitioned(), columns);
+    return columns;
   }
 
   static String nameOf(String schema, String table) {
     return Identifiers.quote(schema, table);
   }
 
+  /**
+   * Locks the source's table, and gives it as the snapshot has it. Null if a query would not show
+   * that: names mean what they mean now, and a table that was rewritten since looks empty.
+   */
+  static @Nullable Table atSnapshot(Sql snapshot, String name) throws SQLException {
+    Table table = find(snapshot, name);
+    if (table == null || !table.name.equals(name)) {
+      return null;
+    }
+    snapshot.run("LOCK " + table.ownRows() + " IN ACCESS SHARE MODE");
+    // The catalogs are read at the snapshot, while the functions tell of the present.
+    String changed =
+        """
+        WITH RECURSIVE earlier (id) AS (SELECT ?::oid UNION
+          SELECT inhrelid FROM earlier JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = id AND relkind = 'p'),
+        present (id) AS (SELECT to_regclass(?)::oid UNION SELECT relid::oid FROM pg_partition_tree(to_regclass(?)))
+        SELECT 1 FROM earlier FULL JOIN present USING (id) WHERE earlier.id IS NULL OR present.id IS NULL
+          OR NOT EXISTS (SELECT FROM pg_class WHERE oid = id AND relfilenode = coalesce(pg_relation_filenode(id), 0))
+          OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = id AND CASE WHEN attnum > 0 AND NOT attisdropped THEN attname::text
+            IS DISTINCT FROM (pg_identify_object_as_address('pg_class'::regclass, id, attnum)).object_names[3] END)
+        """;
+    return snapshot.texts(changed, table.id, name, name).isEmpty() ? table : null;
+  }
+
+  static SQLException changedMeanwhile(String name) {
+    return Sql.refusal(
+        SqlState.SERIALIZATION_FAILURE,
+        "%s was rewritten on the source before it could be read",
+        name);
+  }
+
   List<String> primaryKey(Sql server) throws SQLException {
     return server.texts(
         """
-        SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
+        SELECT attname FROM pg_index JOIN pg_attribute
+          ON attrelid = indrelid AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])
         WHERE indrelid = to_regclass(?) AND indisprimary
         """,
         name);
   }
 
-  /** PostgreSQL shows a table as empty to a snapshot from before it was rewritten or truncated. */
-  void requireSameFiles(Sql snapshot) throws SQLException {
-    snapshot.run("LOCK " + ownRows() + " IN ACCESS SHARE MODE");
-    // pg_class is read at the snapshot, while the functions tell of the present.
-    String changed =
-        """
-        SELECT id FROM (SELECT ?::regclass UNION SELECT relid FROM pg_partition_tree(?::regclass)) t (id)
-        WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id AND relfilenode = coalesce(pg_relation_filenode(id), 0))
-        """;
-    if (!snapshot.texts(changed, name, name).isEmpty()) {
+  /** Refuses a column of the source that this table would store in another way. */
+  void requireLike(Column theirs) throws SQLException {
+    Column own = column(theirs.name());
+    if (!own.type().equals(theirs.type())
+        || own.generated() != theirs.generated()
+        || !own.values().hold(theirs.values())) {
       throw Sql.refusal(
-          SqlState.SERIALIZATION_FAILURE,
-          "%s was rewritten on the source before it could be read",
-          name);
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" of %s is %.300s on the source, and %.300s here",
+          own.name(),
+          name,
+          theirs.describe(),
+          own.describe());
     }
   }
 
@@ -101,8 +210,14 @@ record Table(String name, boolean partitioned, Map<String, Column> columns) {
     return columns.values().stream().filter(each -> !each.generated()).map(Column::name).toList();
   }
 
+  CopyOut copyOut(Sql server, Collection<String> wanted) throws SQLException {
+    return server
+        .copy()
+        .copyOut("COPY (SELECT %s FROM %s) TO STDOUT".formatted(Sql.list(wanted), ownRows()));
+  }
+
   /** For FROM: a parent by inheritance without its children, which are published by themselves. */
-  String ownRows() {
-    return (partitioned ? "" : "ONLY ") + name;
+  private String ownRows() {
+    return (partitioned ? "" : "ONLY ") + quoted;
   }
 }

@@ -47,7 +47,9 @@ final class Worker implements AutoCloseable {
       for (; !closed; servers = new Servers(subscription, cluster)) {
         try (Servers attempt = servers) {
           endEarlierSessions(attempt);
-          follower.attempt(attempt, Long.MAX_VALUE);
+          follower.attempt(attempt, Follower.FOR_EVER);
+        } catch (StartOver _) {
+          LockSupport.parkNanos(AFTER_FAULT.toNanos());
         } catch (SQLException e) {
           String state = String.valueOf(e.getSQLState());
           if (!closed && !state.equals(lastState)) {

@@ -1,10 +1,12 @@
 package turntable.proxy.admin;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
+import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
@@ -36,32 +38,35 @@ public record ControllerClient(Transport transport, Catalog catalog) {
   }
 
   private <Q, R> R askOnce(Method<Q, R> method, Q request) {
-    return ask(method, request, checked -> checked);
+    Address controller = find();
+    return await(
+        controller,
+        transport.call(controller, method, request, Deadline.after(LONGEST_WORK)),
+        checked -> checked);
   }
 
-  /** For work that waits for another server. It goes on while the controller answers at all. */
-  <Q, R> R askAtAnyPace(Method<Q, R> method, Q request) {
-    return ask(method, request, _ -> System.nanoTime());
-  }
-
-  private <Q, R> R ask(Method<Q, R> method, Q request, UnaryOperator<Long> progress) {
-    Member controller =
-        Errand.awaitNode(
+  Address find() {
+    return Errand.awaitNode(
             () -> catalog.fleet().withRole(Member.Role.CONTROLLER).stream().findFirst(),
-            "no controller is running");
+            "no controller is running")
+        .address();
+  }
+
+  /** Waits as long as {@code progress} makes a new number of each of the controller's reports. */
+  <R> R await(Address controller, CompletableFuture<R> answer, UnaryOperator<Long> progress) {
     return new Errand(
             // The request may have reached a restarted controller before its news reached us.
             () ->
                 catalog.fleet().members().stream()
-                    .anyMatch(node -> node.address().equals(controller.address())),
+                    .anyMatch(node -> node.address().equals(controller)),
             () ->
                 transport
                     .call(
-                        controller.address(),
+                        controller,
                         ControlProtocol.CHECKING,
                         Method.NOTHING,
                         Deadline.after(TimeLimits.SILENCE))
                     .thenApply(progress))
-        .await(transport.call(controller.address(), method, request, Deadline.after(LONGEST_WORK)));
+        .await(answer);
   }
 }

@@ -1,16 +1,18 @@
 package turntable.proxy.admin;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Subscription;
 import turntable.metadata.Item;
+import turntable.net.Deadline;
 import turntable.net.Method;
-import turntable.net.RpcException;
+import turntable.net.Transport;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
@@ -21,6 +23,8 @@ import turntable.sql.type.SqlType;
 
 /** Keeps the records of subscriptions. The controller does all that needs the source. */
 public record SubscriptionCommands(ControllerClient controller, RecordWriter records) {
+  private static final Duration CATALOG_WAIT = Duration.ofSeconds(8);
+
   /** Returns the command tag. */
   public String run(SubscriptionChange change, SessionInfo session) {
     session.rights().requireAdministrator("manage subscriptions");
@@ -35,9 +39,7 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
     Entry entry = require(name, session);
     Subscription old = Subscription.TYPE.read(entry);
     if (change.action() == Action.DROP || change.action() == Action.DROP_IF_EXISTS) {
-      commit(Subscription.TYPE.replace(entry, old.switched(false)));
-      ask(Subscription.DISCARD, old);
-      commit(new EntryChange.Drop(entry.id(), EntryChange.Drop.IF_PRESENT));
+      drop(entry, old);
       return "DROP SUBSCRIPTION";
     }
     Subscription altered =
@@ -51,6 +53,29 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
     requireSlotIfEnabled(altered);
     commit(Subscription.TYPE.replace(entry, altered));
     return "ALTER SUBSCRIPTION";
+  }
+
+  /** It is disabled meanwhile, or its worker would make the table of progress again. */
+  private void drop(Entry entry, Subscription old) {
+    commit(Subscription.TYPE.replace(entry, old.switched(false)));
+    try {
+      ask(
+          Subscription.DISCARD,
+          old,
+          _ -> conclude(new EntryChange.Drop(entry.id(), EntryChange.Drop.IF_PRESENT)));
+    } catch (RuntimeException e) {
+      if (old.enabled() && !isUnknown(e)) {
+        Transport.await(controller.catalog().entry(entry.name(), Deadline.after(CATALOG_WAIT)))
+            .filter(now -> Subscription.TYPE.read(now).equals(old.switched(false)))
+            .ifPresent(now -> conclude(Subscription.TYPE.replace(now, old)));
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isUnknown(RuntimeException failure) {
+    return failure instanceof SqlException e
+        && e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
   }
 
   private void create(SubscriptionChange change, SessionInfo session) {
@@ -74,15 +99,31 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
             options.isOn("copy_data"),
             options.isOn("accept_collation"),
             enabled);
-    String start =
-        ask(options.isOn("create_slot") ? Subscription.CREATE_SLOT : Subscription.USE_SLOT, asked)
-            .getFirst()
-            .getFirst();
-    commit(
-        Subscription.TYPE.create(
-            change.name(),
-            asked.id(),
-            asked.with(asked.connection(), slot, Long.parseLong(start), enabled)));
+    boolean createsSlot = options.isOn("create_slot");
+    ask(
+        createsSlot ? Subscription.CREATE_SLOT : Subscription.USE_SLOT,
+        asked,
+        rows -> {
+          long start = Long.parseLong(rows.getFirst().getFirst());
+          Subscription made = asked.with(asked.connection(), slot, start, enabled);
+          try {
+            commit(Subscription.TYPE.create(made.name(), made.id(), made));
+          } catch (RuntimeException e) {
+            if (!isUnknown(e)) {
+              undoCreate(made.with(made.connection(), createsSlot ? slot : null, start, false));
+            }
+            throw e;
+          }
+        });
+  }
+
+  private void undoCreate(Subscription subscription) {
+    try {
+      ask(Subscription.DISCARD, subscription, _ -> {});
+    } catch (RuntimeException e) {
+      throw SubscriptionErrand.unknown(
+          "the subscription was not made, but its slot may have been: " + e.getMessage());
+    }
   }
 
   private static void requireSlotIfEnabled(Subscription subscription) {
@@ -105,11 +146,24 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
             List.of(SqlType.TEXT, SqlType.BOOL),
             List.of("sequences", "pause_ms"),
             List.of(SqlType.INT8, SqlType.INT8),
-            this::cutOver));
+            (arguments, session) ->
+                cutOver(
+                    arguments.get(1) instanceof Boolean freezes && freezes
+                        ? Subscription.FREEZE_AND_CUT_OVER
+                        : Subscription.CUT_OVER,
+                    arguments,
+                    session)),
+        new Procedure(
+            "cut_over_uncompared",
+            List.of(SqlType.TEXT),
+            List.of("sequences", "pause_ms"),
+            List.of(SqlType.INT8, SqlType.INT8),
+            (arguments, session) -> cutOver(Subscription.CUT_OVER_UNCOMPARED, arguments, session)));
   }
 
   private List<@Nullable Object[]> compare(List<@Nullable Object> arguments, SessionInfo session) {
-    return ask(Subscription.COMPARE, enabled(require(Procedures.text(arguments, 0), session)))
+    return ask(
+            Subscription.COMPARE, enabled(require(Procedures.text(arguments, 0), session)), _ -> {})
         .stream()
         .<@Nullable Object[]>map(row ->
             new Object[] {
@@ -121,13 +175,14 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
         .toList();
   }
 
-  private List<@Nullable Object[]> cutOver(List<@Nullable Object> arguments, SessionInfo session) {
+  private List<@Nullable Object[]> cutOver(
+      Method<Subscription, Subscription.Answer> errand,
+      List<@Nullable Object> arguments,
+      SessionInfo session) {
     Entry entry = require(Procedures.text(arguments, 0), session);
     Subscription subscription = enabled(entry);
-    boolean freezes = arguments.get(1) instanceof Boolean asked && asked;
-    List<List<String>> rows =
-        ask(freezes ? Subscription.FREEZE_AND_CUT_OVER : Subscription.CUT_OVER, subscription);
-    commit(Subscription.TYPE.replace(entry, subscription.switched(false)));
+    EntryChange disable = Subscription.TYPE.replace(entry, subscription.switched(false));
+    List<List<String>> rows = ask(errand, subscription, _ -> conclude(disable));
     return rows.stream()
         .<@Nullable Object[]>map(row -> row.stream().map(Long::valueOf).toArray())
         .toList();
@@ -157,26 +212,20 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
   }
 
   private List<List<String>> ask(
-      Method<Subscription, Subscription.Answer> errand, Subscription subscription) {
-    Subscription.Answer answer;
+      Method<Subscription, Subscription.Answer> errand,
+      Subscription subscription,
+      Consumer<List<List<String>>> finish) {
+    return new SubscriptionErrand(controller, errand, subscription).await(finish);
+  }
+
+  /** For a command that has had an effect already, and so cannot simply fail. */
+  private void conclude(EntryChange change) {
     try {
-      answer = controller.askAtAnyPace(errand, subscription);
-    } catch (RpcException e) {
-      throw new SqlException(
-          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-          "the controller failed, and may have done part of this: " + e.getMessage());
+      commit(change);
+    } catch (RuntimeException e) {
+      throw SubscriptionErrand.unknown(
+          "the command is not finished, so run it again: " + e.getMessage());
     }
-    if (answer.state() == null) {
-      return answer.rows();
-    }
-    // Drivers take a code of class 08 or 57P for the end of their own connection.
-    throw new SqlException(
-        Stream.of(SqlState.values())
-            .filter(
-                state -> state.code().equals(answer.state()) && !state.code().matches("(08|57P).*"))
-            .findFirst()
-            .orElse(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE),
-        answer.message());
   }
 
   private void commit(EntryChange change) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.controlapi.Applying;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TableNames;
 import turntable.engineapi.LockMode;
@@ -322,6 +323,12 @@ public final class SessionWorkspace implements Workspace {
               + table.name()
               + "\" because it is being used by active queries in this session");
     }
+  }
+
+  @Override
+  public boolean truncatesInPart() {
+    return session.transaction().applying() == Applying.PART_OF_TRUNCATE
+        && !session.nesting().isInside();
   }
 
   @Override

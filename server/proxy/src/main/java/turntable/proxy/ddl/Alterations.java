@@ -17,6 +17,7 @@ import turntable.proxy.ddl.access.Roles;
 import turntable.proxy.ddl.edit.ClusterSettings;
 import turntable.proxy.ddl.edit.Defaults;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.option.ReplicaIdentities;
 import turntable.proxy.ddl.option.StatisticsTargets;
 import turntable.proxy.ddl.option.StorageOptions;
 import turntable.proxy.ddl.sequence.StoredSequences;
@@ -165,6 +166,7 @@ final class Alterations {
         || alteration instanceof SchemaChange.SetStatistics
         || alteration instanceof SetOwner
         || alteration instanceof SetRowSecurity
+        || alteration instanceof SchemaChange.SetReplicaIdentity
         || alteration instanceof SchemaChange.SetTriggers
         || alteration instanceof AddConstraint(SchemaChange.KeyConstraint _);
   }
@@ -256,6 +258,8 @@ final class Alterations {
       case SchemaChange.SetTriggers set -> new TriggerChanges(editor).set(item, set, only);
       case ChangeStorage change -> changeStorage(Editor.ofKind(item, Entry.Kind.TABLE), change);
       case SetRowSecurity set -> setRowSecurity(Editor.ofKind(item, Entry.Kind.TABLE), set);
+      case SchemaChange.SetReplicaIdentity set ->
+          ReplicaIdentities.set(Editor.ofKind(item, Entry.Kind.TABLE), set, editor);
       case SchemaChange.SetStatistics set -> StatisticsTargets.set(item, set, only, editor);
       case OwnedBy owned -> {
         requireNoIdentity(Editor.ofKind(item, Entry.Kind.SEQUENCE));
@@ -268,6 +272,7 @@ final class Alterations {
   private boolean alterPartition(Item partition, Alteration alteration, boolean only) {
     switch (alteration) {
       case SetRowSecurity set -> setRowSecurity(partition, set);
+      case SchemaChange.SetReplicaIdentity set -> ReplicaIdentities.set(partition, set, editor);
       case SetEngine _ ->
           apply(PartitionTree.of(partition, editor.entries()).table(), alteration, false);
       case AddConstraint(SchemaChange.KeyConstraint key) ->

@@ -209,10 +209,11 @@ public final class SchemaChanges {
       editor.rights().require(item, Privilege.TRUNCATE);
       editor.workspace().requireIdle(item, "TRUNCATE");
     }
+    List<Item> stated = whole.stream().map(editor::table).distinct().toList();
     List<Item> tables =
-        new ForeignKeys(editor)
-            .withChildren(
-                whole.stream().map(editor::table).distinct().toList(), truncate.cascade());
+        editor.workspace().truncatesInPart()
+            ? stated
+            : new ForeignKeys(editor).withChildren(stated, truncate.cascade());
     tables.forEach(table -> editor.rights().require(table, Privilege.TRUNCATE));
     tables.forEach(table -> editor.workspace().requireIdle(table, "TRUNCATE"));
     named.addAll(tables);

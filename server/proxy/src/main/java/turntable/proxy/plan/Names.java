@@ -139,6 +139,11 @@ public final class Names implements Namespace {
   }
 
   @Override
+  public boolean mayReplicate() {
+    return scope.replica();
+  }
+
+  @Override
   public Namespace forObjectIn(String schema) {
     if (!schema.startsWith(Scope.TEMP_PREFIX) || schema.equals(scope.tempSchema())) {
       return this;

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import turntable.metadata.InstalledExtension;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.proxy.ddl.option.ReplicaIdentities;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
@@ -159,7 +160,10 @@ final class RelationCatalogs {
         .with("relhasrules", r -> r.kind() == 'v' || r.kind() == 'm')
         .with(
             "relreplident",
-            r -> r.item() != null && (r.kind() == 'r' || r.kind() == 'm') ? 'd' : 'n')
+            r ->
+                r.item() instanceof Item item && (r.kind() == 'r' || r.kind() == 'm')
+                    ? ReplicaIdentities.kindOf(item.rel())
+                    : 'n')
         .with(
             "relacl",
             (r, directory) ->
@@ -210,6 +214,11 @@ final class RelationCatalogs {
         .with("indnullsnotdistinct", r -> r.shape().nullsEqual())
         .with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
         .with("indisprimary", r -> index(r).kind() == IndexKind.PRIMARY_KEY)
+        .with(
+            "indisreplident",
+            (r, directory) ->
+                directory.entries().byId(index(r).tableId()) instanceof Item table
+                    && ReplicaIdentities.usesIndex(table.rel(), r.id()))
         .constant("indimmediate indisready indislive", true)
         .with("indisvalid", r -> index(r).isValid())
         .with("indkey", r -> longs(r.indexedIds()))

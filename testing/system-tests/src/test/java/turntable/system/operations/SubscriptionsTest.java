@@ -3,44 +3,19 @@ package turntable.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import turntable.net.Deadline;
-import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
-import turntable.system.Server;
 import turntable.system.Shell;
-import turntable.system.TextRows;
 import turntable.system.ToleratesPauses;
 
 /** A real PostgreSQL is copied, followed, compared and cut over. */
 @ToleratesPauses
-class SubscriptionsTest {
-  private Postgres source;
-  private EmbeddedCluster cluster;
-
-  @BeforeEach
-  void start(@TempDir Path directory) {
-    source = new Postgres("-c wal_level=logical");
-    cluster = new EmbeddedCluster(directory);
-  }
-
-  @AfterEach
-  void stop() {
-    cluster.close();
-    source.close();
-  }
-
+class SubscriptionsTest extends SubscriptionFixture {
   @Test
   void transactionsArriveWholeThroughFlipsAndRestartsUntilTheCutover() throws Exception {
     String pgbench = Postgres.BIN + "/pgbench";
@@ -336,81 +311,6 @@ class SubscriptionsTest {
             "ALTER SUBSCRIPTION s CONNECTION 'postgres://u:secret@h/password'")) {
       String own = "SELECT query FROM pg_stat_activity WHERE pid = pg_backend_pid() -- ";
       assertThat(ask(cluster, own + statement)).endsWith("...").doesNotContain("secret");
-    }
-  }
-
-  private void assertCutOverRefused(String cause) {
-    assertThatThrownBy(() -> run(cluster, "CALL turntable.cut_over('s', true)"))
-        .hasMessageContaining(cause);
-  }
-
-  /** Keeps the subscription from writing those tables until it is closed. */
-  private Connection locking(String tables) throws SQLException {
-    Connection holder = cluster.connect();
-    holder.setAutoCommit(false);
-    holder.createStatement().execute("LOCK " + tables + " IN SHARE MODE");
-    return holder;
-  }
-
-  private void subscribe(String options) throws SQLException {
-    subscribe("ALL TABLES", options);
-  }
-
-  private void subscribe(String tables, String options) throws SQLException {
-    run(source, "DROP PUBLICATION IF EXISTS p; CREATE PUBLICATION p FOR " + tables);
-    run(
-        cluster,
-        "CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 user=postgres port=%s' PUBLICATION p%s"
-            .formatted(source.environment().get("PGPORT"), options));
-  }
-
-  private void assertSame() throws SQLException {
-    assertThat(rows(cluster, "CALL turntable.compare_subscription('s')"))
-        .isNotEmpty()
-        .allMatch(table -> table.getLast().equals("t"));
-  }
-
-  private void assertSameRows(String... queries) throws SQLException {
-    for (String query : queries) {
-      assertThat(rows(cluster, query))
-          .isNotEmpty()
-          .containsExactlyInAnyOrderElementsOf(rows(source, query));
-    }
-  }
-
-  private void onBoth(String sql) throws SQLException {
-    run(source, sql);
-    run(cluster, sql);
-  }
-
-  private void await(String query, String expected) throws Exception {
-    await(cluster, query, expected);
-  }
-
-  private void await(Server server, String query, String expected) throws Exception {
-    Deadline end = Deadline.after(Duration.ofSeconds(60));
-    while (!ask(server, query).equals(expected)) {
-      assertThat(end.passed()).as(query + rows(cluster, "TABLE turntable.subscriptions")).isFalse();
-      Thread.sleep(50);
-    }
-  }
-
-  private static String ask(Server server, String query) throws SQLException {
-    return String.join("|", rows(server, query).getFirst());
-  }
-
-  private static List<List<String>> rows(Server server, String query) throws SQLException {
-    try (Connection connection = server.connect()) {
-      return TextRows.of(connection, query);
-    }
-  }
-
-  private static void run(Server server, String... statements) throws SQLException {
-    try (Connection connection = server.connect();
-        Statement statement = connection.createStatement()) {
-      for (String sql : statements) {
-        statement.execute(sql);
-      }
     }
   }
 }

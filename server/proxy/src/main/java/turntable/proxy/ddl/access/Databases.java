@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
+import turntable.controlapi.Subscription;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
@@ -113,6 +114,8 @@ public final class Databases {
       throw new SqlException(SqlState.OBJECT_IN_USE, "cannot drop the currently open database");
     }
     Item database = owned(drop.name());
+    SubscriptionUse.requireNone(
+        database, Subscription::database, SqlState.OBJECT_IN_USE, editor.entries());
     requireUnused(database, drop.force());
     editor.entries().recordsUnder(database.id()).forEach(editor::drop);
     dropContents(database);
@@ -151,6 +154,8 @@ public final class Databases {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED, "current database cannot be renamed");
       }
+      SubscriptionUse.requireNone(
+          database, Subscription::database, SqlState.FEATURE_NOT_SUPPORTED, editor.entries());
       requireUnused(database, false);
       editor.replace(database, name, database.object());
     }

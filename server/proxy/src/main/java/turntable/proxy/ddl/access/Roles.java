@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.controlapi.Subscription;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.metadata.Verifier;
@@ -107,6 +108,8 @@ public final class Roles {
           .filter(member -> member.role().memberOf().contains(role.id()))
           .forEach(member -> setMembership(member, role, false));
       RoleUse.requireUnused(role, editor.entries());
+      SubscriptionUse.requireNone(
+          role, Subscription::owner, SqlState.DEPENDENT_OBJECTS_STILL_EXIST, editor.entries());
       editor.drop(role);
     }
     keepAnAdministrator();

@@ -59,6 +59,11 @@ public interface Workspace {
 
   void truncate(Item table);
 
+  /** Whether a subscription repeats a TRUNCATE, whose foreign keys its source has checked. */
+  default boolean truncatesInPart() {
+    return false;
+  }
+
   /** Meanwhile none of the {@code emptied} may be altered or dropped. */
   void fireOnTruncate(Item table, Trigger.Timing timing, List<Item> emptied);
 

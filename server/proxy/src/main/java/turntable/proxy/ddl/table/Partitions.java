@@ -412,7 +412,8 @@ final class Partitions {
 
   private void deleteRows(PartitionTree tree, Item partition) {
     Item table = editor.get(tree.table().id());
-    if (editor.entries().foreignKeysTo(table.id()).findAny().isPresent()) {
+    if (editor.entries().foreignKeysTo(table.id()).findAny().isPresent()
+        && !editor.workspace().truncatesInPart()) {
       throw SqlException.unsupported(
           "removing a partition's rows from a table that a foreign key refers to");
     }

@@ -1,0 +1,73 @@
+package turntable.control.subscription;
+
+import java.io.ByteArrayOutputStream;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyOut;
+import turntable.sql.SqlState;
+
+/** Copies tables of the source to empty ones here. */
+record Copier(Servers servers, Source source, Sql target, Progress progress) {
+  /** Rows are passed on in pieces of about this size. */
+  private static final int PIECE_BYTES = 64 << 10;
+
+  void requireEmpty(List<Published> tables) throws SQLException {
+    source.tablesFitting(target, tables);
+    for (Published table : tables) {
+      if (!target.texts("SELECT 1 FROM " + table.name() + " LIMIT 1").isEmpty()) {
+        throw Sql.refusal(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "%s must be empty to be copied%s",
+            table.name(),
+            progress.names().contains(table.name())
+                ? " again: the source has not sent all that happened to it"
+                : "");
+      }
+    }
+  }
+
+  void copy(List<Published> tables, AtomicInteger done) throws SQLException {
+    for (Published table : tables) {
+      for (long relative : table.relatives()) {
+        progress.giveUp(target, relative);
+      }
+    }
+    try (Snapshot snapshot = Snapshot.take(servers)) {
+      servers.forEach(
+          tables,
+          snapshot,
+          (reader, table) -> {
+            copy(reader, table, snapshot);
+            done.incrementAndGet();
+          });
+    }
+  }
+
+  private void copy(Sql reader, Published published, Snapshot snapshot) throws SQLException {
+    try (Sql writer = servers.target()) {
+      Table table = Table.atSnapshot(reader, published.name());
+      if (table == null || table.id() != published.id()) {
+        throw Table.changedMeanwhile(published.name());
+      }
+      new Source(reader, servers.subscription).requireFit(table, writer);
+      writer.connection().setAutoCommit(false);
+      CopyIn rows = writer.copyIn(table.name(), table.storedColumns());
+      CopyOut read = table.copyOut(reader, table.storedColumns());
+      ByteArrayOutputStream piece = new ByteArrayOutputStream();
+      for (byte[] row; (row = read.readFromCopy()) != null; ) {
+        Sql.requireRoomFor(row.length);
+        piece.writeBytes(row);
+        if (piece.size() > PIECE_BYTES) {
+          rows.writeToCopy(piece.toByteArray(), 0, piece.size());
+          piece.reset();
+        }
+      }
+      rows.writeToCopy(piece.toByteArray(), 0, piece.size());
+      rows.endCopy();
+      progress.noteCopy(writer, published, snapshot.position());
+      writer.connection().commit();
+    }
+  }
+}

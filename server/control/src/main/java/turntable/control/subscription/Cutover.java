@@ -1,0 +1,129 @@
+package turntable.control.subscription;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import turntable.sql.SqlState;
+
+/**
+ * Takes over from the source, once both sides are shown to agree. Rows are compared before the
+ * writers' pause. In the pause, only a table whose stamp or definition has changed is read again.
+ */
+final class Cutover {
+  /** While this stays the same, the source sends all that happens to the table's rows. */
+  private record Shape(Published published, Table definition) {}
+
+  private final Command command;
+  private final Servers servers;
+  private final Source source;
+  private final Sql target;
+  private final boolean freezes;
+  private final boolean compares;
+  private final Set<Shape> agreed = new HashSet<>();
+
+  Cutover(Command command, boolean freezes, boolean compares) throws SQLException {
+    this.command = command;
+    this.freezes = freezes;
+    this.compares = compares;
+    servers = command.servers;
+    source = new Source(servers.source(), servers.subscription);
+    target = servers.target();
+  }
+
+  /** Returns the number of sequences, and for how many milliseconds neither side took writes. */
+  List<List<String>> run() throws SQLException {
+    Freeze freeze = new Freeze(source.sql());
+    // All is done once before the pause, so that it is short and nothing fails in it.
+    List<Shape> shapes = requireReady();
+    catchUpAndCompare(shapes, false);
+    Sequences.pair(source.sql(), target).copy();
+    command.requireWanted();
+    long start = System.nanoTime();
+    try {
+      if (freezes) {
+        freeze.impose(source.sql());
+      }
+      catchUpAndCompare(shapes, true);
+      int sequences = Sequences.pair(source.sql(), target).copy();
+      command.resolveToFinish();
+      long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
+      return List.of(List.of(String.valueOf(sequences), String.valueOf(millis)));
+    } catch (SQLException | RuntimeException e) {
+      servers.close();
+      if (freezes) {
+        command.insist(
+            "the cutover failed, and the source may still be read-only",
+            fresh -> freeze.lift(fresh.source()));
+      }
+      throw e;
+    }
+  }
+
+  /** Refuses to leave behind anything that clients would miss, rows apart. */
+  private List<Shape> requireReady() throws SQLException {
+    List<Published> published = source.copiedTables(target);
+    List<Table> tables = source.tablesFitting(target, published);
+    if (freezes) {
+      Freeze.requirePossible(source, published);
+      Sequences.pair(source.sql(), target).requireAllPaired();
+      if (!source.sql().texts("SELECT 1 FROM pg_largeobject_metadata LIMIT 1").isEmpty()) {
+        throw Sql.refusal(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the source has large objects, which are not supported; move them to bytea columns");
+      }
+    }
+    List<String> unfilled = materializedViews(target, false);
+    unfilled.retainAll(materializedViews(source.sql(), true));
+    if (!unfilled.isEmpty()) {
+      throw Sql.refusal(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "materialized views are not copied; run REFRESH MATERIALIZED VIEW here for %s",
+          String.join(", ", unfilled));
+    }
+    return IntStream.range(0, tables.size())
+        .mapToObj(i -> new Shape(published.get(i), tables.get(i)))
+        .toList();
+  }
+
+  private static List<String> materializedViews(Sql server, boolean filled) throws SQLException {
+    return server.query(
+        row -> Table.nameOf(row.getString(1), row.getString(2)),
+        "SELECT schemaname, matviewname FROM pg_matviews WHERE ispopulated = ? ORDER BY 1, 2",
+        filled);
+  }
+
+  /** The first time the shapes are older than the snapshot, and the last time they are newer. */
+  private void catchUpAndCompare(List<Shape> earlier, boolean last) throws SQLException {
+    try (Snapshot snapshot = Follower.catchUp(servers)) {
+      List<Shape> shapes = last ? requireReady() : earlier;
+      if (!compares) {
+        return;
+      }
+      Set<String> names =
+          Comparison.tablesFor(source, target, shapes.stream().map(Shape::published).toList());
+      shapes.stream().filter(agreed::contains).forEach(s -> names.remove(s.published().name()));
+      Map<String, Comparison.Verdict> verdicts =
+          names.isEmpty() ? Map.of() : Comparison.of(servers, names, snapshot);
+      for (String name : names) {
+        Comparison.Verdict verdict = verdicts.get(name);
+        if (verdict == null && last) {
+          throw Table.changedMeanwhile(name);
+        } else if (verdict != null && !verdict.same()) {
+          throw Sql.refusal(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "the rows of %s differ: the source has %d, and there are %d here",
+              name,
+              verdict.sourceRows(),
+              verdict.rows());
+        }
+      }
+      shapes.stream()
+          .filter(s -> s.published().complete() && verdicts.containsKey(s.published().name()))
+          .forEach(agreed::add);
+    }
+  }
+}

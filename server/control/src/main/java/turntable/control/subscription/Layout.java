@@ -1,0 +1,110 @@
+package turntable.control.subscription;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlState;
+
+/**
+ * Where the fields of the source's changes go here. A change may be older than the source's present
+ * definition, and it is that one which the table here must agree with.
+ *
+ * @param root the table here that it is a partition of, at the top, or else its own name
+ * @param columns by the field's number, without those that both sides have dropped
+ * @param key the fields that find a row. Empty if it takes all of them, and rows may repeat.
+ * @param wholeRows whether an old row comes with all its fields
+ * @param keyIsPartial whether the source's key has a generated column, which it does not send
+ */
+record Layout(
+    Table table,
+    String root,
+    Map<Integer, Table.Column> columns,
+    List<Integer> key,
+    boolean wholeRows,
+    boolean keyIsPartial) {
+  static Layout of(Source source, Output.Relation relation, Sql target, String name)
+      throws SQLException {
+    Table ours = Table.read(target, name);
+    Table theirs = Table.find(source.sql(), relation.id());
+    Map<Integer, Table.Column> columns = new TreeMap<>();
+    for (int i = 0; i < relation.fields().size(); i++) {
+      Output.Field field = relation.fields().get(i);
+      String present =
+          theirs == null || ours.columns().containsKey(field.name())
+              ? field.name()
+              : presentName(relation, i, theirs);
+      if (present != null) {
+        columns.put(i, ours.column(present));
+        requireFit(field, theirs == null ? null : theirs.columns().get(present), ours, present);
+      }
+    }
+    List<String> primary = relation.wholeRows() ? ours.primaryKey(target) : List.of();
+    List<Integer> key =
+        columns.entrySet().stream()
+            .filter(each ->
+                relation.wholeRows()
+                    ? primary.contains(each.getValue().name())
+                    : relation.fields().get(each.getKey()).identifies())
+            .map(Map.Entry::getKey)
+            .toList();
+    return new Layout(
+        ours,
+        ours.partition() ? Partitions.read(target).rootOf(name) : name,
+        columns,
+        key.size() < primary.size() ? List.of() : key,
+        relation.wholeRows(),
+        !relation.wholeRows()
+            && (key.size() < relation.fields().stream().filter(Output.Field::identifies).count()
+                || source.hasGeneratedKey(relation.id())));
+  }
+
+  /** Null if the source has dropped the column since. */
+  private static @Nullable String presentName(Output.Relation relation, int field, Table theirs) {
+    List<String> sent = relation.fields().stream().map(Output.Field::name).toList();
+    List<String> present = theirs.storedColumns();
+    if (theirs.columns().containsKey(sent.get(field))) {
+      return sent.get(field);
+    }
+    // With no gap in the numbers before it, a column has had its place all along.
+    Table.Column placed = field < present.size() ? theirs.columns().get(present.get(field)) : null;
+    if (placed != null && placed.number() == field + 1) {
+      return placed.name();
+    }
+    return sent.containsAll(present) ? null : sent.get(field);
+  }
+
+  private static void requireFit(
+      Output.Field field, Table.@Nullable Column present, Table ours, String name)
+      throws SQLException {
+    Table.Column own = ours.column(name);
+    if (field.typeId() < Source.FIRST_USER_ID
+        && field.typeId() == own.typeId()
+        && field.modifier() == own.modifier()) {
+      return;
+    }
+    if (present != null) {
+      ours.requireLike(present);
+    } else if (Math.min(field.typeId(), own.typeId()) < Source.FIRST_USER_ID) {
+      throw Sql.refusal(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" of %s has another type on the source than %s",
+          name,
+          ours.name(),
+          own.type());
+    }
+  }
+
+  boolean isPartition() {
+    return !root.equals(table.name());
+  }
+
+  /** Whether a row here has values that the source knows nothing of. */
+  boolean hasOwnColumns() {
+    return !columns.values().stream()
+        .map(Table.Column::name)
+        .toList()
+        .containsAll(table.storedColumns());
+  }
+}

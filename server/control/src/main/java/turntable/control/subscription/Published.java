@@ -1,0 +1,71 @@
+package turntable.control.subscription;
+
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A table whose changes the source sends.
+ *
+ * @param memberships each way in which it is published, by the ids of the table and of the
+ *     catalog's row that says so
+ * @param complete whether every kind of change is sent
+ * @param stamp changes with each command that may have changed rows without sending them: one that
+ *     rewrites or moves the table, changes its partitions, fills or drops a column, or alters the
+ *     publication
+ * @param relatives the ids under which the source could send the same rows, its own included
+ */
+record Published(
+    long id,
+    String name,
+    List<String> memberships,
+    boolean complete,
+    String stamp,
+    List<Long> relatives) {
+  private static final String BY_SCHEMA =
+      "UNION SELECT n.oid FROM pg_publication_namespace n WHERE pnpubid = p.oid AND pnnspid = a.relnamespace";
+
+  /** It reads only catalogs, so it waits for no table's lock. */
+  private static final String QUERY =
+      """
+      WITH RECURSIVE t (id) AS (SELECT oid FROM pg_class WHERE oid = ANY (?::oid[]) AND relpersistence = 'p'),
+      up (id, rel) AS (SELECT id, id FROM t UNION ALL
+        SELECT id, inhparent FROM up JOIN pg_inherits ON inhrelid = rel JOIN pg_class c ON c.oid = inhrelid AND relispartition),
+      down (id, rel) AS (SELECT id, id FROM t UNION ALL
+        SELECT id, inhrelid FROM down JOIN pg_inherits ON inhparent = rel JOIN pg_class c ON c.oid = inhrelid AND relispartition),
+      family AS (TABLE up UNION TABLE down),
+      ways AS (SELECT id, array_agg(id || '/' || way ORDER BY way) AS memberships, array_agg(DISTINCT p.xmin::text) AS versions,
+          bool_or(pubinsert) AND bool_or(pubupdate) AND bool_or(pubdelete) AND bool_or(pubtruncate) AS complete
+        FROM up JOIN pg_class a ON a.oid = rel, pg_publication p,
+          LATERAL (SELECT p.oid WHERE puballtables
+            UNION SELECT r.oid FROM pg_publication_rel r WHERE prpubid = p.oid AND prrelid = a.oid %s) m (way)
+        WHERE pubname = ANY (?) GROUP BY id),
+      parts AS (SELECT id, array_agg(rel::int8 ORDER BY rel) AS relatives, bool_and(relpersistence = 'p' OR relkind = 'p') AS logged,
+          array_agg(concat_ws(' ', rel, relfilenode,
+            ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid = rel ORDER BY 1),
+            ARRAY(SELECT xmin::text FROM pg_depend WHERE classid = c.tableoid AND objid = rel AND refclassid = 'pg_namespace'::regclass),
+            ARRAY(SELECT (attnum, attisdropped)::text FROM pg_attribute WHERE attrelid = rel AND (attisdropped OR atthasmissing) ORDER BY 1))
+            ORDER BY rel) AS facts
+        FROM family JOIN pg_class c ON c.oid = rel GROUP BY id)
+      SELECT id::int8, nspname, relname, memberships, complete AND logged, md5(concat(versions, facts)), relatives
+      FROM ways JOIN parts USING (id) JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
+      """;
+
+  /** Those of these tables that are published now. */
+  static List<Published> among(Source source, Collection<Long> ids) throws SQLException {
+    Sql sql = source.sql();
+    return sql.query(
+        row ->
+            new Published(
+                row.getLong(1),
+                Table.nameOf(row.getString(2), row.getString(3)),
+                List.of((String[]) row.getArray(4).getArray()),
+                row.getBoolean(5),
+                row.getString(6),
+                List.of((Long[]) row.getArray(7).getArray())),
+        QUERY.formatted(
+            sql.connection().getMetaData().getDatabaseMajorVersion() < 15 ? "" : BY_SCHEMA),
+        ids.toArray(Long[]::new),
+        source.publications());
+  }
+}

@@ -1,0 +1,91 @@
+package turntable.control.subscription;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import turntable.sql.SqlState;
+
+/** For each of the source's sequences, those here that serve the same columns or have its name. */
+record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) {
+  /** A sequence and a column that owns it or draws from it, or else the sequence's own name. */
+  private record Use(String sequence, String by) {}
+
+  static Sequences pair(Sql source, Sql target) throws SQLException {
+    Map<String, Set<String>> ours = new HashMap<>();
+    for (Use use : uses(target)) {
+      ours.computeIfAbsent(use.by(), _ -> new HashSet<>()).add(use.sequence());
+    }
+    Map<String, Set<String>> counterparts = new TreeMap<>();
+    for (Use use : uses(source)) {
+      counterparts
+          .computeIfAbsent(use.sequence(), _ -> new HashSet<>())
+          .addAll(ours.getOrDefault(use.by(), Set.of()));
+    }
+    return new Sequences(source, target, counterparts);
+  }
+
+  private static List<Use> uses(Sql server) throws SQLException {
+    return server.query(
+        row ->
+            new Use(
+                Sql.quote(row.getString(1), row.getString(2)),
+                Sql.quote(row.getString(3), row.getString(4), row.getString(5))),
+        """
+        SELECT sn.nspname, s.relname, tn.nspname, t.relname, coalesce(attname, '')
+        FROM (SELECT seqrelid, seqrelid, 0 FROM pg_sequence
+            UNION SELECT objid, refobjid, refobjsubid FROM pg_depend
+              WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype IN ('a', 'i')
+            UNION SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON d.oid = objid
+              WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass) u (seq, rel, num)
+          JOIN pg_class s ON s.oid = seq JOIN pg_namespace sn ON sn.oid = s.relnamespace
+          JOIN pg_class t ON t.oid = rel JOIN pg_namespace tn ON tn.oid = t.relnamespace
+          LEFT JOIN pg_attribute ON attrelid = rel AND attnum = num
+        WHERE s.relkind = 'S' AND s.relpersistence <> 't'
+        """);
+  }
+
+  /** Refuses to leave behind a sequence that the source's clients have drawn from. */
+  void requireAllPaired() throws SQLException {
+    for (Map.Entry<String, Set<String>> each : counterparts.entrySet()) {
+      if (each.getValue().isEmpty()
+          && !source.texts("SELECT 1 FROM " + each.getKey() + " WHERE is_called").isEmpty()) {
+        throw Sql.refusal(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the source's sequence %s does not exist here; create it",
+            each.getKey());
+      }
+    }
+  }
+
+  /**
+   * Gives the sequences here the source's states, and returns how many. Only one that cycles may go
+   * back, since a frozen controller may get here after clients have moved.
+   */
+  int copy() throws SQLException {
+    Set<String> copied = new HashSet<>();
+    for (Map.Entry<String, Set<String>> each : counterparts.entrySet()) {
+      for (String ours : each.getValue()) {
+        Object[] state =
+            source
+                .query(
+                    row -> new Object[] {row.getLong(1), row.getBoolean(2), ours},
+                    "SELECT last_value, is_called FROM " + each.getKey())
+                .getFirst();
+        target.run(
+            """
+            SELECT setval(seqrelid::regclass, theirs, called)
+            FROM %s s, (VALUES (?::int8, ?::bool)) v (theirs, called), pg_sequence WHERE seqrelid = ?::regclass
+              AND (seqcycle OR CASE theirs WHEN last_value THEN called ELSE (theirs > last_value) = (seqincrement > 0) END)
+            """
+                .formatted(ours),
+            state);
+        copied.add(ours);
+      }
+    }
+    return copied.size();
+  }
+}

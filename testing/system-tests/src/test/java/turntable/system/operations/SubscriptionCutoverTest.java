@@ -1,0 +1,197 @@
+package turntable.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import turntable.client.Endpoint;
+import turntable.system.Server;
+import turntable.system.ToleratesPauses;
+
+/** A cutover that succeeds has everything, and a command that fails has no effect. */
+@ToleratesPauses
+class SubscriptionCutoverTest extends SubscriptionFixture {
+  private static final String TABLE = "CREATE TABLE t (id serial PRIMARY KEY)";
+  private static final String CUT_OVER = "CALL turntable.cut_over('s', true)";
+
+  @Test
+  void noSessionCanWriteToTheSourceUntilItsDefaultIsReset() throws Exception {
+    onBoth(TABLE);
+    follow("ALL TABLES");
+    run(cluster, CUT_OVER);
+    String writable = "SET default_transaction_read_only = off";
+    for (String write : List.of("INSERT INTO t VALUES (1)", "TRUNCATE t", "CREATE TABLE u ()")) {
+      assertThatThrownBy(
+              () -> run(source, writable, "SET session_replication_role = replica", write))
+          .hasFieldOrPropertyWithValue("SQLState", "25006");
+    }
+    run(source, writable, "ALTER DATABASE postgres RESET default_transaction_read_only");
+    run(source, "INSERT INTO t VALUES (1)", "DROP SCHEMA turntable_cutover CASCADE");
+  }
+
+  @Test
+  void whatWouldBeLeftBehindIsNamed() throws Exception {
+    onBoth(
+        TABLE
+            + "; CREATE TABLE l (y int) PARTITION BY LIST (y); CREATE TABLE l1 PARTITION OF l FOR VALUES IN (1)"
+            + "; CREATE TABLE l2 PARTITION OF l DEFAULT; CREATE MATERIALIZED VIEW m AS TABLE t WITH NO DATA");
+    run(source, "INSERT INTO l VALUES (1), (2); INSERT INTO t DEFAULT VALUES");
+    follow("ALL TABLES");
+    run(source, "ALTER TABLE l DETACH PARTITION l1");
+    assertThat(rows(cluster, "CALL turntable.compare_subscription('s')"))
+        .contains(List.of("public.l", "1", "2", "f"));
+    run(source, "DROP TABLE l1");
+    assertCutOverRefused("the rows of public.l");
+    run(cluster, "DROP TABLE l1");
+    run(source, "REFRESH MATERIALIZED VIEW m");
+    assertCutOverRefused("public.m");
+    run(cluster, "REFRESH MATERIALIZED VIEW m");
+    run(source, "SELECT lo_create(7)");
+    assertCutOverRefused("large objects");
+    run(source, "SELECT lo_unlink(7); CREATE SEQUENCE v; SELECT nextval('v')");
+    assertCutOverRefused("sequence \"public\".\"v\"");
+    run(cluster, "CREATE SEQUENCE v");
+    run(
+        source,
+        "CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION p WITH (connect = false)"
+            .formatted(connection()),
+        "ALTER SUBSCRIPTION feed ENABLE");
+    assertCutOverRefused("subscription \"feed\"");
+    run(source, "ALTER SUBSCRIPTION feed DISABLE", "ALTER SEQUENCE t_id_seq RENAME TO other");
+    run(cluster, CUT_OVER);
+    assertThat(ask(cluster, "SELECT nextval('t_id_seq'), nextval('v')")).isEqualTo("2|2");
+  }
+
+  @Test
+  void aCancelledCommandDoesNotGoOn() throws Exception {
+    onBoth(TABLE);
+    follow("ALL TABLES");
+    for (String command :
+        List.of(
+            CUT_OVER, "CREATE SUBSCRIPTION u CONNECTION '" + connection() + "' PUBLICATION p")) {
+      try (Connection job = begin(source, "INSERT INTO t DEFAULT VALUES");
+          Running running = new Running(command)) {
+        awaitWaitingSlot();
+        running.statement.cancel();
+        running.assertFails("57014");
+        await(source, "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots", "s");
+        job.commit();
+      }
+    }
+    assertStillFollowed();
+  }
+
+  @Test
+  void aCutoverThatFailsInItsPauseIsUndone() throws Exception {
+    onBoth(TABLE);
+    run(source, "CREATE DATABASE other");
+    follow("ALL TABLES");
+    for (boolean cancels : List.of(false, true)) {
+      try (Connection setting = holdTheFreeze();
+          Running running = new Running(CUT_OVER)) {
+        awaitHeldFreeze();
+        try (Connection job = Endpoint.fromEnvironment(otherDatabase(source)).connect()) {
+          job.createStatement().execute("BEGIN; SELECT txid_current()");
+          setting.rollback();
+          awaitWaitingSlot();
+          if (cancels) {
+            running.statement.cancel();
+          } else {
+            source.whileStopped("true");
+          }
+          running.assertFails(cancels ? "57014" : "55000");
+        }
+      }
+      assertStillFollowed();
+    }
+  }
+
+  @Test
+  void rowsThatChangeSilentlyAfterTheComparisonFailTheCutover() throws Exception {
+    onBoth(TABLE);
+    run(source, "INSERT INTO t DEFAULT VALUES");
+    follow("ALL TABLES");
+    try (Connection setting = holdTheFreeze();
+        Running running = new Running(CUT_OVER)) {
+      awaitHeldFreeze();
+      run(source, "ALTER TABLE t ALTER id TYPE int USING -id");
+      setting.rollback();
+      running.assertFails("55000");
+    }
+    awaitStop("public.t must be empty");
+  }
+
+  @Test
+  void aDropThatFailsLeavesItEnabled() throws Exception {
+    follow("ALL TABLES");
+    run(cluster, "ALTER SUBSCRIPTION s CONNECTION '" + connection() + " dbname=missing'");
+    assertThatThrownBy(() -> run(cluster, "DROP SUBSCRIPTION s")).hasMessageContaining("missing");
+    assertThat(ask(cluster, "SELECT state FROM turntable.subscriptions")).isNotEqualTo("disabled");
+  }
+
+  @Test
+  void itsDatabaseAndItsOwnerCannotBeDropped() throws Exception {
+    run(source, "CREATE PUBLICATION p");
+    run(cluster, "CREATE DATABASE other", "CREATE ROLE keeper SUPERUSER LOGIN");
+    try (Connection other = Endpoint.fromEnvironment(otherDatabase(cluster)).connect();
+        Statement statement = other.createStatement()) {
+      statement.execute("SET ROLE keeper");
+      statement.execute(
+          onLoopback(
+              "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p WITH (enabled = false)"
+                  .formatted(connection())));
+    }
+    assertThatThrownBy(() -> run(cluster, "DROP DATABASE other"))
+        .hasMessageContaining("subscription");
+    assertThatThrownBy(() -> run(cluster, "DROP ROLE keeper"))
+        .hasFieldOrPropertyWithValue("SQLState", "2BP01");
+    run(cluster, "DROP SUBSCRIPTION s", "DROP DATABASE other", "DROP ROLE keeper");
+  }
+
+  private static Map<String, String> otherDatabase(Server server) {
+    Map<String, String> environment = new HashMap<>(server.environment());
+    environment.put("PGDATABASE", "other");
+    return environment;
+  }
+
+  private Connection holdTheFreeze() throws SQLException {
+    return begin(source, "LOCK pg_db_role_setting IN SHARE MODE");
+  }
+
+  private void awaitHeldFreeze() throws Exception {
+    await(source, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'relation'", "1");
+  }
+
+  private void assertStillFollowed() throws Exception {
+    await("SELECT max(id) FROM t", ask(source, "INSERT INTO t DEFAULT VALUES RETURNING id"));
+    assertThat(ask(source, "SELECT count(*) FROM pg_trigger")).isEqualTo("0");
+  }
+
+  /** A statement that the cluster runs in the background. */
+  private final class Running implements AutoCloseable {
+    final Connection connection = cluster.connect();
+    final Statement statement = connection.createStatement();
+    final FutureTask<Boolean> outcome;
+
+    Running(String sql) throws SQLException {
+      outcome = new FutureTask<>(() -> statement.execute(onLoopback(sql)));
+      Thread.startVirtualThread(outcome);
+    }
+
+    void assertFails(String state) {
+      assertThatThrownBy(outcome::get).cause().hasFieldOrPropertyWithValue("SQLState", state);
+    }
+
+    @Override
+    public void close() throws SQLException {
+      connection.close();
+    }
+  }
+}

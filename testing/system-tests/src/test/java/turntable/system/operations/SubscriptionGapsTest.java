@@ -1,0 +1,145 @@
+package turntable.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import turntable.system.ToleratesPauses;
+
+/** Whatever the source does, its rows arrive, or the subscription stops and says why. */
+@ToleratesPauses
+class SubscriptionGapsTest extends SubscriptionFixture {
+  private static final String TABLE = "CREATE TABLE t (id int PRIMARY KEY, v int)";
+
+  @Test
+  void changesThatTheSourceNeverSendsStopItUntilTheTableIsCopiedAgain() throws Exception {
+    onBoth(TABLE + "; CREATE SCHEMA aside");
+    run(source, "INSERT INTO t VALUES (0, 1)");
+    follow("TABLES IN SCHEMA public");
+    for (String gap :
+        List.of(
+            "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1, 1); ALTER TABLE t SET LOGGED",
+            "ALTER TABLE t SET SCHEMA aside; INSERT INTO aside.t VALUES (2, 2); ALTER TABLE aside.t SET SCHEMA public; UPDATE t SET v = 3",
+            "ALTER PUBLICATION p SET (publish = 'insert'); UPDATE t SET v = 4; ALTER PUBLICATION p SET (publish = 'insert, update, delete, truncate')",
+            "ALTER TABLE t ALTER v TYPE int USING v * 100",
+            "ALTER TABLE t DROP v, ADD v int DEFAULT 7")) {
+      run(source, gap);
+      awaitStop("public.t must be empty");
+      run(cluster, "TRUNCATE t", "ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+      awaitFollowing();
+      assertSameRows("TABLE t");
+    }
+  }
+
+  @Test
+  void commandsThatLoseNothingDoNotStopIt() throws Exception {
+    onBoth(TABLE);
+    follow("ALL TABLES");
+    run(source, "INSERT INTO t VALUES (1, 1)", "VACUUM FULL t", "TRUNCATE t");
+    run(
+        source,
+        "ALTER TABLE t RENAME TO u; INSERT INTO u VALUES (2, 2); ALTER TABLE u RENAME TO t",
+        "INSERT INTO t VALUES (3, 3)");
+    await("SELECT max(id) FROM t", "3");
+    awaitFollowing();
+    assertSameRows("TABLE t");
+  }
+
+  @Test
+  void aCopyHasTheColumnsOfItsSnapshotAndQuotesThem() throws Exception {
+    onBoth("CREATE TABLE jobs (id int)");
+    run(source, "ALTER SYSTEM SET log_statement = 'all'", "SELECT pg_reload_conf()");
+    follow("ALL TABLES");
+    try (Connection job = begin(source, "INSERT INTO jobs VALUES (1)")) {
+      run(cluster, TABLE, "ALTER TABLE t ADD system_user text");
+      run(source, TABLE, "INSERT INTO t VALUES (1, 1)");
+      awaitWaitingSlot();
+      run(source, "ALTER TABLE t ADD \"system_user\" text; UPDATE t SET \"system_user\" = 'a'");
+      job.commit();
+    }
+    await("SELECT count(*) FROM t", "1");
+    assertSameRows("TABLE t");
+    // From PostgreSQL 16 on, the bare word calls a function.
+    assertThat(ask(source, "SELECT pg_read_file('log') ~ '[^\"]system[_]user'")).isEqualTo("f");
+  }
+
+  /** By the time that it is asked, the source's new log is longer than the old one. */
+  @Test
+  void aSourceThatHasGoneBackInTimeStopsItButARestartDoesNot() throws Exception {
+    onBoth(TABLE);
+    follow("ALL TABLES");
+    run(source, "INSERT INTO t VALUES (-1, 0)");
+    await("SELECT count(*) FROM t", "1");
+    source.whileStopped("cp -a $0 $0.old");
+    run(source, "INSERT INTO t SELECT generate_series(1, 1000)");
+    await("SELECT count(*) FROM t", "1001");
+    disable();
+    source.whileStopped("rm -r $0; mv $0.old $0");
+    run(source, "INSERT INTO t VALUES (0, 0)", "INSERT INTO t SELECT generate_series(2000, 9000)");
+    run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+    awaitStop("gone back in time");
+  }
+
+  @Test
+  void onlyTheTablesThatWerePublishedAtTheStartGoWithoutACopy() throws Exception {
+    onBoth(TABLE + "; CREATE TABLE late (id int); CREATE TABLE quiet (id int)");
+    run(
+        source,
+        "INSERT INTO t VALUES (1); INSERT INTO late VALUES (1); INSERT INTO quiet VALUES (1)");
+    subscribe("TABLE t", " WITH (copy_data = false, enabled = false)");
+    run(source, "ALTER PUBLICATION p ADD TABLE late");
+    run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+    awaitFollowing();
+    assertThat(ask(cluster, "SELECT (SELECT count(*) FROM t), count(*) FROM late"))
+        .isEqualTo("0|1");
+    run(source, "ALTER PUBLICATION p ADD TABLE quiet");
+    run(cluster, "ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+    await("SELECT count(*) FROM quiet", "1");
+  }
+
+  @Test
+  void progressWithoutStampsOrHistoryIsTakenAsItIs() throws Exception {
+    onBoth(TABLE);
+    follow("ALL TABLES");
+    disable();
+    String schema = ask(cluster, "SELECT nspname FROM pg_namespace WHERE nspname ~ 'subscription'");
+    run(
+        cluster,
+        "UPDATE %s.progress SET memberships = CASE name WHEN '' THEN '' ELSE split_part(memberships, ' #', 1) END"
+            .formatted(schema),
+        "INSERT INTO t VALUES (1)",
+        "ALTER SUBSCRIPTION s ENABLE");
+    run(source, "INSERT INTO t VALUES (2)");
+    await("SELECT count(*) FROM t", "2");
+    awaitFollowing();
+  }
+
+  @Test
+  void mergingCancelsNoOtherRowsInsert() throws Exception {
+    run(cluster, TABLE);
+    run(
+        source,
+        "CREATE TABLE t (id int PRIMARY KEY INITIALLY DEFERRED, v int)",
+        "ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 1)");
+    onBoth(
+        "CREATE TABLE g (a int, b int, c int GENERATED ALWAYS AS (b) STORED, PRIMARY KEY (a, c))");
+    run(source, "INSERT INTO g VALUES (1, 1)");
+    follow("ALL TABLES");
+    run(source, "INSERT INTO t VALUES (1, 2), (2, 2); DELETE FROM t WHERE v = 1");
+    await("SELECT count(*) FROM t", "2");
+    assertSameRows("TABLE t");
+    run(source, "INSERT INTO g VALUES (1, 2); DELETE FROM g WHERE b = 1");
+    awaitStop("exactly one row");
+  }
+
+  @Test
+  void mergingHidesNothingFromATrigger() throws Exception {
+    onBoth(TABLE + "; CREATE TABLE done (id int)");
+    follow("ALL TABLES");
+    logChangesTo("t");
+    run(source, "INSERT INTO t VALUES (1, 1); DELETE FROM t; INSERT INTO done VALUES (1)");
+    await("SELECT count(*) FROM done", "1");
+    assertThat(loggedChanges()).isEqualTo("insert(1,1) delete(1,1)");
+  }
+}
