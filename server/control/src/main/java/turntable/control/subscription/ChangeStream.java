@@ -89,7 +89,6 @@ final class ChangeStream implements AutoCloseable {
     Output message = null;
     if (read != null) {
       bytes += read.remaining();
-      Sql.requireRoomFor(read.remaining());
       message = Output.read(read);
     }
     if (repeats) {

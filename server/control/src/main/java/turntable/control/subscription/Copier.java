@@ -57,7 +57,6 @@ record Copier(Servers servers, Source source, Sql target, Progress progress) {
       CopyOut read = table.copyOut(reader, table.storedColumns());
       ByteArrayOutputStream piece = new ByteArrayOutputStream();
       for (byte[] row; (row = read.readFromCopy()) != null; ) {
-        Sql.requireRoomFor(row.length);
         piece.writeBytes(row);
         if (piece.size() > PIECE_BYTES) {
           rows.writeToCopy(piece.toByteArray(), 0, piece.size());

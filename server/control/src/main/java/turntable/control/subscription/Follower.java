@@ -192,7 +192,8 @@ final class Follower {
       Applier applier = new Applier(source, target, progress, oneByOneUntil, until == FOR_EVER);
       try {
         target.atomically(() -> follow(source, stream, applier, until));
-      } catch (SQLException e) {
+      } catch (SQLException failed) {
+        SQLException e = BoundedMessages.explain(failed);
         if (isPassing(e)) {
           throw e;
         }

@@ -77,6 +77,7 @@ final class Servers implements AutoCloseable {
     requireOpen();
     Sql source = adopt(ConnectionString.parse(subscription.connection()).connect(all));
     source.run(PLAIN_SOURCE);
+    BoundedMessages.impose(source.connection());
     return source;
   }
 
@@ -112,7 +113,7 @@ final class Servers implements AutoCloseable {
               task.run(source, table);
             }
           } catch (SQLException e) {
-            failures.add(e);
+            failures.add(BoundedMessages.explain(e));
           } catch (RuntimeException | OutOfMemoryError e) {
             failures.add(Sql.refusal(SqlState.INTERNAL_ERROR, "%s", e));
           }

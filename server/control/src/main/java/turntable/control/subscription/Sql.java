@@ -19,9 +19,6 @@ import turntable.sql.SqlState;
 
 /** A connection to either server. */
 record Sql(Connection connection) implements AutoCloseable {
-  /** Writing a row takes several times its size. */
-  private static final long MAX_ROW_BYTES = Runtime.getRuntime().maxMemory() / 24;
-
   interface Work {
     void run() throws SQLException;
   }
@@ -37,16 +34,6 @@ record Sql(Connection connection) implements AutoCloseable {
 
   static boolean is(SQLException error, SqlState... states) {
     return Stream.of(states).anyMatch(state -> state.code().equals(error.getSQLState()));
-  }
-
-  static void requireRoomFor(long rowBytes) throws SQLException {
-    if (rowBytes > MAX_ROW_BYTES) {
-      throw refusal(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the source has sent a row of %,d bytes, and the controller's memory allows %,d",
-          rowBytes,
-          MAX_ROW_BYTES);
-    }
   }
 
   /** Quotes every part, since a newer source has keywords that are unknown here. */

@@ -111,7 +111,8 @@ public final class WriteTriggers {
   }
 
   private Stream<TriggerEvent> ofStatement(Timing timing, Event event) {
-    if (firing.session().transaction().applying() != null) {
+    if (firing.session().transaction().applying() != null
+        && !firing.session().nesting().isInside()) {
       return Stream.empty();
     }
     return of(named, timing, event, false).stream()

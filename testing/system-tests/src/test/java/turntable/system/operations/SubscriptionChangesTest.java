@@ -136,6 +136,15 @@ class SubscriptionChangesTest extends SubscriptionFixture {
     }
   }
 
+  @Test
+  void aRowThatIsTooLargeStopsItBeforeItIsRead() throws Exception {
+    onBoth("CREATE TABLE t (v text)");
+    follow("ALL TABLES");
+    run(source, "INSERT INTO t VALUES ('small')", "INSERT INTO t VALUES (repeat('x', 130 << 20))");
+    awaitStop("the controller takes at most");
+    assertThat(rows(cluster, "TABLE t")).containsExactly(List.of("small"));
+  }
+
   private String sender() throws Exception {
     return ask(source, "SELECT active_pid FROM pg_replication_slots WHERE slot_name = 's'");
   }

@@ -79,13 +79,18 @@ abstract class SubscriptionFixture {
     await(source, "SELECT bool_or(active) FROM pg_replication_slots", "f");
   }
 
+  /** The statement trigger on the log shows that a trigger's own writes are ordinary ones. */
   void logChangesTo(String... tables) throws SQLException {
     run(
         cluster,
         """
         CREATE TABLE log (n serial, what text);
         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-          INSERT INTO public.log (what) VALUES (lower(concat(tg_op, old, new))); RETURN NULL; END $$
+          INSERT INTO public.log (what) VALUES (concat(tg_op, old, new)); RETURN NULL; END $$;
+        CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE public.log SET what = lower(what); RETURN NULL; END $$;
+        CREATE TRIGGER tidy AFTER INSERT ON log EXECUTE FUNCTION tidy();
+        ALTER TABLE log ENABLE ALWAYS TRIGGER tidy
         """);
     for (String table : tables) {
       run(

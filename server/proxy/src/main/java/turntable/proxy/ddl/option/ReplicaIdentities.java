@@ -58,7 +58,7 @@ public final class ReplicaIdentities {
     if (index.shape().computes()) {
       throw unfit(SqlState.FEATURE_NOT_SUPPORTED, name, "it is partial or has an expression");
     }
-    if (table.table().columns().stream()
+    if (Editor.columns(table).stream()
         .anyMatch(column -> index.columnIds().contains(column.id()) && !column.notNull())) {
       throw unfit(SqlState.WRONG_OBJECT_TYPE, name, "one of its columns is nullable");
     }
