@@ -259,7 +259,7 @@ public final class Node implements AutoCloseable {
       case RELAY -> catalog.join(member, () -> Long.MAX_VALUE);
     }
     awaitFleet(catalog, member);
-    monitor.serving(catalog, member);
+    monitor.serving(transport, catalog, member);
   }
 
   /**

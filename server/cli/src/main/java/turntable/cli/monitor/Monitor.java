@@ -74,13 +74,18 @@ public final class Monitor implements AutoCloseable {
     refilling = () -> !done.isDone();
   }
 
-  public void serving(Catalog catalog, Member self) {
+  public void serving(Transport transport, Catalog catalog, Member self) {
     add(page -> Metrics.ofFleet(page, catalog.fleet()));
+    Isolation isolation = new Isolation(transport, catalog, self);
     accepting =
-        () ->
-            catalog.fleet().limps(self)
-                ? HttpURLConnection.HTTP_NOT_FOUND
-                : HttpURLConnection.HTTP_OK;
+        () -> {
+          if (isolation.wasFound()) {
+            return HttpURLConnection.HTTP_UNAVAILABLE;
+          }
+          return catalog.fleet().limps(self)
+              ? HttpURLConnection.HTTP_NOT_FOUND
+              : HttpURLConnection.HTTP_OK;
+        };
     trouble =
         () -> {
           try {
