@@ -2,6 +2,7 @@ package turntable.proxy.dispatch.fleet;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -76,6 +77,7 @@ public final class Exchange {
   private volatile boolean cancelSent;
   private Consumer<Reply.Drew> draws = _ -> {};
   private Function<Supplier<Exchange>, Exchange> fetching = Supplier::get;
+  private BooleanSupplier lastChance = () -> false;
   private int overdueSlices;
   private int cancelledSlices;
   private long excusedNanos;
@@ -142,6 +144,11 @@ public final class Exchange {
   /** Has the next fetch started by way of {@code wrapper}. */
   public void fetchThrough(Function<Supplier<Exchange>, Exchange> wrapper) {
     fetching = wrapper;
+  }
+
+  /** While no other node could take the request over, a silent one is given much longer. */
+  public void bearSilenceWhile(BooleanSupplier cannotBeRepeated) {
+    lastChance = cannotBeRepeated;
   }
 
   public Exchange telling(Consumer<Reply.Drew> listener) {
@@ -281,9 +288,13 @@ public final class Exchange {
         silentSlices >= OVERDUE_SLICES
             && worked < TimeLimits.SILENCE.toNanos()
             && links.nodes().isSuspect(node);
-    if (expelled
-        || knownSilent
-        || silentNanos() > Math.clamp(worked / 4, TimeLimits.SILENCE.toNanos(), longest)) {
+    boolean lost =
+        lastChance.getAsBoolean()
+            ? silentNanos() > 2 * longest
+            : expelled
+                || knownSilent
+                || silentNanos() > Math.clamp(worked / 4, TimeLimits.SILENCE.toNanos(), longest);
+    if (lost) {
       giveUp(RpcException.Reason.TIMED_OUT, "does not answer");
     } else if (overdue && stuck) {
       giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");

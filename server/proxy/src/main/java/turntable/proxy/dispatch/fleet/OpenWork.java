@@ -1,11 +1,10 @@
 package turntable.proxy.dispatch.fleet;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,7 +51,7 @@ public final class OpenWork {
         EngineProtocol.STILL_OPEN, owners -> CompletableFuture.completedFuture(stillOpen(owners)));
     transport.serveBlocking(
         EngineProtocol.SUPPLY,
-        id -> requireNonNull(supplies.get(id.request()), "the request is over").next());
+        id -> Optional.ofNullable(supplies.get(id.request())).orElseThrow(Supplies::over).next());
   }
 
   private EngineProtocol.StillOpen stillOpen(long[] owners) {

@@ -20,7 +20,7 @@ public final class Supplies {
 
   private final Iterator<@Nullable Object[]> rows;
   private final EngineProtocol.Supply first;
-  private boolean pastFirst;
+  private volatile boolean pastFirst;
   private boolean stopped;
   private @Nullable RuntimeException failure;
 
@@ -51,9 +51,17 @@ public final class Supplies {
     return first;
   }
 
+  public boolean isPastFirst() {
+    return pastFirst;
+  }
+
+  static RpcException over() {
+    return new RpcException(RpcException.Reason.HANDLER_FAILED, "the request is over");
+  }
+
   synchronized EngineProtocol.Supply next() {
     if (stopped) {
-      throw new IllegalStateException("the request is over");
+      throw over();
     }
     pastFirst = true;
     try {

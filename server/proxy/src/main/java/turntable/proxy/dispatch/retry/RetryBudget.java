@@ -333,10 +333,12 @@ public final class RetryBudget implements AutoCloseable {
 
   /**
    * As {@link #renew}, for long work that flips cut into pieces. Even a piece that was lost was no
-   * wait, and is not repeated unless the table flips again.
+   * wait, and is not repeated unless the table flips again. The first pieces are doubted like any
+   * short work.
    */
   public void noteProgress() {
-    credit(attemptNanos, 0);
+    long sure = piecesNanos + attemptNanos > SURELY_COMPUTED_NANOS ? attemptNanos : 0;
+    credit(sure, attemptNanos - sure);
     finishPiece(attemptNanos);
   }
 

@@ -71,6 +71,9 @@ final class SnapshotWriting {
       write.links.open().startSupplying(attempt.id(), supplies);
     }
     Exchange exchange = attempt.send(request);
+    if (supplies != null && !(input instanceof Draft)) {
+      exchange.bearSilenceWhile(supplies::isPastFirst);
+    }
     Reply reply;
     try {
       reply = attempt.await(request, exchange);

@@ -49,6 +49,26 @@ class RetryBudgetTest {
   }
 
   @Test
+  void aShortWriteThatFlipsCutUpEarnsNothingButALongOneDoes() {
+    RetryBudget budget = new RetryBudget();
+    Deadline first = budget.deadline();
+    workUntilAFlip(budget, Duration.ofMillis(1_200));
+    assertThat(budget.deadline()).isEqualTo(first);
+    workUntilAFlip(budget, Duration.ofMillis(400));
+    assertThat(budget.deadline().nanoTime() - first.nanoTime()).isPositive();
+  }
+
+  private static void workUntilAFlip(RetryBudget budget, Duration time) {
+    budget.during(() -> {
+      try (RetryBudget step = RetryBudget.resume()) {
+        Futures.awaitFor(new CompletableFuture<>(), time.toNanos());
+        step.noteAttempt(time.toNanos(), 0, true);
+        step.noteProgress();
+      }
+    });
+  }
+
+  @Test
   void workNeverSavesUpMoreThanOneAllowance() {
     RetryBudget budget = new RetryBudget();
     budget.excuse(Duration.ofHours(1).toNanos());
