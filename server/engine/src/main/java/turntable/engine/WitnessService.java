@@ -12,6 +12,7 @@ import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
 import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Trial;
+import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -57,8 +58,11 @@ public final class WitnessService {
           : new Trial.Answers(
               Collections.nCopies(
                   statement.program().queries().size() * trial.rounds().size(),
-                  Answer.failed(e.state())),
+                  Answer.ofWitness(e)),
               null);
+    } catch (RpcException fault) {
+      // It is no verdict, so the proxy will ask again.
+      throw fault;
     } catch (RuntimeException | StackOverflowError bug) {
       LOG.error("a witness check failed", bug);
       return new Trial.Answers(List.of(), "its check on engine B failed: " + bug);

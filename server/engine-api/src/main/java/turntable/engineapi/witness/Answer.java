@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Environment;
@@ -28,7 +29,9 @@ public record Answer(List<List<String>> rows, @Nullable SqlState error, boolean 
   /** Several answers travel in one message. */
   private static final long CHARACTERS_PER_ROW = 80;
 
-  private static final Set<String> FAULT_CLASSES = Set.of("08", "0A", "40", "53", "57", "72", "XX");
+  /** The classes of the errors that a statement or its rows cause. Any other is a fault. */
+  private static final Set<String> ANSWER_CLASSES =
+      Set.of("21", "22", "23", "2F", "39", "3F", "42", "44", "54", "55", "P0");
 
   public static Answer of(List<List<String>> rows) {
     return new Answer(rows, null, true);
@@ -36,6 +39,20 @@ public record Answer(List<List<String>> rows, @Nullable SqlState error, boolean 
 
   public static Answer failed(SqlState error) {
     return new Answer(List.of(), error, true);
+  }
+
+  /** A witness round's error. Throws RpcException for a fault that another try may not meet. */
+  public static Answer ofWitness(SqlException error) {
+    SqlState state = error.state();
+    if (state == SqlState.QUERY_CANCELED || state == SqlState.OUT_OF_MEMORY) {
+      return STOPPED;
+    }
+    if (isFault(error)
+        && state != SqlState.FEATURE_NOT_SUPPORTED
+        && state != SqlState.INTERNAL_ERROR) {
+      throw new RpcException(RpcException.Reason.HANDLER_FAILED, error.getMessage());
+    }
+    return failed(state);
   }
 
   /** Prints a query's rows, and hands each to {@code values} too. */
@@ -70,7 +87,7 @@ public record Answer(List<List<String>> rows, @Nullable SqlState error, boolean 
    * Whether the error says something about the fleet, and nothing about the statement's meaning.
    */
   public static boolean isFault(SqlException error) {
-    return FAULT_CLASSES.contains(error.state().code().substring(0, 2));
+    return !ANSWER_CLASSES.contains(error.state().code().substring(0, 2));
   }
 
   public boolean hasRows() {

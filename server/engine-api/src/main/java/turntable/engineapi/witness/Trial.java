@@ -165,9 +165,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
       if (e.state() == SqlState.BEYOND_ENGINE) {
         throw e;
       }
-      return e.state() == SqlState.QUERY_CANCELED || e.state() == SqlState.OUT_OF_MEMORY
-          ? Answer.STOPPED
-          : Answer.failed(e.state());
+      return Answer.ofWitness(e);
     } catch (Effort.Stopped _) {
       return Answer.STOPPED;
     }
