@@ -29,6 +29,7 @@ final class Attempt {
   private final long start;
   private boolean running;
   private boolean inTransaction;
+  private boolean failedBlock;
   private boolean repeatable;
   private boolean mustNotCommit;
   private long slowestMicros;
@@ -78,7 +79,7 @@ final class Attempt {
           e.state.equals(SNAPSHOT_TOO_OLD) && passed.getAsBoolean() ? "" : e.state,
           e.getMessage() + " (" + this + ")");
     }
-    if (inTransaction) {
+    if (inTransaction || failedBlock) {
       slowestMicros = 0;
       run("ROLLBACK");
       if (slowestMicros > Checker.LONGEST_WAIT_MICROS) {
@@ -154,6 +155,8 @@ final class Attempt {
       run(String.join(";", statements) + "; COMMIT");
     } catch (Client.Failure e) {
       inTransaction = !e.state.startsWith("08");
+      // A piece of unknown outcome fails at its first statement, and leaves its block open.
+      failedBlock = e.state.equals("08007");
       throw e;
     }
   }
