@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -172,6 +173,36 @@ class SparkClusterTest {
       signal("CONT", node);
     }
     assertThat(job.join()).isEqualTo(oracle.must(sql));
+  }
+
+  @Test
+  @ExpectedToFail(value = "spark-draws-twice", withExceptions = AssertionError.class)
+  void underAutoASubquerySeesTheValueThatItsRowDrew() {
+    underAuto(
+        "CREATE TABLE tiers AS SELECT 1::float8 AS upto, 'a' AS tier",
+        "INSERT INTO t SELECT -id, 0, (SELECT min(tier) FROM tiers WHERE upto >= draw)"
+            + " FROM (SELECT id, random() AS draw FROM t WHERE id % 40 = 0) a",
+        "SELECT count(s) FROM t WHERE id < 0");
+  }
+
+  @Test
+  @ExpectedToFail(value = "spark-loses-order", withExceptions = AssertionError.class)
+  void underAutoListsKeepTheOrderOfASortedSubquery() {
+    underAuto(
+        "SELECT count(DISTINCT list) FROM (SELECT string_agg((id % 4)::text, '') AS list"
+            + " FROM (SELECT id FROM t ORDER BY id % 4) s GROUP BY (id - 1) / 4) l");
+  }
+
+  @Test
+  @ExpectedToFail(value = "spark-refuses-writes", withExceptions = AssertionError.class)
+  void underAutoALargeTableCanBeGivenAKey() {
+    underAuto("ALTER TABLE t DROP CONSTRAINT t_pkey", "ALTER TABLE t ADD PRIMARY KEY (id)");
+  }
+
+  /** What the cluster cannot run then stays on its engine node. */
+  private void underAuto(String... statements) {
+    batch.must("SET turntable.batch = auto", "SET turntable.batch_rows = 10000");
+    both(statements);
   }
 
   @Test
