@@ -20,6 +20,15 @@ import turntable.sql.schema.StoredObject;
  * at most.
  */
 public record Rights(Entries entries, long roleId) {
+  public static long oldestAdministrator(Entries entries) {
+    return entries
+        .ofKind(Entry.Kind.ROLE)
+        .filter(role -> role.role().administrator())
+        .mapToLong(Item::id)
+        .min()
+        .orElseThrow();
+  }
+
   public boolean administrator() {
     Item role = entries.byId(roleId);
     return role != null && role.role().administrator();
@@ -74,7 +83,7 @@ public record Rights(Entries entries, long roleId) {
     requireNames(uses);
     for (BoundStatement.Use use : uses) {
       Item object = administrator && use.viaViewId() == 0 ? null : entries.byId(use.relationId());
-      if (object == null || object.kind() == Entry.Kind.TYPE) {
+      if (object == null || namesOnlyType(use, object)) {
         continue;
       }
       Item view = entries.byId(use.viaViewId());
@@ -112,7 +121,7 @@ public record Rights(Entries entries, long roleId) {
   }
 
   /** Checks only a statement's calls: of stored functions, and of nextval. */
-  public void requireDraws(List<BoundStatement.Use> uses) {
+  public void requireCalls(List<BoundStatement.Use> uses) {
     for (BoundStatement.Use use : uses) {
       Item object = entries.byId(use.relationId());
       if (object != null && object.kind() == Entry.Kind.ROUTINE) {
@@ -121,6 +130,10 @@ public record Rights(Entries entries, long roleId) {
         requireDraw(object);
       }
     }
+  }
+
+  private static boolean namesOnlyType(BoundStatement.Use use, Item object) {
+    return use.privilege() == Privilege.USAGE && object.kind() != Entry.Kind.SEQUENCE;
   }
 
   private static boolean isDraw(BoundStatement.Use use) {

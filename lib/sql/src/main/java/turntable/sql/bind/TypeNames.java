@@ -25,6 +25,10 @@ final class TypeNames {
   static SqlType resolve(TypeName name, Binding binding, boolean stored) {
     SqlType type = resolve(name, binding.slots().namespace());
     dependOn(type, binding, stored);
+    Relation rows = binding.slots().relationOf(type);
+    if (rows != null && !stored) {
+      binding.slots().need(rows, Access.Privilege.USAGE);
+    }
     return type;
   }
 

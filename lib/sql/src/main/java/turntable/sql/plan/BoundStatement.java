@@ -101,6 +101,13 @@ public record BoundStatement(
      * In place of a view: the right is the session's, but its own text does not name the relation.
      */
     public static final long UNNAMED = -1;
+
+    /** For a text that was printed from a stored tree, whose names were looked up long ago. */
+    public static List<Use> unnamed(List<Use> uses) {
+      return uses.stream()
+          .map(use -> use.viaViewId == 0 ? new Use(use.relationId, UNNAMED, use.privilege) : use)
+          .toList();
+    }
   }
 
   /**

@@ -25,6 +25,7 @@ import turntable.sql.show.Shown.Form;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.WindowSpec;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
@@ -60,14 +61,20 @@ record CallPrinter(ExpressionPrinter expressions) {
       throw Shown.unhandled();
     }
     List<Shown> arguments = new ArrayList<>();
-    for (Shown argument : expressions.show(call.arguments())) {
-      arguments.add(
+    List<Expression> written =
+        style.mode() == Style.Mode.EXACT && style.isOverloaded(entry)
+            ? StatedArguments.of(call, routine, style.namespace())
+            : call.arguments();
+    for (Shown argument : expressions.show(written)) {
+      SqlType type =
           style.infers()
-              ? style.convert(
-                  argument,
-                  RoutineTypes.resolve(
-                      routine.signature().get(arguments.size()), style.namespace()))
-              : argument);
+              ? RoutineTypes.resolve(routine.signature().get(arguments.size()), style.namespace())
+              : null;
+      // A definition cannot name a row type, and a row needs no cast to its own.
+      arguments.add(
+          type == null || type.named() instanceof NamedType.Row
+              ? argument
+              : style.convert(argument, type));
     }
     return new Shown(
         style.routineName(entry) + "(" + asWritten(arguments) + ")",

@@ -1,5 +1,7 @@
 package turntable.sql.show;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -15,6 +17,7 @@ import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
@@ -39,7 +42,20 @@ public record Definitions(Style style) {
    *
    * @param text what names it in this session
    */
-  public record Source(String text, String qualifiedText, String name, List<TableColumn> columns) {}
+  public record Source(String text, String qualifiedText, String name, List<TableColumn> columns) {
+    /** Under its full name. */
+    static Source of(QualifiedName named, Namespace namespace) {
+      Relation now =
+          named.id() == 0
+              ? namespace.find(requireNonNull(named.schema()), named.name())
+              : namespace.find(named.id());
+      if (now == null) {
+        throw MissingRelations.error(named);
+      }
+      String text = Identifiers.quote(now.schema(), now.name());
+      return new Source(text, text, now.name(), now.definition().columns());
+    }
+  }
 
   /**
    * An expression over a table's row, as SQL for a generated statement. Its columns have bare
@@ -200,7 +216,7 @@ public record Definitions(Style style) {
                 style.session());
     return checked(
         each -> {
-          Level level = withoutSources(stored, each);
+          Level level = levelOf(stored, each);
           addRange(
               level,
               Trigger.OLD,
@@ -218,13 +234,8 @@ public record Definitions(Style style) {
         text -> meaning.apply(stored).equals(meaning.apply(Parser.parseWrittenExpression(text))));
   }
 
-  private static Level withoutSources(Expression stored, Style style) {
-    return new Level(
-        stored,
-        style,
-        _ -> {
-          throw Shown.unhandled();
-        });
+  private static Level levelOf(Expression stored, Style style) {
+    return new Level(stored, style, name -> Source.of(name, style.namespace()));
   }
 
   /** A domain's check or default. */
@@ -245,7 +256,7 @@ public record Definitions(Style style) {
   private static Function<Style, String> printer(
       Expression stored, SqlType type, Relation table, UnaryOperator<String> reference) {
     return style -> {
-      Level level = withoutSources(stored, style);
+      Level level = levelOf(stored, style);
       return new ExpressionPrinter(
               overRow(level, table, column -> reference.apply(column.name())), 0)
           .as(stored, type);
@@ -254,8 +265,9 @@ public record Definitions(Style style) {
 
   /** A bare literal is the same by the way it is shown. */
   private boolean meansTheSame(Expression stored, String text, Relation table) {
+    Expression shown = Nodes.map(stored, Expression.Inlined.class, style::shownOf);
     return stored instanceof Expression.Literal
-        || meaning(stored, table).equals(meaning(Parser.parseWrittenExpression(text), table));
+        || meaning(shown, table).equals(meaning(Parser.parseWrittenExpression(text), table));
   }
 
   private String checked(Function<Style, String> printer, Predicate<String> meansTheSame) {

@@ -97,12 +97,7 @@ record ExpressionPrinter(Level level, int indent) {
               SqlType.of(TypeKind.RECORD),
               Form.CLOSED);
       case Expression.Subscript subscript -> subscript(subscript);
-      case Expression.Inlined(var call, var body, _) ->
-          show(
-              style.mode() == Style.Mode.PORTABLE
-                      || style.namespace().find(call.name().id()) == null
-                  ? body
-                  : call);
+      case Expression.Inlined inlined -> show(style.shownOf(inlined));
       case Expression.Collate collate -> {
         Shown operand = style.typed(show(collate.operand()), SqlType.TEXT);
         yield style.compound(

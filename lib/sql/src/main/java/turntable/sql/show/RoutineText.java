@@ -11,7 +11,6 @@ import turntable.sql.bind.RoutineTypes;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
-import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
@@ -107,17 +106,7 @@ public record RoutineText(Routine routine, Style style) {
         .bodyToRun(
             requireNonNull(routine.parsed()),
             RoutineTypes.inputsAsRow(name, routine, namespace),
-            named -> {
-              Relation now =
-                  named.id() == 0
-                      ? namespace.find(requireNonNull(named.schema()), named.name())
-                      : namespace.find(named.id());
-              if (now == null) {
-                throw MissingRelations.error(named);
-              }
-              String text = Identifiers.quote(now.schema(), now.name());
-              return new Definitions.Source(text, text, now.name(), now.definition().columns());
-            });
+            named -> Definitions.Source.of(named, namespace));
   }
 
   /** Null for a procedure. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.Constants;
 import turntable.sql.function.Casts;
@@ -121,7 +122,7 @@ public record Style(
 
   Shown cast(Shown value, SqlType type) {
     if (value.isUntyped() && type.named() instanceof NamedType.Domain) {
-      return cast(cast(value, type.plain().unmodified()), type);
+      return cast(cast(value, Types.ofLiteral(type.plain())), type);
     }
     if (value.isUntyped()) {
       return value.form() == Form.NULL
@@ -142,7 +143,7 @@ public record Style(
 
   /** Gives an untyped constant this type, and leaves any other conversion unsaid. */
   Shown typed(Shown value, SqlType type) {
-    return value.isUntyped() ? cast(value, type.unmodified()) : value;
+    return value.isUntyped() ? cast(value, Types.ofLiteral(type)) : value;
   }
 
   /** Converts the branches of a CASE or the like to their common type. */
@@ -167,6 +168,13 @@ public record Style(
     return Binder.resolveType(name, namespace);
   }
 
+  /** The call, or the copy of its body. */
+  Expression shownOf(Expression.Inlined inlined) {
+    return mode == Mode.PORTABLE || namespace.find(inlined.call().name().id()) == null
+        ? inlined.body()
+        : inlined.call();
+  }
+
   String routineName(Relation entry) {
     String name = Routine.nameIn(entry.name());
     if (mode == Mode.PORTABLE) {
@@ -175,6 +183,13 @@ public record Style(
     return Functions.kind(name) == null && RoutineText.isVisible(entry, namespace)
         ? Identifiers.quote(name)
         : Identifiers.quote(entry.schema(), name);
+  }
+
+  /** Whether the name of a call, as it is shown, could mean another routine too. */
+  boolean isOverloaded(Relation entry) {
+    return Stream.concat(Stream.of(entry.schema()), namespace.searchPath().stream())
+        .flatMap(schema -> namespace.routines(schema, Routine.nameIn(entry.name())).stream())
+        .anyMatch(other -> other.id() != entry.id());
   }
 
   String builtInName(QualifiedName function) {

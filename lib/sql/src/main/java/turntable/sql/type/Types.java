@@ -173,6 +173,11 @@ public final class Types {
     return type.array() ? "_" + name : name;
   }
 
+  /** The type at which a string is read for a place of this type. An interval's fields count. */
+  public static SqlType ofLiteral(SqlType place) {
+    return place.kind() == TypeKind.INTERVAL && !place.array() ? place.plain() : place.unmodified();
+  }
+
   /** The name as format_type gives it, such as {@code character varying(20)[]}. */
   public static String displayName(SqlType type) {
     if (type.isVector() || type.equals(SqlType.REFCURSOR)) {

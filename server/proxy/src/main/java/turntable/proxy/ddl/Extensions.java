@@ -111,16 +111,9 @@ record Extensions(Editor editor) {
 
   /** Others trust an extension's functions, so only an administrator may replace them. */
   private long ownerOfMembers() {
-    if (editor.rights().administrator()) {
-      return editor.rights().roleId();
-    }
-    return editor
-        .entries()
-        .ofKind(Entry.Kind.ROLE)
-        .filter(role -> role.role().administrator())
-        .mapToLong(Item::id)
-        .min()
-        .orElseThrow();
+    return editor.rights().administrator()
+        ? editor.rights().roleId()
+        : Rights.oldestAdministrator(editor.entries());
   }
 
   private static Routine member(MatchResult parts, Extension extension) {

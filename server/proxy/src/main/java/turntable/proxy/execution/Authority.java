@@ -1,15 +1,37 @@
 package turntable.proxy.execution;
 
+import java.util.List;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.Rights;
+import turntable.proxy.session.CurrentRights;
+import turntable.proxy.session.Session;
+import turntable.sql.plan.BoundStatement;
 
 /** Whose rights a statement runs with. */
 public sealed interface Authority {
   /** The session's current role, which needs every right that the plan uses. */
   record CurrentRole() implements Authority {}
 
+  /** The same for a routine's parsed body, which looks in no schema. */
+  record ParsedBody() implements Authority {}
+
   /** A constraint's look at its tables, which needs no right. */
   record Unchecked() implements Authority {}
 
   /** The owner of the table that it changes. */
   record OwnerOf(Item table) implements Authority {}
+
+  /** Throws unless it has what a statement uses. */
+  default void require(List<BoundStatement.Use> planned, Entries entries, Session session) {
+    List<BoundStatement.Use> uses =
+        this instanceof ParsedBody ? BoundStatement.Use.unnamed(planned) : planned;
+    switch (this) {
+      case CurrentRole _, ParsedBody _ -> CurrentRights.require(uses, entries, session);
+      // An owner may always change its table, but its defaults and checks may call what is
+      // another's.
+      case OwnerOf(Item table) -> new Rights(entries, table.access().owner()).requireCalls(uses);
+      case Unchecked _ -> {}
+    }
+  }
 }

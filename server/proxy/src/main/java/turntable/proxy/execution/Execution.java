@@ -43,6 +43,13 @@ public record Execution(PlanSource source, Call call, Snapshot snapshot, Kind ki
     }
   }
 
+  /** The same under other rights. */
+  Execution as(Authority authority) {
+    return new Execution(new Fixed(source.statement(), authority), call, snapshot, kind);
+  }
+
+  private record Fixed(Planned statement, Authority authority) implements PlanSource {}
+
   public static Execution of(Planned statement, Call call, Kind kind) {
     return new Execution(() -> statement, call, Snapshot.OF_TRANSACTION, kind);
   }

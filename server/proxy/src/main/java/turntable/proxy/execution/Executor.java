@@ -6,9 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
-import turntable.metadata.Entries;
 import turntable.metadata.Item;
-import turntable.metadata.Rights;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.fleet.Supplies;
@@ -26,7 +24,6 @@ import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
-import turntable.sql.plan.BoundStatement;
 
 /**
  * Runs a session's queries and writes: it gets a snapshot, checks the rights, takes the table locks
@@ -75,11 +72,11 @@ public final class Executor {
   }
 
   /** Runs a query of a stable function. */
-  Outcome run(Planned query, Call call, CallerSnapshot snapshot) {
+  Outcome run(Execution query, CallerSnapshot snapshot) {
     return repeat(
-        Execution.of(query, call, new Execution.Whole()),
+        query,
         null,
-        (planned, confirmed) -> attemptWhole(planned, snapshot.applyTo(confirmed), call));
+        (planned, confirmed) -> attemptWhole(planned, snapshot.applyTo(confirmed), query.call()));
   }
 
   /** Runs it to its end, and returns how many rows it gave or changed. */
@@ -317,18 +314,9 @@ public final class Executor {
       if (!confirmed.plan().steps().isEmpty()) {
         transaction.past().requireAbsent("change or lock rows");
       }
-      transaction.past().requireRights(session.roles().currentUser().id(), confirmed.plan());
-      return;
+      transaction.past().requireRows(session.roles().currentUser().id(), confirmed.plan());
     }
-    List<BoundStatement.Use> uses = confirmed.plan().bound().uses();
-    Entries entries = confirmed.entries();
-    switch (authority) {
-      case Authority.CurrentRole _ -> session.roles().rights(entries).requireAll(uses);
-      // An owner may always change its table, but a default may draw from another's sequence.
-      case Authority.OwnerOf(Item table) ->
-          new Rights(entries, table.access().owner()).requireDraws(uses);
-      case Authority.Unchecked _ -> {}
-    }
+    authority.require(confirmed.plan().bound().uses(), confirmed.entries(), session);
   }
 
   private Outcome attemptAs(

@@ -41,6 +41,7 @@ public record NestedRows(
    */
   public static NestedRows of(
       Planned statement,
+      Authority authority,
       List<@Nullable Object> arguments,
       long most,
       @Nullable CallerSnapshot snapshot,
@@ -60,10 +61,9 @@ public record NestedRows(
         new Call(arguments, List.of(true), Place.FOLLOWED, stops ? most : Long.MAX_VALUE, asValues);
     // With that begun, no answer comes from the result cache.
     session.transaction().work();
+    Execution execution = Execution.of(statement, call, new Execution.Whole()).as(authority);
     Outcome outcome =
-        snapshot == null
-            ? executor.run(Execution.of(statement, call, new Execution.Whole()))
-            : executor.run(statement, call, snapshot);
+        snapshot == null ? executor.run(execution) : executor.run(execution, snapshot);
     try (Answer answer = outcome.answer()) {
       NestedRows rows = of(answer, asValues, most, session);
       return outcome instanceof Outcome.Changed write

@@ -81,6 +81,10 @@ public final class RoutineCode {
     return statements;
   }
 
+  public boolean isParsed() {
+    return routine.parsed() != null;
+  }
+
   public String textOf(Procedural.Sql sql, Names names) {
     return routine.parsed() == null ? sql.text() : RoutineText.queryOf(name, routine, names);
   }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
@@ -20,6 +21,7 @@ import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Routine;
+import turntable.sql.syntax.NamedSchemas;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.RoutineChange;
 import turntable.sql.type.Environment;
@@ -170,7 +172,9 @@ final class Frame implements Variables {
     if (other != null) {
       return other.isWhole() ? other.variable().declared : other.type();
     }
-    return RoutineTypes.resolve(written, session.names(session.transaction().entries(), List.of()));
+    Entries entries = session.transaction().entries();
+    NamedSchemas.in(written).forEach(session.roles().rights(entries)::requireUsable);
+    return RoutineTypes.resolve(written, session.names(entries, List.of()));
   }
 
   private @Nullable Place placeOf(List<String> name) {

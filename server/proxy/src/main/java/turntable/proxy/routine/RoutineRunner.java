@@ -264,11 +264,7 @@ public final class RoutineRunner implements Nesting.Routines {
       throw Conflicts.definitionChanged();
     }
     if (session.transaction().past().isEntered()) {
-      // Its owner may have replaced it since, because it gave too much away.
-      session
-          .roles()
-          .rights(entries)
-          .requireAdministrator("call a SECURITY DEFINER routine in the past");
+      session.transaction().past().requireDefiner(session.roles().currentUser().id(), routine);
     }
     return session.roles().asDefinerOf(routine, entries, work);
   }

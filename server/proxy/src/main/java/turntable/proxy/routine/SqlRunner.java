@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.Answer;
+import turntable.proxy.execution.Authority;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.CallerSnapshot;
 import turntable.proxy.execution.NestedRows;
@@ -184,6 +185,7 @@ final class SqlRunner {
     }
     if (plan == null) {
       requireVolatile("a utility statement");
+      LastingCommands.admit(statement.tree(), session.roles());
       return command(statement, most);
     }
     long[] tables = plan.statement().tableIds();
@@ -211,6 +213,7 @@ final class SqlRunner {
     session.nesting().noteInner(plan.statement());
     return NestedRows.of(
         routines.planning.plan(Planned.Recipe.of(statement.text(), statement.types())),
+        authority(),
         statement.arguments(),
         most,
         snapshot,
@@ -272,7 +275,7 @@ final class SqlRunner {
 
   private <T extends @Nullable Object> T here(CachedPlan plan, Function<Environment, T> work) {
     if (!plan.bound().uses().isEmpty()) {
-      session.roles().rights(session.transaction().entries()).requireAll(plan.bound().uses());
+      authority().require(plan.bound().uses(), session.transaction().entries(), session);
     }
     if (!plan.callsRoutines()) {
       return work.apply(frame.environment());
@@ -281,6 +284,10 @@ final class SqlRunner {
       return work.apply(
           new CallerSnapshot.Around(frame.environment(), snapshot != null ? snapshot : own));
     }
+  }
+
+  private Authority authority() {
+    return meanings.code().isParsed() ? new Authority.ParsedBody() : new Authority.CurrentRole();
   }
 
   private void requireVolatile(String command) {

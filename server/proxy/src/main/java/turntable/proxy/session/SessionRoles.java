@@ -62,7 +62,10 @@ public final class SessionRoles {
     }
   }
 
-  /** As {@link #asOwnerOf}. Nor may it defer a trigger, which would then run as the caller. */
+  /**
+   * As {@link #asOwnerOf}. Nor may it leave in the session what would then run as the caller, such
+   * as a deferred trigger.
+   */
   public <T> T confinedToOwnerOf(Item object, Entries entries, Supplier<T> work) {
     boolean outer = confined;
     confined = true;
@@ -74,8 +77,12 @@ public final class SessionRoles {
   }
 
   public void requireFreeToDefer() {
+    requireUnconfined("fire deferred trigger");
+  }
+
+  public void requireUnconfined(String action) {
     if (confined) {
-      throw Rights.denied("cannot fire deferred trigger within security-restricted operation");
+      throw Rights.denied("cannot " + action + " within security-restricted operation");
     }
   }
 

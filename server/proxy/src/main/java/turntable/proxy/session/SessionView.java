@@ -97,10 +97,20 @@ public final class SessionView implements SessionInfo {
     if (atSnapshot == null) {
       // These are fixed first, or they could pass the snapshot after it was found to be the newest.
       var _ = entries();
-      Entries older = session.transaction().view().olderEntries();
+      Entries older = session.transaction().view().shownEntries();
       atSnapshot = older == null ? this : new SessionView(session, older);
     }
     return atSnapshot;
+  }
+
+  @Override
+  public boolean isWithheld(Item definition) {
+    return session.transaction().past().withholds(session.roles().currentUser().id(), definition);
+  }
+
+  @Override
+  public void requireUnconfined(String action) {
+    session.roles().requireUnconfined(action);
   }
 
   @Override

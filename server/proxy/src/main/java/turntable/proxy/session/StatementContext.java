@@ -145,7 +145,7 @@ public final class StatementContext implements Environment, RowShape.Finder {
 
   /** The one value of a query that reads no relation. */
   public @Nullable Object evaluate(BoundStatement query) {
-    session.roles().rights(session.transaction().entries()).requireAll(query.uses());
+    CurrentRights.require(query.uses(), session.transaction().entries(), session);
     return firstRow(((Program.Read<Plan>) query.program()).query(), List.of())[0];
   }
 

@@ -237,10 +237,11 @@ public final class Settings {
 
   /** As in PostgreSQL, this leaves the session's roles alone. */
   public void resetAll() {
-    Values before = values();
+    State before = state;
     state = new State(initial, initial);
     for (String key : List.of(SESSION_AUTHORIZATION, ROLE, IS_SUPERUSER)) {
-      put(key, before.get(key), false);
+      put(key, before.kept().get(key), false);
+      put(key, before.current().get(key), true);
     }
   }
 

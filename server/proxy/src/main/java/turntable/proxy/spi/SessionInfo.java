@@ -68,6 +68,12 @@ public interface SessionInfo {
   /** The same session, with the entries that the catalogs show to its transaction. */
   SessionInfo atSnapshot();
 
+  /** Throws inside a materialized view's query, which may leave nothing in the session. */
+  void requireUnconfined(String action);
+
+  /** Whether it is a past definition whose texts the current role may not read. */
+  boolean isWithheld(Item definition);
+
   /** As {@link #entries}, but no older than a later read point. */
   Entries entriesAt(ReadPoint point);
 

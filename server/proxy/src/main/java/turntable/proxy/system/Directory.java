@@ -42,6 +42,13 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   static final String SYSTEM_ROLE_NAME = "pg_database_owner";
 
+  /** In place of a text that the role may not read. */
+  static final String WITHHELD = "<insufficient privilege>";
+
+  boolean withholds(RelationInfo relation) {
+    return relation.item() instanceof Item item && session.isWithheld(item);
+  }
+
   Stream<SchemaInfo> schemas() {
     return Stream.concat(
         SchemaInfo.SYSTEM.stream(),
@@ -262,6 +269,9 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   /** An expression over the columns of a table or of an index's table, as PostgreSQL shows it. */
   String show(Expression stored, SqlType type, RelationInfo owner, boolean pretty) {
+    if (withholds(owner)) {
+      return WITHHELD;
+    }
     Definitions definitions = definitions(owner, pretty);
     return owner.domain() instanceof NamedType.Domain domain
         ? definitions.expression(stored, type, domain)

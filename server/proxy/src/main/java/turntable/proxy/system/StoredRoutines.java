@@ -34,12 +34,16 @@ record StoredRoutines(Directory directory) {
   static final long CATALOG = 1255;
 
   Stream<Item> all() {
-    return directory.entries().ofKind(Entry.Kind.ROUTINE).filter(directory.entries()::isHere);
+    return directory.entries().ofKind(Entry.Kind.ROUTINE).filter(this::isShown);
   }
 
   Optional<Item> find(long oid) {
     return Optional.ofNullable(directory.entries().byId(oid))
-        .filter(item -> item.kind() == Entry.Kind.ROUTINE && directory.entries().isHere(item));
+        .filter(item -> item.kind() == Entry.Kind.ROUTINE && isShown(item));
+  }
+
+  private boolean isShown(Item routine) {
+    return directory.entries().isHere(routine) && !directory.session().isWithheld(routine);
   }
 
   /** Those that a name can mean. */

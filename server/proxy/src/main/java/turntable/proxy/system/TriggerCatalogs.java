@@ -49,11 +49,13 @@ final class TriggerCatalogs {
         .with("tgattr", t -> RelationCatalogs.longs(t.trigger().columnIds()))
         .with(
             "tgargs",
-            t ->
-                t.trigger().action().arguments().stream()
-                    .map(each -> each + '\0')
-                    .collect(Collectors.joining())
-                    .getBytes(UTF_8))
+            (t, directory) ->
+                directory.withholds(t.table())
+                    ? new byte[0]
+                    : t.trigger().action().arguments().stream()
+                        .map(each -> each + '\0')
+                        .collect(Collectors.joining())
+                        .getBytes(UTF_8))
         .with("tgqual", (t, directory) -> t.condition(false, directory))
         .with("tgoldtable", t -> t.trigger().action().oldTable())
         .with("tgnewtable", t -> t.trigger().action().newTable())

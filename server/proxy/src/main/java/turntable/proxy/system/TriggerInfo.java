@@ -51,10 +51,19 @@ record TriggerInfo(RelationInfo table, Trigger trigger) {
     StoredTree stored = trigger.action().condition();
     return stored == null
         ? null
-        : directory.definitions(table, pretty).condition(stored.expression(), table.asRelation());
+        : directory.withholds(table)
+            ? Directory.WITHHELD
+            : directory
+                .definitions(table, pretty)
+                .condition(stored.expression(), table.asRelation());
   }
 
   String action(Directory directory) {
+    Item function = directory.entries().byId(trigger.action().functionId());
+    if (directory.withholds(table)
+        || (function != null && directory.session().isWithheld(function))) {
+      return Directory.WITHHELD;
+    }
     StoredRoutines routines = new StoredRoutines(directory);
     return "EXECUTE FUNCTION "
         + routines

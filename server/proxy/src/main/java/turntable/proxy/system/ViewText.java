@@ -13,10 +13,12 @@ record ViewText(Directory directory) {
   static @Nullable String of(RelationInfo relation, boolean pretty, Directory directory) {
     return relation.view() == null
         ? null
-        : directory
-                .definitions(relation, pretty)
-                .view(relation.asView(), new ViewText(directory)::source)
-            + ";";
+        : directory.withholds(relation)
+            ? Directory.WITHHELD
+            : directory
+                    .definitions(relation, pretty)
+                    .view(relation.asView(), new ViewText(directory)::source)
+                + ";";
   }
 
   Definitions.Source source(QualifiedName name) {

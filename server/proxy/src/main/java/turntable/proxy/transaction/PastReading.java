@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.StoredObject;
 
 /**
  * Lets a session's transactions read the rows and definitions of an earlier position. Roles and
@@ -30,6 +32,8 @@ public final class PastReading {
   /** {@code entries} have the roles of the committed entries whose stamp is {@code today}. */
   private record Moment(@Nullable Instant time, long position, Entries entries, Object today) {}
 
+  private record Shown(Object basis, Entries entries) {}
+
   private final ClusterAccess cluster;
   private final TransactionState transaction;
   private final Settings settings;
@@ -39,6 +43,8 @@ public final class PastReading {
 
   /** What the present transaction reads at; null for the present. */
   private @Nullable Moment entered;
+
+  private @Nullable Shown shown;
 
   PastReading(ClusterAccess cluster, TransactionState transaction, Settings settings) {
     this.cluster = cluster;
@@ -153,19 +159,60 @@ public final class PastReading {
     return moment.entries();
   }
 
-  /**
-   * A time of one's own choice shows rows that were deleted on purpose, so it takes a table's
-   * owner.
-   */
-  public void requireRights(long roleId, CachedPlan plan) {
+  public void requireRights(long roleId, List<BoundStatement.Use> uses) {
     Entries today = cluster.mirror().current();
     Rights rights = new Rights(today, roleId);
-    rights.requireAll(plan.bound().uses());
-    for (BoundStatement.Use use : plan.bound().uses()) {
+    rights.requireAll(uses);
+    for (BoundStatement.Use use : uses) {
       if (today.byId(use.relationId()) == null && entries().byId(use.relationId()) != null) {
         rights.requireAdministrator("read what has since been dropped");
       }
     }
+  }
+
+  /** Whether a definition's text is closed to a role, since it may have been removed on purpose. */
+  public boolean withholds(long roleId, Item then) {
+    if (entered == null || entered.time() == null) {
+      return false;
+    }
+    Entries today = cluster.mirror().current();
+    Rights rights = new Rights(today, roleId);
+    Item now = today.byId(then.id());
+    if (now == null) {
+      return !rights.administrator();
+    }
+    return now.object() instanceof StoredObject.Rel rel
+        && !rights.actsAs(now.access().owner())
+        && !rel.with(then.access()).equals(then.object());
+  }
+
+  /** Its owner may have replaced it since, because it gave too much away. */
+  public void requireDefiner(long roleId, Item routine) {
+    Entries today = cluster.mirror().current();
+    Item now = today.byId(routine.id());
+    if (requireNonNull(entered).time() != null
+        || now == null
+        || !now.object().equals(routine.object())) {
+      new Rights(today, roleId).requireAdministrator("call a SECURITY DEFINER routine in the past");
+    }
+  }
+
+  /** The entries as the catalogs show them, which name only roles that exist today. */
+  Entries shown() {
+    Entries then = entries();
+    if (shown == null || !shown.basis().equals(then.stamp())) {
+      shown = new Shown(then.stamp(), DroppedRoles.removedFrom(then));
+    }
+    return shown.entries().in(transaction.entries().database());
+  }
+
+  /**
+   * A time of one's own choice shows rows that were deleted on purpose, so it takes a table's
+   * owner.
+   */
+  public void requireRows(long roleId, CachedPlan plan) {
+    Entries today = cluster.mirror().current();
+    Rights rights = new Rights(today, roleId);
     for (long id : plan.statement().tableIds()) {
       Item table = today.byId(id);
       if (table == null) {
@@ -192,6 +239,7 @@ public final class PastReading {
     entered = null;
     if (settings.values().asOf() == null) {
       named = null;
+      shown = null;
     }
   }
 }

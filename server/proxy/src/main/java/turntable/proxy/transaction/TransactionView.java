@@ -77,6 +77,11 @@ public final class TransactionView {
             .with(List.of(new EntryChange.Drop(filling, 0)));
   }
 
+  /** As {@link #olderEntries}, but also for the past. */
+  public @Nullable Entries shownEntries() {
+    return transaction.past().isEntered() ? transaction.past().shown() : olderEntries();
+  }
+
   /** Without any change that was committed while the snapshot was being taken. */
   private Entries exactly(SnapshotDefinitions taken) {
     if (taken.entries().definitionsAt() <= taken.position()) {

@@ -90,7 +90,9 @@ class SystemViewsTest {
               "database",
               "test",
               "allowed",
-              true));
+              true,
+              "isWithheld",
+              false));
   private int rowsRead;
 
   private record Context(

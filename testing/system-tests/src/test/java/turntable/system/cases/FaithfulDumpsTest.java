@@ -72,6 +72,35 @@ class FaithfulDumpsTest {
     }
   }
 
+  /** Each makes a table {@code t} that takes default values, and a view {@code v}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (terms interval day DEFAULT '30'); CREATE VIEW v AS SELECT DISTINCT terms FROM t",
+        """
+        CREATE TABLE t (n int DEFAULT 1); CREATE FUNCTION f(x numeric) RETURNS int RETURN 1; CREATE FUNCTION g(VARIADIC numeric[]) RETURNS int RETURN 1;
+        CREATE VIEW v AS SELECT DISTINCT f(n) a, f(x => n) b, f(-1) c, f('1') d, g(n, n) e, g(VARIADIC ARRAY[n]) h FROM t;
+        CREATE FUNCTION f(x int) RETURNS int RETURN 2; CREATE FUNCTION f(x text) RETURNS int RETURN 2;
+        CREATE FUNCTION g(VARIADIC int[]) RETURNS int RETURN 2; CREATE FUNCTION g(numeric, numeric) RETURNS int RETURN 2
+        """,
+        """
+        CREATE TYPE pair AS (a int, b text); CREATE FUNCTION f() RETURNS pair LANGUAGE sql AS $$SELECT 1, 'x'$$;
+        CREATE TABLE t (s text DEFAULT (f()).b CHECK ((f()).a = 1)); CREATE VIEW v AS SELECT DISTINCT s FROM t
+        """,
+        """
+        CREATE TABLE t (n int DEFAULT 1); CREATE FUNCTION sound(t) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1.n > 0';
+        ALTER TABLE t ADD CHECK (sound(t)); CREATE VIEW v AS SELECT DISTINCT sound(t) a, sound(d.r) b FROM t, (SELECT t AS r FROM t) d
+        """
+      })
+  void aRestoredDefinitionComputesTheSame(String definitions) throws Exception {
+    try (Database source = new Database(CLUSTER, "faithful_source");
+        Database copy = new Database(CLUSTER, "faithful_copy")) {
+      String rows = source.client.must(definitions, "INSERT INTO t DEFAULT VALUES", "TABLE v");
+      restore(dump(source.name, "--schema-only"), copy.name);
+      assertThat(copy.client.must("INSERT INTO t DEFAULT VALUES", "TABLE v")).isEqualTo(rows);
+    }
+  }
+
   @Test
   void aClosedDatabaseIsRestoredClosed() throws Exception {
     try (Database other = new Database(CLUSTER, "faithful_other")) {

@@ -6,6 +6,7 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.SequenceCalls;
+import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
@@ -29,8 +30,12 @@ public final class Defaults {
     return stored instanceof Expression.Literal literal
             && (literal.kind() == Expression.LiteralKind.STRING
                 || (literal.kind() == Expression.LiteralKind.NULL && !type.isDomain()))
-        ? new Expression.Cast(literal, TypeName.of(type.unmodified()), 0)
+        ? new Expression.Cast(literal, nameOf(Types.ofLiteral(type)), 0)
         : stored;
+  }
+
+  private static TypeName nameOf(SqlType type) {
+    return type.hasModifier() ? Parser.parseTypeName(Types.exactName(type)) : TypeName.of(type);
   }
 
   /**
@@ -79,13 +84,13 @@ public final class Defaults {
   public static @Nullable StoredTree retyped(
       Definition.TableColumn column, SqlType type, Editor editor) {
     StoredTree written = column.defaultExpression();
-    if (written == null || Types.oid(type) == Types.oid(column.type())) {
+    boolean readAlike =
+        type.kind() == column.type().kind()
+            && Types.ofLiteral(type).typmod() == Types.ofLiteral(column.type()).typmod();
+    if (written == null || (readAlike && Types.oid(type) == Types.oid(column.type()))) {
       return written;
     }
-    Expression kept =
-        type.kind() == column.type().kind()
-            ? written.expression()
-            : typed(written.expression(), column.type());
+    Expression kept = readAlike ? written.expression() : typed(written.expression(), column.type());
     Binder.bindDefault(kept, column.name(), type, editor.workspace().names());
     return StoredTree.of(kept);
   }

@@ -355,6 +355,12 @@ public final class Editor {
   }
 
   public Item create(long id, Entry.Name name, Entry.Kind kind, StoredObject made) {
+    if (made instanceof StoredObject.Rel rel
+        && !(rel.definition() instanceof Definition.Type || kind == Entry.Kind.ROUTINE)
+        && get(name.parent()).name().startsWith(Scope.TEMP_PREFIX)) {
+      // It would come first on the session's search path.
+      workspace.session().requireUnconfined("create temporary table");
+    }
     StoredObject object =
         made instanceof StoredObject.Index index
             ? index.numbered(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +32,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.type.NamedType;
@@ -243,10 +245,11 @@ public final class Columns {
             .flatMap(set -> indexes.using(table(), column(set.column())).stream())
             .distinct()
             .toList();
-    affected.forEach(index -> indexes.stateTypes(index, table()));
+
     Relation old = editor.entries().asRelation(table());
     TableDraft draft = TableDraft.of(editor, table());
     Set<Integer> seen = new HashSet<>();
+    Set<Definition.Check> checks = new LinkedHashSet<>();
     Map<Integer, String> computed = new HashMap<>();
     for (SetType set : changes) {
       TableColumn column = column(set.column());
@@ -255,21 +258,22 @@ public final class Columns {
             SqlState.FEATURE_NOT_SUPPORTED,
             "cannot alter type of column \"" + column.name() + "\" twice");
       }
-      for (Definition.Check check : constraints.checksOn(table(), column)) {
-        if (check.isConstraint()) {
-          draft.removeConstraint(check.name());
-          draft.addCheck(
-              check.withExpression(
-                  StoredTree.of(
-                      new StatedTypes(editor)
-                          .in(check.expression().expression(), SqlType.BOOL, old))));
-        }
-      }
+      constraints.checksOn(table(), column).stream()
+          .filter(Definition.Check::isConstraint)
+          .forEach(checks::add);
       draft.put(retyped(column, set));
       if (set.using() != null) {
         computed.put(column.id(), "(" + set.using().text() + "\n)");
       }
     }
+    StatedTypes stated = new StatedTypes(editor);
+    for (Definition.Check check : checks) {
+      Expression typed = stated.in(check.expression().expression(), SqlType.BOOL, old);
+      draft.removeConstraint(check.name());
+      draft.addCheck(
+          check.withExpression(StoredTree.of(stated.withNewOverloads(typed, draft.relation()))));
+    }
+    affected.forEach(index -> indexes.stateTypes(index, table(), draft.relation()));
     draft.definition().columns().stream()
         .filter(column -> column.generated() && seen.contains(column.id()))
         .forEach(

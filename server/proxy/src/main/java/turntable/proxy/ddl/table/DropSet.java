@@ -27,6 +27,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.schema.Trigger;
+import turntable.sql.syntax.Expression;
 
 /**
  * All that a drop removes, by PostgreSQL's rules. It is worked out before anything changes. A part
@@ -334,6 +335,28 @@ final class DropSet {
         .flatMap(member -> triggersOf(member, each -> each.uses(id)))
         .forEach(each -> needs(each, part));
     need(new PartitionTree(entries, table).dividedBy(id), part);
+    members(table).forEach(member -> visitFieldReaders(member, part));
+  }
+
+  /** An expression gets a relation's row only as its own, or from a routine that names the type. */
+  private void visitFieldReaders(Item relation, Part.Column part) {
+    Predicate<StoredTree> reads =
+        tree ->
+            tree.all(Expression.FieldId.class)
+                .anyMatch(field ->
+                    field.relation() == relation.id() && field.column() == part.column().id());
+    Stream<Item> callers =
+        entries
+            .naming(relation)
+            .filter(each -> each.kind() == Entry.Kind.ROUTINE)
+            .flatMap(entries::naming);
+    for (Item user : Stream.concat(Stream.of(relation), callers).toList()) {
+      if (user.kind() != Entry.Kind.ROUTINE) {
+        visitExpressions(user, reads, part);
+      } else if (user.routine().defaults().anyMatch(reads)) {
+        needs(new Part.Whole(user), part);
+      }
+    }
   }
 
   private Stream<Item> members(Item table) {

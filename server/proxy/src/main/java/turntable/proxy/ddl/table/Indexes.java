@@ -257,17 +257,18 @@ public final class Indexes {
         });
   }
 
-  /** Writes out the types in an index, so that it keeps them when a column's type changes. */
-  void stateTypes(Item item, Item table) {
+  /** Writes out the types in an index, so that it keeps them in the {@code retyped} table. */
+  void stateTypes(Item item, Item table, Relation retyped) {
     Relation row = editor.entries().asRelation(table);
     StatedTypes stated = new StatedTypes(editor);
     StoredObject.Index index = index(item);
-    IndexShape old = index.shape();
+    IndexShape old = index.shape().map(InlinedCalls::asCalls);
     // A cast that did nothing goes, and may leave a plain column.
     IndexShape shape =
         old.where(null)
             .map(key -> stated.in(key, SqlType.TEXT, row))
             .where(old.where() == null ? null : stated.in(old.where(), SqlType.BOOL, row))
+            .map(part -> stated.withNewOverloads(part, retyped))
             .map(new InlinedCalls(editor, table)::in);
     List<String> labels = shape.labels(table.table());
     if (old.computes() || !labels.equals(index.labels())) {

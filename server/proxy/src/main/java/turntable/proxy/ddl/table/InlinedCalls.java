@@ -5,11 +5,13 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.Rights;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.SqlException;
 import turntable.sql.bind.RoutineTypes;
 import turntable.sql.bind.RowExpression;
 import turntable.sql.parse.Parser;
+import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.Relation;
@@ -40,7 +42,11 @@ public record InlinedCalls(Editor editor, Item table) {
   }
 
   Expression in(Expression resolved) {
-    return in(Nodes.map(resolved, Expression.Inlined.class, Expression.Inlined::call), 0);
+    return in(asCalls(resolved), 0);
+  }
+
+  static Expression asCalls(Expression stored) {
+    return Nodes.map(stored, Expression.Inlined.class, Expression.Inlined::call);
   }
 
   private Expression in(Expression resolved, int depth) {
@@ -52,6 +58,8 @@ public record InlinedCalls(Editor editor, Item table) {
 
   private Expression body(Expression.FunctionCall call, int depth) {
     Item function = editor.get(call.name().id());
+    new Rights(editor.entries(), table.access().owner())
+        .require(function, Access.Privilege.EXECUTE);
     editor.relyOn(function);
     Routine routine = function.routine();
     if (depth > MAX_DEPTH

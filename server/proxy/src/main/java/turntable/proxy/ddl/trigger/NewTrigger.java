@@ -30,7 +30,9 @@ public record NewTrigger(TriggerChange.Create create, Item relation, Editor edit
   public Trigger define(long id) {
     requireSuitableRelation();
     Item from = create.from() == null ? null : editor.relation(create.from());
-    Stream.concat(Stream.of(relation), Stream.ofNullable(from))
+    Stream.concat(
+            new StoredTriggers(editor).holders(relation, create.forEachRow()).stream(),
+            Stream.ofNullable(from))
         .forEach(each -> editor.rights().require(each, Access.Privilege.TRIGGER));
     refuseIf(create.forEachRow() && has(Event.TRUNCATE), "a TRUNCATE trigger FOR EACH ROW");
     refuseIf(

@@ -1,0 +1,13 @@
+# Rights differed from PostgreSQL's in several small ways (B196)
+
+**Showed.** `RESET ALL` made a local role last. Row types needed no `USAGE`, a trigger no right on partitions, and an index no `EXECUTE`. A definer failed under an imported snapshot. A parsed body needed `USAGE` on what it named.
+
+**Cause.** Each check was missing, or was applied to a text that no user had written.
+
+**Fix.** Each now follows PostgreSQL, except that a write still needs no `EXECUTE` for an index (`index-execute`).
+
+**Cost.** A table's owner needs `EXECUTE` to index even an empty table.
+
+**Test.** `cases/owners-code.txt` and `PastRightsTest`.
+
+Found by: a model tester of rights in routines.

@@ -1,0 +1,72 @@
+package turntable.sql.show;
+
+import java.util.ArrayList;
+import java.util.List;
+import turntable.sql.bind.Binder;
+import turntable.sql.bind.RoutineTypes;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Routine;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Expression.NamedArgument;
+import turntable.sql.syntax.TypeName;
+import turntable.sql.type.PseudoType;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
+/**
+ * Casts a stored call's arguments to its parameters' types, so that no other overload fits better.
+ */
+final class StatedArguments {
+  private StatedArguments() {}
+
+  static List<Expression> of(Expression.FunctionCall call, Routine routine, Namespace namespace) {
+    List<Expression> given = call.arguments();
+    List<Expression> stated = new ArrayList<>();
+    for (Expression argument : given) {
+      Routine.Parameter parameter = parameterOf(argument, stated.size(), routine);
+      boolean spread =
+          parameter.mode() == Routine.Mode.VARIADIC && !(argument instanceof NamedArgument);
+      List<Expression> values =
+          spread ? given.subList(stated.size(), given.size()) : List.of(argument);
+      SqlType type =
+          PseudoType.of(parameter.type()) == null
+              ? RoutineTypes.resolve(parameter.type(), namespace)
+              : null;
+      if (type == null || type.kind() == TypeKind.RECORD) {
+        stated.addAll(values);
+      } else {
+        stated.add(
+            cast(
+                spread ? new NamedArgument("", new Expression.ArrayOf(values, 0), 0) : argument,
+                type,
+                namespace));
+      }
+      if (spread) {
+        break;
+      }
+    }
+    return stated;
+  }
+
+  private static Routine.Parameter parameterOf(Expression argument, int place, Routine routine) {
+    if (!(argument instanceof NamedArgument named)) {
+      return routine.inputs().get(place);
+    }
+    return named.isVariadic()
+        ? parameterOf(named.value(), place, routine)
+        : routine.inputs().stream()
+            .filter(each -> each.name().equals(named.name()))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  private static Expression cast(Expression argument, SqlType type, Namespace namespace) {
+    if (argument instanceof Expression.Cast cast
+        && Binder.resolveType(cast.type(), namespace).equals(type)) {
+      return argument;
+    }
+    return argument instanceof NamedArgument named
+        ? new NamedArgument(named.name(), cast(named.value(), type, namespace), 0)
+        : new Expression.Cast(argument, TypeName.of(type), 0);
+  }
+}
