@@ -83,6 +83,11 @@ public final class BlobRepair {
       return !unfinished && complete.size() >= group.acknowledgements();
     }
 
+    Outcome then(Outcome later) {
+      return new Outcome(
+          later.heard, later.complete, copied + later.copied, unfinished || later.unfinished);
+    }
+
     /** A member in which a scrub found damage has more to copy. */
     Outcome amongSound(Map<String, BlobProtocol.Names> damaged) {
       List<String> sound =
@@ -218,9 +223,24 @@ public final class BlobRepair {
       outcome =
           outcome.amongSound(
               nodes.ask(map, outcome.complete(), BlobProtocol.SCRUB, request, SCRUB_WAIT));
+      // A read may have set a copy aside since the names were listed, and the scrub then passed it
+      // by.
+      outcome =
+          outcome.then(
+              coveredOnly(
+                  group,
+                  copyMissing(
+                      map,
+                      outcome.complete(),
+                      nodes.ask(map, outcome.heard(), BlobProtocol.INVENTORY, request, WAIT))));
     }
     if (outcome.fills(group)) {
-      nodes.ask(map, former, BlobProtocol.RELEASE, request, WAIT);
+      nodes.ask(
+          map,
+          former.stream().filter(outcome.heard()::contains).toList(),
+          BlobProtocol.RELEASE,
+          request,
+          WAIT);
     }
     return outcome;
   }
@@ -249,6 +269,10 @@ public final class BlobRepair {
       outcome =
           copyMissing(map, members, nodes.ask(map, heard, BlobProtocol.INVENTORY, request, WAIT));
     }
+    return coveredOnly(group, outcome);
+  }
+
+  private static Outcome coveredOnly(Placement.Group group, Outcome outcome) {
     return group.isCoveredBy(outcome.heard())
         ? outcome
         : new Outcome(outcome.heard(), List.of(), outcome.copied(), outcome.unfinished());
@@ -307,28 +331,35 @@ public final class BlobRepair {
    */
   public int scrub(int group) {
     Placement map = entry.require().placement();
-    return scrub(map, group, digests(map).keySet());
+    return damagedIn(scrub(map, group, digests(map).keySet()));
   }
 
+  /** Fails if a node that is up does not finish, since its copies would pass for sound. */
   public int scrubAll() {
     Placement map = entry.require().placement();
     Set<String> up = digests(map).keySet();
-    return each(GROUPS, LEAST_GROUPS_AT_ONCE, group -> scrub(map, group, up)).stream()
-        .reduce(0, Integer::sum);
+    List<Map<String, BlobProtocol.Names>> parts =
+        each(GROUPS, LEAST_GROUPS_AT_ONCE, group -> scrub(map, group, up));
+    for (String node : up) {
+      if (!parts.stream().allMatch(part -> part.containsKey(node))) {
+        throw new BlobException(
+            BlobException.Reason.UNAVAILABLE, node + " did not read all its copies; see its log");
+      }
+    }
+    return parts.stream().mapToInt(BlobRepair::damagedIn).sum();
   }
 
-  private int scrub(Placement map, int group, Set<String> up) {
-    return nodes
-        .ask(
-            map,
-            up,
-            BlobProtocol.SCRUB,
-            new BlobProtocol.InGroup(map.version(), group, GROUPS),
-            SCRUB_WAIT)
-        .values()
-        .stream()
-        .mapToInt(damaged -> damaged.names().size())
-        .sum();
+  private Map<String, BlobProtocol.Names> scrub(Placement map, int group, Set<String> up) {
+    return nodes.ask(
+        map,
+        up,
+        BlobProtocol.SCRUB,
+        new BlobProtocol.InGroup(map.version(), group, GROUPS),
+        SCRUB_WAIT);
+  }
+
+  private static int damagedIn(Map<String, BlobProtocol.Names> byNode) {
+    return byNode.values().stream().mapToInt(damaged -> damaged.names().size()).sum();
   }
 
   /** A forced recovery of the catalog can forget a node, which may then hold the only copies. */

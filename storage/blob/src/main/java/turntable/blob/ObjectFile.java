@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -57,7 +59,7 @@ final class ObjectFile {
 
   /** The ranges end to end, or the whole object if there are none. */
   static byte[] read(Path path, String name, int[] offsets, int[] lengths) throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
+    try (FileChannel file = open(path)) {
       int seed = seed(name);
       int size = readHeader(file, seed, name);
       boolean whole = offsets.length == 0;
@@ -76,6 +78,19 @@ final class ObjectFile {
             out);
       }
       return out.array();
+    }
+  }
+
+  private static FileChannel open(Path path) throws IOException {
+    try {
+      return FileChannel.open(path);
+    } catch (NoSuchFileException missing) {
+      throw missing;
+    } catch (IOException e) {
+      // A lack of descriptors is no damage, and does not keep the file from being looked at.
+      throw Files.isRegularFile(path)
+          ? e
+          : new DamagedException("the disk cannot open it: " + e.getMessage());
     }
   }
 

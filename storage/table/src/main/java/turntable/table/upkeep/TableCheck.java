@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -49,6 +50,7 @@ public final class TableCheck {
   public record Report(int tables, long files, long rows, List<String> problems) {}
 
   private static final int TABLES_AT_ONCE = 8;
+  private static final int NAMES_AT_ONCE = 10_000;
   private static final long CACHE_BYTES = 16 << 20;
 
   private final Catalog catalog;
@@ -65,17 +67,31 @@ public final class TableCheck {
     ReadPoint all = Transport.await(catalog.allTables(TableHistory.deadline()));
     long horizon = history.horizon();
     List<Report> tables =
-        all.tables().keySet().stream()
+        Stream.concat(all.tables().keySet().stream(), tablesWithFiles().stream())
+            .distinct()
             .sorted()
             .gather(
                 Gatherers.mapConcurrent(
                     TABLES_AT_ONCE, tableId -> check(history, tableId, all.position(), horizon)))
             .toList();
     return new Report(
-        tables.size(),
+        all.tables().size(),
         tables.stream().mapToLong(Report::files).sum(),
         tables.stream().mapToLong(Report::rows).sum(),
         tables.stream().flatMap(table -> table.problems().stream()).toList());
+  }
+
+  /** Dropped tables are among them for as long as the past can be read. */
+  private Set<Long> tablesWithFiles() {
+    Set<Long> ids = new HashSet<>();
+    for (List<String> page = blobs.list(FileName.PREFIX, NAMES_AT_ONCE);
+        !page.isEmpty();
+        page = blobs.list(page.getLast(), NAMES_AT_ONCE)) {
+      page.stream()
+          .flatMap(name -> Stream.ofNullable(FileName.parse(name)))
+          .forEach(file -> ids.add(file.tableId()));
+    }
+    return ids;
   }
 
   private static Report check(TableHistory history, long tableId, long position, long horizon) {
@@ -104,11 +120,27 @@ public final class TableCheck {
       attempt(
           "its history",
           () -> history.findLog(tableId, 0, position).ifPresent(log -> check(log, horizon)));
+      attempt("its past", () -> checkFormerLogs(horizon));
       return new Report(1, seen.size(), rows, problems);
+    }
+
+    private void checkFormerLogs(long horizon) {
+      for (Optional<TableLog> log = history.formerLog(tableId, horizon);
+          log.isPresent();
+          log = history.formerLog(tableId, log.get().position() + 1)) {
+        checkFiles(log.get(), horizon, null);
+      }
     }
 
     private void check(TableLog log, long horizon) {
       Schema schema = new Schema(StoredObject.tableDefinition(log.definition()));
+      checkFiles(log, horizon, schema);
+      if (problems.isEmpty() && !schema.definition().uniqueKeys().isEmpty()) {
+        checkUniqueKeys(log, schema);
+      }
+    }
+
+    private void checkFiles(TableLog log, long horizon, @Nullable Schema schema) {
       Reachable reachable = new Reachable(store, log, horizon);
       for (History each : reachable.histories()) {
         seen.add(each.file());
@@ -118,12 +150,10 @@ public final class TableCheck {
       }
       for (Run run : reachable.runs()) {
         // A run from before the primary key changed can be fetched, but not put in order.
-        Schema known = run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
+        Schema known =
+            schema != null && run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
         check(run.root(), known);
         run.indexes().forEach(index -> check(run, index, known));
-      }
-      if (problems.isEmpty() && !schema.definition().uniqueKeys().isEmpty()) {
-        checkUniqueKeys(log, schema);
       }
     }
 
