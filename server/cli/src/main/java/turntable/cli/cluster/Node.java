@@ -48,6 +48,8 @@ import turntable.net.Transport;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.settings.ProxySettings;
 import turntable.table.StoredTables;
+import turntable.table.upkeep.SpareFlusher;
+import turntable.table.upkeep.TailFlusher;
 import turntable.table.upkeep.WriterFlushes;
 
 /**
@@ -179,8 +181,15 @@ public final class Node implements AutoCloseable {
           LockSupport.parkNanos(PEERS_WATCHED.toNanos());
           joining.begin(new LoopQueues(network.loops()));
         }
-        StoredTables tables =
-            tables(catalog, own(directory.openStore(transport, catalog, self.zone())));
+        BlobStore store = own(directory.openStore(transport, catalog, self.zone()));
+        StoredTables tables = tables(catalog, store);
+        own(new SpareFlusher(
+                catalog,
+                member,
+                TailFlusher.DEFAULT_TOTAL_BYTES,
+                store,
+                new WriterFlushes(transport, catalog)))
+            .start();
         WriterFlushes.serve(transport, tables);
         EngineNode engine =
             own(

@@ -272,7 +272,8 @@ public final class LeaderLink {
   private final class DirectWay implements RelayChoice.Direct {
     @Override
     public List<Address> members() {
-      return view.members();
+      // A node that has only ever used relays has heard of new members from the fleet alone.
+      return view.term() == 0 ? knownAddresses() : view.members();
     }
 
     @Override
