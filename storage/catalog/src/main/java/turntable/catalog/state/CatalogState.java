@@ -167,6 +167,9 @@ public final class CatalogState {
         yield new Result.Value(position);
       }
       case Command.RaiseVersion(int version) -> {
+        if (edition.version() < Past.SINCE_VERSION && version >= Past.SINCE_VERSION) {
+          past.advance(position, timeMillis);
+        }
         edition = new Edition(Math.max(version, edition().version()), edition().zoneRulesAt());
         yield new Result.Value(edition.version());
       }

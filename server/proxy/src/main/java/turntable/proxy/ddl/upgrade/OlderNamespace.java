@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,6 +36,19 @@ import turntable.sql.type.Types;
 /** What the names and strings in one entry's older text meant to the release that stored it. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class OlderNamespace implements Namespace {
+  /** What the turntable schema's views have gained since the last release that stored texts. */
+  private static final Set<String> LATER_COLUMNS =
+      Set.of(
+          "blockers.database",
+          "evidence.database",
+          "migrations.undoable",
+          "moves.database",
+          "moves.name_now",
+          "moves.schema_now",
+          "needs_engine_a.tables",
+          "needs_summary.tables",
+          "progress.database");
+
   private final Item owner;
   private final Entries entries;
   private final Names present;
@@ -132,15 +146,19 @@ final class OlderNamespace implements Namespace {
             names.name(),
             switch (now.definition()) {
               case Definition.Table _, Definition.View _ -> asTable(now, names.columns());
-              case Definition.SystemView(var columns)
-                  when names.name().equals("routes") && isOfFirstReleases(requireNonNull(view)) ->
+              case Definition.SystemView(var columns) when names.schema().equals("turntable") ->
                   new Definition.SystemView(
                       columns.stream()
-                          .filter(column -> !column.name().equals("merge_increments"))
+                          .filter(column -> !cameLater(names.name() + "." + column.name()))
                           .toList());
               case Definition other -> other;
             },
             now.oid());
+  }
+
+  private boolean cameLater(String column) {
+    return LATER_COLUMNS.contains(column)
+        || (column.equals("routes.merge_increments") && isOfFirstReleases(requireNonNull(view)));
   }
 
   /**
