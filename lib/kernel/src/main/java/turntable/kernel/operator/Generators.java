@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.runtime.Operator;
+import turntable.kernel.runtime.Reservation;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
@@ -15,6 +16,8 @@ import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
 import turntable.sql.function.TableFunction;
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.SqlType;
 
 /** Operators that make rows without an input. */
@@ -57,11 +60,20 @@ public final class Generators {
       for (int i = 0; i < values.length; i++) {
         values[i] = arguments.get(i).value(run);
       }
-      return new FunctionRows(
-          run,
-          function.body().rows(values, run.environment()),
-          types,
-          function.columnTypes().size());
+      RowStream rows =
+          new FunctionRows(
+              run,
+              function.body().rows(values, run.environment()),
+              types,
+              function.columnTypes().size());
+      long bytes = ValueSizes.of(Arrays.asList(values));
+      if (bytes < WorkMemory.LARGE_BYTES) {
+        return rows;
+      }
+      // A cursor keeps the arguments, which may be all of a routine's rows, beyond its statement.
+      Reservation kept = new Reservation(run);
+      kept.hold(bytes, "a function's rows");
+      return rows.then(kept::release);
     });
   }
 

@@ -55,6 +55,12 @@ public final class WorkMemory {
   /** The part of the scratch that may still be in use between two batches of a result. */
   private long lastingScratch;
 
+  /** The most that a step of the innermost routine's statements has asked for. */
+  private long levelScratch;
+
+  /** The sum of the same for the routines around it, whose steps may be under way. */
+  private long outerScratch;
+
   private @Nullable Map<Maker, Made> valuesByMaker;
   private @Nullable Habit habit;
   private RecentStarts.@Nullable Start recent;
@@ -194,6 +200,42 @@ public final class WorkMemory {
       memory.raiseScratch(bytes, lasting);
     } else {
       MemoryAccount.ofHeap().open(PURPOSE).requireThatItCouldFit(bytes);
+    }
+  }
+
+  /** As {@link #expect}, for a sum that already covers the routines around this one. */
+  public static void expectOverAllLevels(long bytes) {
+    WorkMemory memory = bytes < LARGE_BYTES ? null : current();
+    if (memory == null) {
+      expect(bytes);
+      return;
+    }
+    synchronized (memory) {
+      long before = memory.levelScratch;
+      memory.raiseScratch(bytes, true);
+      memory.levelScratch = before;
+    }
+  }
+
+  /** Runs a routine. What its steps take comes on top of what those of its caller do. */
+  public static <T extends @Nullable Object> T nested(Supplier<T> routine) {
+    WorkMemory memory = current();
+    if (memory == null) {
+      return routine.get();
+    }
+    long callers;
+    synchronized (memory) {
+      callers = memory.levelScratch;
+      memory.outerScratch += callers;
+      memory.levelScratch = 0;
+    }
+    try {
+      return routine.get();
+    } finally {
+      synchronized (memory) {
+        memory.outerScratch -= callers;
+        memory.levelScratch = callers;
+      }
     }
   }
 
@@ -349,6 +391,7 @@ public final class WorkMemory {
     values = 0;
     scratch = 0;
     lastingScratch = 0;
+    levelScratch = 0;
     valuesByMaker = null;
     habit = null;
     hadTurn = false;
@@ -357,13 +400,15 @@ public final class WorkMemory {
     rest();
   }
 
-  private synchronized void raiseScratch(long bytes, boolean lasting) {
+  private synchronized void raiseScratch(long step, boolean lasting) {
+    long bytes = outerScratch + step;
     if (bytes > scratch) {
       require(bytes - scratch);
       scratch = bytes;
     }
     if (lasting) {
       lastingScratch = Math.max(lastingScratch, bytes);
+      levelScratch = Math.max(levelScratch, step);
     }
   }
 

@@ -108,7 +108,16 @@ final class Frame implements Variables {
 
   void hold(long more) {
     bytes += more;
-    WorkMemory.expect(bytes);
+    WorkMemory.expectOverAllLevels(bytes);
+  }
+
+  /**
+   * Counts something that is in no variable until the present block ends. No variable can have its
+   * {@code name}.
+   */
+  void holdInBlock(String name, long size) {
+    declare(name, Value.RECORD, false).bytes = size;
+    hold(size);
   }
 
   Level level() {

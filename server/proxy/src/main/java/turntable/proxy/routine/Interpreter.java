@@ -11,6 +11,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.transaction.Savepoints;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Expression;
@@ -217,6 +218,10 @@ final class Interpreter {
     try {
       frame.declare("sqlstate", SqlType.TEXT, false).value = handled.code();
       frame.declare("sqlerrm", SqlType.TEXT, false).value = handled.getMessage();
+      frame.holdInBlock(
+          "the error of the handler",
+          ValueSizes.of(failure.getMessage())
+              + ValueSizes.of(List.copyOf(failure.fields().values())));
       return run(handler.body());
     } finally {
       handled = outer;

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import turntable.proxy.execution.NestedRows;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.type.RowShape;
 import turntable.sql.type.RowValue;
@@ -70,9 +71,7 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors) {
       throw new SqlException(
           SqlState.INVALID_CURSOR_DEFINITION, "cannot open this statement as cursor");
     }
-    // They are counted until the loop's block ends.
-    frame.declare("the rows of the loop", Value.RECORD, false).bytes = rows.bytes();
-    frame.hold(rows.bytes());
+    frame.holdInBlock("the rows of the loop", rows.bytes());
     if (rows.rows().isEmpty()) {
       frame.assign(targets, shape, null);
     }
@@ -111,6 +110,7 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors) {
               ? "FOREACH ... SLICE loop variable must be of an array type"
               : "FOREACH loop variable must not be of an array type");
     }
+    frame.holdInBlock("the array of the loop", ValueSizes.of(array.value()));
     Stream<?> parts = dimensions == 0 ? Stream.empty() : Stream.of(array.value());
     for (int i = each.slice(); i < dimensions; i++) {
       parts = parts.flatMap(part -> ((List<?>) part).stream());

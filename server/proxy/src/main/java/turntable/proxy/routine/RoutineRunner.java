@@ -29,6 +29,7 @@ import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RoutineTypes;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.parse.RoutineForms;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
@@ -205,9 +206,10 @@ public final class RoutineRunner implements Nesting.Routines {
                 : new Interpreter(this, call, frame, sql, mayCommit && plain).run(body);
     frames.push(frame);
     try {
-      return plain
-          ? work.get()
-          : asDefiner(call, () -> withSettings(session, routine.settings(), work));
+      return WorkMemory.<@Nullable Object>nested(
+          plain
+              ? work
+              : () -> asDefiner(call, () -> withSettings(session, routine.settings(), work)));
     } catch (RerunException rerun) {
       // No statement around it can start again.
       throw RetryBudget.refusal("could not serialize access: " + rerun.getMessage());

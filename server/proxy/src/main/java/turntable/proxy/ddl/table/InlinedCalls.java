@@ -1,6 +1,7 @@
 package turntable.proxy.ddl.table;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
@@ -8,6 +9,7 @@ import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.bind.RoutineTypes;
 import turntable.sql.bind.RowExpression;
 import turntable.sql.parse.Parser;
@@ -31,6 +33,12 @@ public record InlinedCalls(Editor editor, Item table) {
   /** Deeper calls are taken for a recursion. */
   private static final int MAX_DEPTH = 4;
 
+  /**
+   * Each use of a parameter copies its argument, so nested calls grow exponentially. This many
+   * parts take a few megabytes.
+   */
+  private static final int MAX_PARTS = 500_000;
+
   /** The indexes that hold a copy of a function. */
   public static Stream<Item> of(Item function, Entries entries) {
     return function.routine().language() != Routine.Language.SQL
@@ -42,21 +50,37 @@ public record InlinedCalls(Editor editor, Item table) {
   }
 
   Expression in(Expression resolved) {
-    return in(asCalls(resolved), 0);
+    return in(asCalls(resolved), 0, new AtomicInteger());
   }
 
   static Expression asCalls(Expression stored) {
     return Nodes.map(stored, Expression.Inlined.class, Expression.Inlined::call);
   }
 
-  private Expression in(Expression resolved, int depth) {
+  private Expression in(Expression resolved, int depth, AtomicInteger parts) {
     return Nodes.map(
         resolved,
         Expression.FunctionCall.class,
-        call -> call.name().id() == 0 ? call : new Expression.Inlined(call, body(call, depth), 0));
+        call ->
+            call.name().id() == 0
+                ? call
+                : counted(new Expression.Inlined(call, body(call, depth, parts), 0), parts));
   }
 
-  private Expression body(Expression.FunctionCall call, int depth) {
+  private static Expression counted(Expression copy, AtomicInteger parts) {
+    Nodes.bottomUp(
+        copy,
+        (_, _) -> {
+          if (parts.incrementAndGet() > MAX_PARTS) {
+            throw new SqlException(
+                SqlState.STATEMENT_TOO_COMPLEX,
+                "index expression is too large with the bodies of its functions");
+          }
+        });
+    return copy;
+  }
+
+  private Expression body(Expression.FunctionCall call, int depth, AtomicInteger parts) {
     Item function = editor.get(call.name().id());
     new Rights(editor.entries(), table.access().owner())
         .require(function, Access.Privilege.EXECUTE);
@@ -86,7 +110,7 @@ public record InlinedCalls(Editor editor, Item table) {
                           Expression.ColumnId.own(input.id()), Expression.Tested.NULL, true, 0)));
       value = new Expression.CaseWhen(null, List.of(new Expression.Branch(given, value)), null, 0);
     }
-    value = in(value, depth + 1);
+    value = in(value, depth + 1, parts);
     if (!RowExpression.isFixed(RowExpression.of(value, false, inputs, names).value())) {
       throw refusal();
     }
