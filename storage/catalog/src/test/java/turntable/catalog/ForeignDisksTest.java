@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
 import turntable.net.Address;
@@ -83,6 +84,54 @@ class ForeignDisksTest {
       group.start(only);
       assertStops(group, only, "holds no catalog");
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-majority", withExceptions = AssertionError.class)
+  void aRunningNodeIsNotTakenBackByOldDisks() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1)) {
+      Address only = group.members.getFirst();
+      Path old = Files.createDirectory(root.resolve("old"));
+      group.stop(only);
+      for (Path file : group.files(only, "")) {
+        Files.copy(file, old.resolve(file.getFileName()));
+      }
+      group.start(only);
+      createTables(group, 1);
+      CatalogClient node = group.client(group.network());
+      long seen = await(node.readPoint(new long[0], soon())).position();
+      group.stop(only);
+      Files.move(group.directory(only), root.resolve("right"));
+      Files.move(old, group.directory(only));
+      group.start(only);
+      assertThat(positionOrElse(node, seen)).isEqualTo(seen);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "removed-member", withExceptions = AssertionError.class)
+  void aLoneMemberDoesNotCopyFromOneThatWasRemoved() throws IOException {
+    try (TestGroup group = new TestGroup(root, 2)) {
+      CatalogClient node = group.client(group.network());
+      createTables(group, 1);
+      Address kept = await(node.status(soon())).leader();
+      await(
+          node.administration()
+              .removeMember(group.members.get(1 - group.members.indexOf(kept)), soon()));
+      createTables(group, 2);
+      long seen = await(node.readPoint(new long[0], soon())).position();
+      group.stop(kept);
+      group.wipe(kept);
+      group.start(kept);
+      assertThat(positionOrElse(group.client(group.network()), seen)).isEqualTo(seen);
+    }
+  }
+
+  private static long positionOrElse(CatalogClient node, long ifRefused) {
+    return node.readPoint(new long[0], soon())
+        .thenApply(point -> point.position())
+        .exceptionally(_ -> ifRefused)
+        .join();
   }
 
   private static void assertStops(TestGroup group, Address member, String why) {
