@@ -1,6 +1,6 @@
 # A disk from before a restore rejoined the catalog (B217)
 
-**Showed.** One member of three came back with its disk from before a restore, counted, led, and lost a table.
+**Showed.** One member of three came back with its disk from before a restore, counted, led, and lost a table. A model tester of the operator's tools got the same loss from machines that restored different backups.
 
 **Cause.** Every new or restored log starts at index 1 of term 1, so two clusters' logs matched. Nothing on a disk named its cluster.
 

@@ -82,6 +82,9 @@ final class RestartCommand implements Callable<Integer> {
         new Restart(cluster, catalog, settings, System.out::println).replace(running);
         return running;
       });
+      for (NodeDescription node : running) {
+        cluster.awaitReady(node);
+      }
     }
     System.out.println(
         names.isEmpty() ? "Every node on this machine serves from this build." : "Done.");

@@ -111,7 +111,8 @@ public final class LocalCluster {
         Deadline.after(START_WAIT));
   }
 
-  private void awaitReady(NodeDescription node) throws IOException {
+  /** Fails if the node is down. */
+  public void awaitReady(NodeDescription node) throws IOException {
     for (Deadline deadline = Deadline.after(START_WAIT); !NodeLock.isReady(directory, node); ) {
       if (process(node).isEmpty()) {
         throw failure(node, "stopped");
@@ -319,8 +320,15 @@ public final class LocalCluster {
       boolean reports = nextReport.passed();
       nextReport = reports ? Deadline.after(REPORT_EVERY) : nextReport;
       for (NodeDescription node : nodes) {
-        for (ProcessNote.Run run : allProcesses(node).stream().filter(chosen).toList()) {
+        List<ProcessNote.Run> runs = allProcesses(node).stream().filter(chosen).toList();
+        // One that only decrypts is needed until the others have seen its clients off.
+        boolean relaysWait =
+            !patience.passed() && runs.stream().anyMatch(run -> run.stage() != Stage.RELAYING);
+        for (ProcessNote.Run run : runs) {
           any = true;
+          if (relaysWait && run.stage() == Stage.RELAYING) {
+            continue;
+          }
           if (asked.add(run.pid())) {
             run.stop();
           } else if (patience.passed()) {

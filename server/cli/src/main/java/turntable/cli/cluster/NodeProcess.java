@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +63,9 @@ public final class NodeProcess {
   /** Kept until the process ends, or gives way. */
   private volatile @Nullable NodeLock lock;
 
+  /** Held by a successor from when it is told to take over until it serves. */
+  private @Nullable FileLock succession;
+
   public NodeProcess(ClusterDirectory directory, NodeDescription self) throws IOException {
     this.directory = directory;
     this.self = self;
@@ -85,6 +91,13 @@ public final class NodeProcess {
         return;
       }
     }
+    // An interrupted restart may have left another successor on its way.
+    succession =
+        FileChannel.open(
+                directory.runDirectory().resolve(self.name() + ".succession"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE)
+            .lock();
     Optional<ProcessNote.Run> serving =
         others().filter(run -> run.stage() == Stage.SERVING).findAny();
     if (serving.isPresent() && SparePorts.allowOverlap(self)) {
@@ -123,6 +136,9 @@ public final class NodeProcess {
         note.say(Stage.SERVING, "");
       }
       held.markReady();
+      if (succession != null) {
+        succession.channel().close();
+      }
       node.awaitRefill(held);
       LOG.info("{} is up", self.name());
       node.awaitStop();

@@ -148,14 +148,16 @@ public final class Restart {
     try {
       throwFirstFailure();
       slack.awaitFor(node);
+      Duration patience = settings.cut() ? settings.patience() : Duration.ofDays(1);
       if (standingBy != null) {
+        if (node.memberRole() == Member.Role.ENGINE_A
+            || node.memberRole() == Member.Role.ENGINE_B) {
+          // The successor would give its open statements less time than this.
+          cluster.stop(List.of(node), run -> run.pid() != standingBy.pid(), patience, report);
+        }
         switchInTurn(standingBy, node);
       } else {
-        cluster.stop(
-            List.of(node),
-            _ -> true,
-            settings.cut() ? settings.patience() : Duration.ofDays(1),
-            report);
+        cluster.stop(List.of(node), _ -> true, patience, report);
         cluster.up(List.of(node));
       }
       if (!cluster.awaitRefill(

@@ -27,11 +27,7 @@ public record ControllerClient(Transport transport, Catalog catalog) {
         try {
           return askOnce(method, request);
         } catch (RpcException failure) {
-          if (failure.reason() != RpcException.Reason.NOT_SENT
-              && failure.reason() != RpcException.Reason.DISCONNECTED) {
-            throw failure;
-          }
-          budget.backOff("no controller is running");
+          budget.backOff("no controller is running, or it cannot answer: " + failure.getMessage());
         }
       }
     }

@@ -1,8 +1,13 @@
 package turntable.engine.write.table;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engine.run.Services;
@@ -16,6 +21,7 @@ import turntable.engine.write.rows.Version;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
 import turntable.engineapi.Tenures;
+import turntable.net.Address;
 import turntable.sql.memory.Futures;
 import turntable.sql.schema.Definition;
 import turntable.table.Snapshot;
@@ -42,6 +48,11 @@ public final class TableWriter {
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
   private volatile EngineProtocol.@Nullable Successor successor;
+  private final Supplier<Fleet> fleet;
+
+  /** The nodes that had the successor's address when it took the locks. */
+  private volatile List<Member> takers = List.of();
+
   private volatile long lastUsed = System.nanoTime();
 
   private volatile int chainsLost;
@@ -49,6 +60,7 @@ public final class TableWriter {
 
   public TableWriter(Services services, Request.Target target, Definition.Table definition) {
     this.id = services.ids().next();
+    this.fleet = services.catalog()::fleet;
     this.tableId = target.head().id();
     this.definedAt = target.head().definedAt();
     this.layout = new Layout(definition);
@@ -103,8 +115,19 @@ public final class TableWriter {
     return successor;
   }
 
+  /** Whether the process that took the locks has stopped, even if another now has its address. */
+  boolean hasOutlived(EngineProtocol.Successor to) {
+    List<Member> now = nodesAt(to.address());
+    return now.isEmpty() || (!takers.isEmpty() && Collections.disjoint(now, takers));
+  }
+
+  private List<Member> nodesAt(Address address) {
+    return fleet.get().members().stream().filter(node -> node.address().equals(address)).toList();
+  }
+
   EngineProtocol.@Nullable TableLocks handOver(EngineProtocol.Successor to) {
     ready.join();
+    takers = nodesAt(to.address());
     successor = to;
     int lostBefore = chainsLost;
     EngineProtocol.TableLocks given = locks.handOver(epoch, definedAt);

@@ -106,8 +106,15 @@ public final class Transactions {
       EngineProtocol.Successor to = writer.successor();
       if (to != null) {
         Deadline patience = Deadline.after(TimeLimits.RELEASE);
-        heirsOf(to.address())
-            .map(node -> tell(node, new EngineProtocol.Forwarded(to, freeing)))
+        boolean gone = writer.hasOutlived(to);
+        // Whoever has the address now must not take the word to mean one writer of its own.
+        EngineProtocol.Successor meant =
+            gone
+                ? new EngineProtocol.Successor(
+                    to.tableId(), to.epoch(), to.writerId(), to.engine(), self)
+                : to;
+        (gone ? possibleHeirs() : Stream.of(to.address()))
+            .map(node -> tell(node, new EngineProtocol.Forwarded(meant, freeing)))
             .toList()
             .forEach(told -> Futures.awaitFor(told, patience.remainingNanos()));
       }
@@ -115,12 +122,10 @@ public final class Transactions {
   }
 
   /** A writer that has left the fleet may have passed the locks on to any node. */
-  private Stream<Address> heirsOf(Address writer) {
-    return isInFleet(writer)
-        ? Stream.of(writer)
-        : services.catalog().fleet().engines().stream()
-            .map(Member::address)
-            .filter(node -> !node.equals(self));
+  private Stream<Address> possibleHeirs() {
+    return services.catalog().fleet().engines().stream()
+        .map(Member::address)
+        .filter(node -> !node.equals(self));
   }
 
   private CompletableFuture<?> tell(Address node, EngineProtocol.Forwarded word) {

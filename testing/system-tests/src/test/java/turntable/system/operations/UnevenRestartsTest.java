@@ -1,0 +1,112 @@
+package turntable.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.NodeDescription;
+import turntable.net.Deadline;
+import turntable.system.ProcessCluster;
+import turntable.system.Shell;
+import turntable.system.TextRows;
+import turntable.system.transactions.Client;
+
+/** Restarts and stops that meet something else. */
+class UnevenRestartsTest {
+  @TempDir Path root;
+
+  private ProcessCluster start(int proxies, int enginesB) {
+    return new ProcessCluster(
+        root,
+        "--catalogs=1",
+        "--blobs=1",
+        "--engines-a=1",
+        "--engines-b=" + enginesB,
+        "--proxies=" + proxies);
+  }
+
+  @Test
+  void twoSuccessorsTakeTurns() throws Exception {
+    try (ProcessCluster _ = start(1, 0)) {
+      LocalCluster local = new LocalCluster(new ClusterDirectory(root));
+      NodeDescription node = local.description().node("engine-a-1");
+      List<Process> successors = List.of(local.standBy(node), local.standBy(node));
+      try {
+        for (Process successor : successors) {
+          try (OutputStream orders = successor.getOutputStream()) {
+            orders.write('\n');
+          }
+        }
+        for (Deadline patience = Deadline.after(Duration.ofMinutes(2));
+            local.runs(node).size() > 1;
+            Thread.sleep(100)) {
+          assertThat(patience.passed()).as("%s", local.runs(node)).isFalse();
+        }
+        assertThat(local.process(node)).isPresent();
+      } finally {
+        successors.forEach(Process::destroyForcibly);
+      }
+    }
+  }
+
+  @Test
+  void restartFailsIfANewProcessHasDied() throws Exception {
+    try (ProcessCluster cluster = start(1, 0)) {
+      LocalCluster local = new LocalCluster(new ClusterDirectory(root));
+      NodeDescription first = local.description().node("controller-1");
+      NodeDescription second = local.description().node("engine-a-1");
+      CompletableFuture<Shell.Result> restart =
+          CompletableFuture.supplyAsync(
+              () -> cluster.turntable("restart", "--at-once", "1", first.name(), second.name()));
+      while (local.runs(second).size() < 2 && !restart.isDone()) {
+        Thread.sleep(10);
+      }
+      local.process(first).orElseThrow().destroyForcibly();
+      assertThatThrownBy(restart.get()::checked).hasMessageContaining("controller-1 stopped");
+    }
+  }
+
+  @Test
+  void aLockIsFreedAfterAFlipAndAStopOfItsNewWriter() throws Exception {
+    try (ProcessCluster cluster = start(1, 2);
+        Client holder = new Client(cluster.connect());
+        Client rival = new Client(cluster.connect())) {
+      try (Client leaver = new Client(cluster.connect())) {
+        leaver.must("SELECT pg_advisory_lock(1)");
+        holder.must("SELECT pg_advisory_lock(2)");
+        rival.must("ALTER TABLE pg_advisory.locks SET ENGINE b", "SELECT pg_advisory_xact_lock(3)");
+        for (String node : List.of("engine-b-1", "engine-b-2")) {
+          cluster.turntable("node", "stop", node).checked();
+          cluster.turntable("node", "start", node).checked();
+        }
+      }
+      rival.must("SET lock_timeout = '30s'", "SELECT pg_advisory_xact_lock(1)");
+      assertThat(holder.run("SELECT 1")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "bystanders-locks", withExceptions = AssertionError.class)
+  void aProxysDeathCostsOnlyItsOwnClientsLocks() throws Exception {
+    try (ProcessCluster cluster = start(2, 0);
+        Connection doomed = cluster.connect("proxy-2");
+        Client holder = new Client(cluster.connect("proxy-1"));
+        Client rival = new Client(cluster.connect("proxy-1"))) {
+      holder.must("SELECT pg_advisory_lock(1)");
+      TextRows.of(doomed, "SELECT pg_advisory_lock(2)");
+      cluster.signal("KILL", "proxy-2");
+      rival.must("SET lock_timeout = '30s'", "SELECT pg_advisory_xact_lock(2)");
+      assertThat(holder.run("SELECT 1")).isEqualTo("1");
+    }
+  }
+}
