@@ -75,9 +75,11 @@ class FreedMemoryTest {
   }
 
   private long keptBy(Object owner) {
-    System.gc();
-    long kept = watched.stream().filter(each -> !each.refersTo(null)).count();
-    Reference.reachabilityFence(owner);
-    return kept;
+    try {
+      System.gc();
+      return watched.stream().filter(each -> !each.refersTo(null)).count();
+    } finally {
+      Reference.reachabilityFence(owner);
+    }
   }
 }
