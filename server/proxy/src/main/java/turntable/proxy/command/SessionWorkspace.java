@@ -30,6 +30,7 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.drift.Naming;
 import turntable.proxy.execution.Answer;
+import turntable.proxy.execution.Authority;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.Execution;
 import turntable.proxy.execution.Executor;
@@ -429,7 +430,9 @@ public final class SessionWorkspace implements Workspace {
   public void copy(List<Item> from, Item table, String query) {
     // The caller checks the rows, so they leave nothing for the commit.
     DeferredChecks waiting = transaction.checks();
-    onNewestRows(Stream.concat(from.stream(), Stream.of(table)).toList(), () -> fill(table, query));
+    onNewestRows(
+        Stream.concat(from.stream(), Stream.of(table)).toList(),
+        () -> moveRows(table, query, List.of(), false));
     transaction.setChecks(waiting);
   }
 
@@ -480,6 +483,30 @@ public final class SessionWorkspace implements Workspace {
     return before.definition() instanceof Definition.View
         ? session.roles().confinedToOwnerOf(table, entries, write)
         : onNewestRows(List.of(table), write);
+  }
+
+  @Override
+  public void reorder(Item table, String query, Relation before) {
+    onNewestRows(List.of(table), () -> moveRows(table, query, List.of(before), true));
+  }
+
+  /** PostgreSQL moves no rows for this, so the checks that they meet must not run as the caller. */
+  private long moveRows(Item table, String query, List<Relation> aliases, boolean replacing) {
+    Planned insert =
+        planning.plan(
+            new Recipe(
+                new StatementText.InsertInto(entries.asRelation(table), query),
+                List.of(),
+                aliases));
+    Execution move =
+        Execution.of(
+            insert, new Call(List.of(), null, Place.FOLLOWED), new Execution.Load(null, replacing));
+    return insert.callsRoutines()
+        ? session
+            .roles()
+            .confinedToOwnerOf(
+                table, entries, () -> executor.count(move.as(new Authority.OwnerOf(table))))
+        : executor.count(move);
   }
 
   /** No engine can run the query, so its rows are sent to one as in a COPY. */

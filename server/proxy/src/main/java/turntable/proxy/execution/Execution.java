@@ -44,7 +44,7 @@ public record Execution(PlanSource source, Call call, Snapshot snapshot, Kind ki
   }
 
   /** The same under other rights. */
-  Execution as(Authority authority) {
+  public Execution as(Authority authority) {
     return new Execution(new Fixed(source.statement(), authority), call, snapshot, kind);
   }
 

@@ -113,6 +113,11 @@ public interface Workspace {
    */
   long rewrite(Item table, String query, Relation before);
 
+  /** As {@link #rewrite}, for a query that changes no value. */
+  default void reorder(Item table, String query, Relation before) {
+    rewrite(table, query, before);
+  }
+
   /** Inserts the rows of a query over locked tables. */
   void copy(List<Item> from, Item table, String query);
 

@@ -300,13 +300,16 @@ public final class Constraints {
       values.add(computed.getOrDefault(column.id(), Identifiers.quote(column.name())));
     }
     Relation before = new Relation(table.id(), SCHEMA_OF_OLD_ROWS, table.name(), table.table());
-    workspace.rewrite(
-        saved,
+    String query =
         "SELECT "
             + String.join(", ", values)
             + " FROM "
-            + Identifiers.quote(before.schema(), before.name()),
-        before);
+            + Identifiers.quote(before.schema(), before.name());
+    if (computed.isEmpty()) {
+      workspace.reorder(saved, query, before);
+    } else {
+      workspace.rewrite(saved, query, before);
+    }
   }
 
   /** The checks that read a column. */
