@@ -86,7 +86,7 @@ final class ConflictBinder {
     Definition.Table table = target.table();
     Set<Integer> inKeys =
         Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
-            .filter(key -> key.computed() == null)
+            .filter(EqualNulls::isOnColumns)
             .flatMap(key -> key.columnIds().stream())
             .collect(Collectors.toSet());
     return clause != null

@@ -27,6 +27,15 @@ public final class EqualNulls {
         : shape;
   }
 
+  /** Whether it was declared on columns alone and for all rows, however it treats NULLs. */
+  public static boolean isOnColumns(Definition.Key key) {
+    return key.computed() == null
+        || (holdFor(key)
+            && key.index().where() == null
+            && key.index().parts().stream()
+                .allMatch(part -> asDeclared(part).expression() == null));
+  }
+
   public static boolean holdFor(Definition.Key key) {
     return key.index().parts().stream().noneMatch(part -> asDeclared(part).equals(part));
   }

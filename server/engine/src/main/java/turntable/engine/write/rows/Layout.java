@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
@@ -36,6 +36,12 @@ public final class Layout {
 
   private final boolean computesKeys;
 
+  /** The columns of the keys that a foreign key could refer to, and their codecs. */
+  private final int[] referable;
+
+  private final TypeCodec[] referableCodecs;
+  private final boolean hasPlainUniqueKey;
+
   public Layout(Definition.Table definition) {
     this.definition = definition;
     List<SqlType> types = new ArrayList<>();
@@ -64,6 +70,17 @@ public final class Layout {
       }
     }
     computesKeys = Arrays.stream(computed).anyMatch(index -> index != null);
+    referable =
+        Stream.concat(Stream.ofNullable(definition.primaryKey()), definition.uniqueKeys().stream())
+            .filter(EqualNulls::isOnColumns)
+            .flatMap(key -> key.columnIds().stream())
+            .mapToInt(ids::indexOf)
+            .toArray();
+    referableCodecs =
+        Arrays.stream(referable)
+            .mapToObj(column -> Types.codec(types.get(column)))
+            .toArray(TypeCodec[]::new);
+    hasPlainUniqueKey = definition.uniqueKeys().stream().anyMatch(EqualNulls::isOnColumns);
   }
 
   public Definition.Table definition() {
@@ -197,20 +214,18 @@ public final class Layout {
   }
 
   public boolean hasPlainUniqueKey() {
-    return IntStream.range(1, constraints()).anyMatch(constraint -> computed[constraint] == null);
+    return hasPlainUniqueKey;
   }
 
   /** Whether they agree in each column of a key that a foreign key could refer to. */
   public boolean haveSameKeyColumns(Row one, Row other) {
-    for (int constraint = 0; constraint < constraints(); constraint++) {
-      for (int i = 0; computed[constraint] == null && i < keyColumns[constraint].length; i++) {
-        Object a = one.values()[keyColumns[constraint][i]];
-        Object b = other.values()[keyColumns[constraint][i]];
-        if ((a == null || b == null)
-            ? (a != null || b != null)
-            : keyCodecs[constraint][i].compare(a, b) != 0) {
-          return false;
-        }
+    for (int i = 0; i < referable.length; i++) {
+      Object a = one.values()[referable[i]];
+      Object b = other.values()[referable[i]];
+      if ((a == null || b == null)
+          ? (a != null || b != null)
+          : referableCodecs[i].compare(a, b) != 0) {
+        return false;
       }
     }
     return true;

@@ -11,6 +11,7 @@ import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.SchemaChange;
@@ -106,7 +107,7 @@ public final class MaterializedViews {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
     }
-    if (view.table().uniqueKeys().stream().allMatch(key -> key.computed() != null)) {
+    if (view.table().uniqueKeys().stream().noneMatch(EqualNulls::isOnColumns)) {
       throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "cannot refresh materialized view \""
