@@ -27,6 +27,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.EventTrigger;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.RowShape;
@@ -300,8 +301,25 @@ public final class Entries {
   /** Whether anything outside a schema rests on what is in it. */
   public boolean isNeededOutside(Item schema) {
     return dependents(schema.id())
-        .flatMap(item -> Stream.concat(dependents(item.id()), naming(item)))
-        .anyMatch(user -> user.parent() != schema.id());
+            .flatMap(item ->
+                Stream.of(dependents(item.id()), naming(item), indexesCalling(item))
+                    .flatMap(users -> users))
+            .anyMatch(user -> user.parent() != schema.id())
+        || eventTriggers().stream()
+            .map(trigger -> byId(trigger.functionId()))
+            .anyMatch(function -> function != null && function.parent() == schema.id());
+  }
+
+  /** The indexes that hold a copy of a function. */
+  public Stream<Item> indexesCalling(Item item) {
+    return item.kind() != Entry.Kind.ROUTINE || item.routine().language() != Routine.Language.SQL
+        ? Stream.empty()
+        : ofKind(Entry.Kind.INDEX)
+            .filter(index ->
+                ((StoredObject.Index) index.object())
+                    .tree()
+                    .routines()
+                    .anyMatch(id -> id == item.id()));
   }
 
   /** The tables, partitions and domains whose defaults or checks name a relation. */

@@ -14,7 +14,6 @@ import turntable.proxy.ddl.edit.RoutineSlots;
 import turntable.proxy.ddl.routine.NewRoutine;
 import turntable.proxy.ddl.routine.RoutineTargets;
 import turntable.proxy.ddl.table.Drops;
-import turntable.proxy.ddl.table.InlinedCalls;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RoutineTypes;
@@ -147,8 +146,7 @@ record RoutineChanges(Editor editor) {
   }
 
   private void requireSameInIndexes(Item old, Routine next) {
-    if (!old.routine().equals(next)
-        && InlinedCalls.of(old, editor.entries()).findAny().isPresent()) {
+    if (!old.routine().equals(next) && editor.entries().indexesCalling(old).findAny().isPresent()) {
       throw SqlException.unsupported("changing a function that an index uses")
           .with('H', "Drop the index first, and make it again.");
     }

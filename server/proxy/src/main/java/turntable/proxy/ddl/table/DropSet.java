@@ -187,7 +187,7 @@ final class DropSet {
       }
       case ROUTINE -> {
         visitNamers(whole);
-        need(InlinedCalls.of(item, entries), whole);
+        need(entries.indexesCalling(item), whole);
       }
       case INDEX -> visitIndex(whole);
       case TABLE, VIEW, SEQUENCE -> visitRelation(whole);

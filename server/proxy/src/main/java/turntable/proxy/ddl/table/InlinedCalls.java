@@ -2,9 +2,6 @@ package turntable.proxy.ddl.table;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import turntable.catalog.api.Entry;
-import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.proxy.ddl.edit.Editor;
@@ -38,16 +35,6 @@ public record InlinedCalls(Editor editor, Item table) {
    * parts take a few megabytes.
    */
   private static final int MAX_PARTS = 500_000;
-
-  /** The indexes that hold a copy of a function. */
-  public static Stream<Item> of(Item function, Entries entries) {
-    return function.routine().language() != Routine.Language.SQL
-        ? Stream.empty()
-        : entries
-            .ofKind(Entry.Kind.INDEX)
-            .filter(index ->
-                Indexes.index(index).tree().routines().anyMatch(id -> id == function.id()));
-  }
 
   Expression in(Expression resolved) {
     return in(asCalls(resolved), 0, new AtomicInteger());
