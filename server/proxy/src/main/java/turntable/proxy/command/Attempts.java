@@ -44,9 +44,11 @@ final class Attempts implements AutoCloseable {
     DefinitionLock busy = workspace.lockChanges(alone);
     if (busy != null) {
       // PostgreSQL would have met that lock first, so the others must not be held meanwhile.
-      undo();
+      undoRun();
       close();
       transaction.definitionLocks().await(busy, cancellation);
+      // Only after the wait can the client's own second try succeed.
+      requireNoCall();
     }
     return busy == null;
   }
@@ -68,9 +70,17 @@ final class Attempts implements AutoCloseable {
 
   /** Undoes the present run for another. Refuses if that would call a routine again. */
   void undo() {
+    requireNoCall();
+    undoRun();
+  }
+
+  private void requireNoCall() {
     if (haveCalled()) {
       throw Conflicts.definitionChanged();
     }
+  }
+
+  private void undoRun() {
     if (undo == null || (alone && transaction.view().hasSnapshot())) {
       transaction.discardWork();
     } else {

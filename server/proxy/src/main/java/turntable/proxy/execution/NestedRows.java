@@ -59,7 +59,7 @@ public record NestedRows(
     boolean asValues = !stops && plan.steps().isEmpty() && !RowSteps.areNeeded(plan.bound());
     Call call =
         new Call(arguments, List.of(true), Place.FOLLOWED, stops ? most : Long.MAX_VALUE, asValues);
-    // With that begun, no answer comes from the result cache.
+    // It belongs to the transaction of the statement around it.
     session.transaction().work();
     Execution execution = Execution.of(statement, call, new Execution.Whole()).as(authority);
     Outcome outcome =

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import turntable.net.Secrets;
+import turntable.proxy.spi.Activity;
 import turntable.proxy.transaction.TransactionState;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -61,12 +62,11 @@ public record ExportedSnapshots(Session session) {
   }
 
   private boolean isOpen(String name, long position, int exporter) {
-    return session.services().sessions().everywhere().stream()
-        .anyMatch(each ->
-            each.processId() == exporter
-                && MessageDigest.isEqual(
-                    name.getBytes(UTF_8),
-                    name(position, exporter, each.transactionStart()).getBytes(UTF_8)));
+    Activity found = session.services().sessions().find(exporter);
+    return found != null
+        && MessageDigest.isEqual(
+            name.getBytes(UTF_8),
+            name(position, exporter, found.transactionStart()).getBytes(UTF_8));
   }
 
   private String name(long position, int exporter, long startTime) {

@@ -37,7 +37,7 @@ public final class Nesting implements RoutineCall.Runner {
   private final List<long[]> used = new ArrayList<>(0);
   private @Nullable Routines runner;
   private int triggerDepth;
-  private long triggers;
+
   private long calls;
   private long statements;
 
@@ -59,7 +59,7 @@ public final class Nesting implements RoutineCall.Runner {
   public @Nullable Object @Nullable [] fire(
       TriggerEvent event, Item relation, long tableId, @Nullable Supplier<QueryView> rows) {
     calls++;
-    triggers++;
+
     triggerDepth++;
     used.add(new long[] {tableId});
     try {
@@ -68,11 +68,6 @@ public final class Nesting implements RoutineCall.Runner {
       used.removeLast();
       triggerDepth--;
     }
-  }
-
-  /** Counts the calls of triggers. */
-  public long triggers() {
-    return triggers;
   }
 
   public int triggerDepth() {

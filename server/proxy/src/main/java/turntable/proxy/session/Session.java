@@ -22,6 +22,7 @@ import turntable.proxy.settings.Values;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.transaction.AdvisoryLocks;
 import turntable.proxy.transaction.OpenCursors;
+import turntable.proxy.transaction.PastReading;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.sql.SqlException;
@@ -429,7 +430,8 @@ public final class Session implements AdvisoryLocks.Holder {
       long highestEntryId,
       long unnamedCursors,
       long tracedStatements,
-      Mailbox.@Nullable Carried mailbox) {}
+      Mailbox.@Nullable Carried mailbox,
+      PastReading.@Nullable Carried past) {}
 
   /** Only between transactions. */
   public Carried carry() {
@@ -450,13 +452,15 @@ public final class Session implements AdvisoryLocks.Holder {
         services.entryIds().highest(),
         unnamedCursors,
         tracedStatements,
-        mailbox.carry());
+        mailbox.carry(),
+        transaction.past().carry());
   }
 
   /** Takes up what the constructor was not given. */
   public void resume(Carried carried) {
     roles.resume(carried.assumedRoles());
     drawn.resume(carried.drawn());
+    transaction.past().resume(carried.past());
     temporary.setName(carried.temporarySchema());
     if (carried.advisory() != null) {
       transaction.advisory(this).resume(carried.advisory());

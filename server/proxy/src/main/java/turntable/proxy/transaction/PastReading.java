@@ -34,12 +34,18 @@ public final class PastReading {
 
   private record Shown(Object basis, Entries entries) {}
 
+  /** The position that a time stands for, which goes along to another proxy. */
+  public record Carried(String time, long position) {}
+
   private final ClusterAccess cluster;
   private final TransactionState transaction;
   private final Settings settings;
 
   /** Kept between transactions, so that one setting always means the same position. */
   private @Nullable Moment named;
+
+  /** What the setting meant at the last proxy, until it is first used here. */
+  private @Nullable Carried carried;
 
   /** What the present transaction reads at; null for the present. */
   private @Nullable Moment entered;
@@ -54,6 +60,22 @@ public final class PastReading {
 
   public boolean isEntered() {
     return entered != null;
+  }
+
+  /** Whether it reads at another transaction's snapshot. */
+  boolean isImported() {
+    return entered != null && entered.time() == null;
+  }
+
+  /** Null unless a time has been given a position. */
+  public @Nullable Carried carry() {
+    return named == null
+        ? carried
+        : new Carried(requireNonNull(named.time()).toString(), named.position());
+  }
+
+  public void resume(@Nullable Carried from) {
+    carried = from;
   }
 
   /** Whether it is entered, or will be at the next query. */
@@ -117,7 +139,11 @@ public final class PastReading {
       named =
           momentAt(
               time,
-              RetryBudget.waitFor(deadline -> cluster.mirror().positionBefore(time, deadline)));
+              carried != null && carried.time().equals(time.toString())
+                  ? carried.position()
+                  : RetryBudget.waitFor(
+                      deadline -> cluster.mirror().positionBefore(time, deadline)));
+      carried = null;
     }
     return named;
   }
@@ -224,7 +250,7 @@ public final class PastReading {
   }
 
   public void requireAbsent(String action) {
-    if (entered != null && entered.time() == null) {
+    if (isImported()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot " + action + " under an imported snapshot");
     }
@@ -239,6 +265,7 @@ public final class PastReading {
     entered = null;
     if (settings.values().asOf() == null) {
       named = null;
+      carried = null;
       shown = null;
     }
   }

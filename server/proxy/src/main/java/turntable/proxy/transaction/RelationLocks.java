@@ -93,7 +93,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
   /** Returns whether the statement now needs a newer snapshot. */
   public boolean takeFor(
       CachedPlan plan, Entries entries, @Nullable ReadPoint point, Cancellation cancellation) {
-    if (transaction.past().isEntered()) {
+    if (transaction.past().isEntered() && !transaction.past().isImported()) {
       return false;
     }
     Map<Item, LockMode> missing = missing(plan, entries);
@@ -127,7 +127,10 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
       if (!mode.onlyReads()) {
         transaction.past().requireAbsent("take a lock");
       }
-      // Nobody can change the past, so its readers need no lock.
+      // Nobody can change the past, so only a snapshot that PostgreSQL has too comes with locks.
+      if (transaction.past().isImported()) {
+        Reruns.runUntilCurrent(() -> takeAsItIsToday(item.id(), nowait, cancellation));
+      }
       return false;
     }
     if (nowait
@@ -154,6 +157,20 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     }
     transaction.view().reads().noteLocked(item.id());
     return outdated;
+  }
+
+  private void takeAsItIsToday(long id, boolean nowait, Cancellation cancellation) {
+    if (transaction.hasTaken(id, LockMode.ACCESS_SHARE)) {
+      return;
+    }
+    Entries today = RetryBudget.waitFor(cluster.mirror()::confirmed);
+    Item item = today.byId(id);
+    if (item != null && hasReaders(item, today)) {
+      takeLoosely(item, today, LockMode.ACCESS_SHARE, nowait, cancellation);
+      RelationsRead reads = transaction.view().reads();
+      reads.noteLocked(id);
+      reads.noteReadAt(RetryBudget.waitFor(cluster.mirror()::confirmed).definitionsAt());
+    }
   }
 
   /** For a write that is not about to run, and so to lock its table by itself. */

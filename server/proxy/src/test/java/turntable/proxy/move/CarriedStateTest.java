@@ -23,6 +23,7 @@ import turntable.proxy.session.SessionRoles;
 import turntable.proxy.session.TemporarySchema;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.transaction.AdvisoryLocks;
+import turntable.proxy.transaction.PastReading;
 
 /**
  * A field that is added to a session's state fails this test until somebody has decided whether it
@@ -44,6 +45,8 @@ class CarriedStateTest {
             "since through letters",
             "feed reader databaseId processId memory missedSome"),
         Arguments.of(SessionRoles.class, "authenticated assumed", "settings owner confined"),
+        Arguments.of(
+            PastReading.class, "named carried", "cluster transaction settings entered shown"),
         Arguments.of(DrawnValues.class, "values cache", "transaction"),
         Arguments.of(TemporarySchema.class, "name", "services processId"),
         Arguments.of(Settings.class, "initial sources declared committed", "state reported"),
