@@ -58,14 +58,11 @@ public record Terms(
   }
 
   public Terms withLockTimeoutAtMost(int millis) {
-    return new Terms(
-        lockTimeoutMillis == 0 ? millis : Math.min(millis, lockTimeoutMillis),
-        memoryBytes,
-        trace,
-        companion,
-        session,
-        batchRows,
-        profile);
+    return withLockTimeout(lockTimeoutMillis == 0 ? millis : Math.min(millis, lockTimeoutMillis));
+  }
+
+  public Terms withLockTimeout(int millis) {
+    return new Terms(millis, memoryBytes, trace, companion, session, batchRows, profile);
   }
 
   public Terms withCompanion(long owner) {

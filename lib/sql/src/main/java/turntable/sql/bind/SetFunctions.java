@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.EventFunctions;
@@ -161,10 +162,20 @@ final class SetFunctions {
         item.alias() != null ? item.alias() : new FromItem.Alias(function, List.of());
     Outline outline = item.outline();
     int number = outline == null ? 0 : outline.number();
+    // A record is spread only if it is all that its function returns, or a view was stored so.
+    List<Column> output = plan.output();
+    List<Column> whole =
+        output.stream()
+            .filter(column -> CompositeBinder.isRecord(column.type()))
+            .filter(column ->
+                wasSpread(output.indexOf(column), outline)
+                    || (!records
+                        && sources.stream()
+                            .anyMatch(source -> source.output().equals(List.of(column)))))
+            .toList();
     // An older view was made with one column for each record, and must keep its columns.
-    if (plan.output().stream().map(Column::type).anyMatch(CompositeBinder::isRecord)
-        && (outline == null || !outline.wholeRecords())) {
-      return spread(plan, alias, number, scope);
+    if (!whole.isEmpty() && (outline == null || !outline.wholeRecords())) {
+      return spread(plan, whole, alias, number, scope);
     }
     List<Field> fields = Field.of(plan.output());
     boolean single = fields.size() == (item.ordinality() ? 2 : 1);
@@ -184,15 +195,22 @@ final class SetFunctions {
         true);
   }
 
+  private static boolean wasSpread(int part, @Nullable Outline outline) {
+    List<Outline.Label> stored = outline == null ? null : outline.columns();
+    return stored != null
+        && stored.stream().anyMatch(label -> label.id().part() == part && label.relation() != 0);
+  }
+
   /** A function that gives rows of a table has a column for each of their fields. */
-  private static Rows spread(Plan values, FromItem.Alias alias, int number, Scope scope) {
+  private static Rows spread(
+      Plan values, List<Column> whole, FromItem.Alias alias, int number, Scope scope) {
     Binding binding = scope.binding();
     List<Plan.Assignment> columns = new ArrayList<>();
     List<Field> visible = new ArrayList<>();
     for (int part = 0; part < values.output().size(); part++) {
       Column column = values.output().get(part);
       Expr value = new Expr.Reference(column);
-      if (!CompositeBinder.isRecord(column.type())) {
+      if (!whole.contains(column)) {
         columns.add(new Plan.Assignment(column, value));
         visible.add(new Field(column.name(), value).with(new ColumnId(number, 1, part), 0));
       } else if (column.type().named() instanceof NamedType.Row) {

@@ -28,6 +28,28 @@ public record RowShape(List<String> names, List<SqlType> types) {
     return new RowShape(row.names(), row.types());
   }
 
+  /** The binary form of a record lacks its fields' names. This gives a value its type's. */
+  public static @Nullable Object withNames(
+      @Nullable Object value, SqlType type, Environment environment) {
+    if (!(type.named() instanceof NamedType.Row named) || !(value instanceof List<?> parts)) {
+      return value;
+    }
+    if (!(value instanceof RowValue record)) {
+      return parts.stream()
+          .<@Nullable Object>map(part -> withNames(part, type, environment))
+          .toList();
+    }
+    RowShape shape = of(named, environment);
+    if (shape.size() != record.size()) {
+      return record; // Its table has changed since.
+    }
+    @Nullable Object[] fields = new Object[shape.size()];
+    for (int i = 0; i < fields.length; i++) {
+      fields[i] = withNames(record.get(i), shape.types().get(i), environment);
+    }
+    return new RowValue(shape.names(), record.types(), fields);
+  }
+
   public int size() {
     return names.size();
   }

@@ -91,8 +91,13 @@ final class CopyCommands {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction");
     }
+    // A trigger may yet fill an empty field, so only the writer can tell that it is missing.
+    List<Definition.TableColumn> read =
+        requireNonNull(insert.plan()).firesTriggers()
+            ? columns.stream().map(CopyCommands::optional).toList()
+            : columns;
     CopyIn rows =
-        new CopyIn(connection, table.name(), columns, options, new StatementContext(session));
+        new CopyIn(connection, table.name(), read, options, new StatementContext(session));
     try (ParquetCopy file =
         options.parquet()
             ? new ParquetCopy(
@@ -112,6 +117,11 @@ final class CopyCommands {
     } catch (SqlException error) {
       throw rows.explain(error);
     }
+  }
+
+  private static Definition.TableColumn optional(Definition.TableColumn column) {
+    return new Definition.TableColumn(
+        column.id(), column.name(), column.type(), false, null, Definition.Identity.NONE, null);
   }
 
   private SessionWorkspace workspace() {

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
+import turntable.proxy.execution.CallerSnapshot;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.StatementContext;
@@ -72,11 +73,14 @@ record RoutineCommands(CommandContext context) {
     Planned statement = plan(written, types);
     Expr.Call procedure =
         RoutineRunner.procedureIn(context.executor().authorize(statement, Place.FOLLOWED).plan());
-    @Nullable Object[] arguments =
-        RoutineRunner.argumentsOf(
-            procedure,
-            statement.arguments(call.parameters()),
-            new StatementContext(context.session()));
+    @Nullable Object[] arguments;
+    try (CallerSnapshot snapshot = new CallerSnapshot(context.session().transaction())) {
+      arguments =
+          RoutineRunner.argumentsOf(
+              procedure,
+              statement.arguments(call.parameters()),
+              new CallerSnapshot.Around(new StatementContext(context.session()), snapshot));
+    }
     RowValue outputs =
         context
             .routines()

@@ -532,6 +532,11 @@ final class KeyEnforcer implements AfterWrites.Queue {
             snapshot,
             new Execution.Inner(this));
     // It locks rows, which the Spark cluster cannot do.
-    return session.cancellation().withoutBatch(() -> executor.count(execution));
+    long[] count = {0};
+    Runnable work =
+        () -> count[0] = session.cancellation().withoutBatch(() -> executor.count(execution));
+    // PostgreSQL runs it in a trigger.
+    session.nesting().atTriggerDepth(session.nesting().triggerDepth() + 1, work);
+    return count[0];
   }
 }

@@ -324,7 +324,7 @@ public final class Executor {
     return authority instanceof Authority.OwnerOf(Item table)
         ? session
             .roles()
-            .asOwnerOf(table, confirmed.entries(), () -> attempt.run(statement, confirmed))
+            .asDefinerOf(table, confirmed.entries(), () -> attempt.run(statement, confirmed))
         : attempt.run(statement, confirmed);
   }
 

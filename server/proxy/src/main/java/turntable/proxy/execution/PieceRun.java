@@ -105,6 +105,11 @@ final class PieceRun implements AutoCloseable {
     WorkMemory.expect(heldBytes);
   }
 
+  /** Stable functions read the statement's snapshot there. */
+  Environment onSnapshot(Environment base) {
+    return new CallerSnapshot.Around(base, own);
+  }
+
   QueryView view() {
     return (QueryView) confirmed.runner();
   }

@@ -44,6 +44,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.Environment;
 import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
 
@@ -142,6 +143,10 @@ final class PiecedWrite {
 
   QueryView view() {
     return run.view();
+  }
+
+  Environment onSnapshot(Environment base) {
+    return run.onSnapshot(base);
   }
 
   boolean hasSent() {

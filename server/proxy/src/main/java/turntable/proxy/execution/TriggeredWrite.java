@@ -49,7 +49,11 @@ final class TriggeredWrite {
     this.unsent = new WaitingRows<>(session, this::writeLot);
     this.triggers =
         new WriteTriggers(
-            new Firing(session, entries, write.confirmed.plan().pieces().formulas(entries)),
+            new Firing(
+                session,
+                entries,
+                write.confirmed.plan().pieces().formulas(entries),
+                write::onSnapshot),
             Objects.requireNonNullElse(
                 write.program.fires(), new Program.Fires(write.table.id(), List.of(), List.of())),
             events,

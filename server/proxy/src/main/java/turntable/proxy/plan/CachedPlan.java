@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.StatementText;
+import turntable.kernel.IndexOffer;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
@@ -23,6 +24,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Pieces;
 import turntable.sql.bind.WriteSteps;
+import turntable.sql.function.AdvisoryFunctions;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ConstantErrors;
@@ -401,8 +403,16 @@ public final class CachedPlan {
 
   private static PreparedQuery prepare(
       BoundStatement read, Resources resources, IntToLongFunction estimatedRows) {
-    return Planner.prepare(
-        ((Program.Read<Plan>) read.program()).query(), read.sources(), estimatedRows, resources);
+    Plan query = ((Program.Read<Plan>) read.program()).query();
+    // Its reader may stop early, so no lock is taken before its row is asked for.
+    return Plans.anyExpression(
+            query,
+            expr ->
+                expr instanceof Expr.Call call
+                    && AdvisoryFunctions.includes(call.function().name()))
+        ? Planner.prepare(
+            query, read.sources(), estimatedRows, _ -> IndexOffer.NONE, true, resources)
+        : Planner.prepare(query, read.sources(), estimatedRows, resources);
   }
 
   private static void requirePopulated(BoundStatement bound, Entries entries) {

@@ -77,13 +77,14 @@ final class Results {
     if (!Value.isRecord(call.result())) {
       keep(value.as(call.result(), frame.environment()));
     } else if (value.value() instanceof RowValue row && fields != null) {
+      RowShape given = frame.shapeOf(value.type(), row);
       requireAlike(
-          frame.shapeOf(value.type(), row),
+          given,
           fields,
           PseudoType.isTrigger(call.routine().result())
               ? "returned row structure does not match the structure of the triggering table"
               : "returned record type does not match expected record type");
-      keep(fields.row(row.toArray()));
+      keep(Assignments.fill(fields, row, given.types(), frame.environment()));
     } else if (value.value() == null && fields != null && call.routine().returnsSet()) {
       keep(fields.row(new Object[fields.size()]));
     } else if (value.value() == null || value.value() instanceof RowValue) {
@@ -113,7 +114,12 @@ final class Results {
             ? Objects.requireNonNullElse(fields, given)
             : new RowShape(List.of(""), List.of(call.result()));
     requireAlike(given, wanted, "structure of query does not match function result type");
-    rows.rows().forEach(row -> keep(record ? wanted.row(row) : row[0]));
+    for (@Nullable Object[] row : rows.rows()) {
+      // A base type may stand in the place of its domain, whose constraints must then hold.
+      RowValue fitted =
+          Assignments.fill(wanted, Arrays.asList(row), given.types(), frame.environment());
+      keep(record ? fitted : fitted.get(0));
+    }
   }
 
   private static void requireAlike(RowShape given, RowShape wanted, String message) {

@@ -77,8 +77,26 @@ final class SqlRunner {
     VariableUses.Rewritten rewritten = meaning.rewritten();
     List<@Nullable Object> arguments = new ArrayList<>(rewritten.parameters().size());
     rewritten.parameters().forEach(name -> arguments.add(frame.valueOf(name)));
-    return new Ready(
-        rewritten.text(), meaning.tree(), rewritten.types(), arguments, meaning.plan());
+    List<SqlType> types = new ArrayList<>(rewritten.types());
+    for (int i = 0; i < types.size(); i++) {
+      if (arguments.get(i) == null && types.get(i).isDomain() && !allowsNull(types.get(i))) {
+        // A field of a missing row is NULL all the same, whereas a parameter must pass its domain.
+        types.set(i, types.get(i).plain());
+      }
+    }
+    CachedPlan plan =
+        meaning.plan() == null || types.equals(rewritten.types())
+            ? meaning.plan()
+            : routines.planning.plan(Planned.Recipe.of(rewritten.text(), types)).plan();
+    return new Ready(rewritten.text(), meaning.tree(), types, arguments, plan);
+  }
+
+  private boolean allowsNull(SqlType domain) {
+    try {
+      return new Value(null, domain.plain()).as(domain, frame.environment()) == null;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   /** Each statement of a string is planned only when its turn comes. */
@@ -143,7 +161,11 @@ final class SqlRunner {
     Expr simple = plan == null ? null : Meanings.onlyValue(plan);
     if (plan != null && simple != null) {
       return new Value(
-          here(plan, environment -> Folding.evaluate(simple, query.arguments(), environment)),
+          here(
+              plan,
+              environment ->
+                  this.<@Nullable Object>underOwnTerms(
+                      () -> Folding.evaluate(simple, query.arguments(), environment))),
           simple.type());
     }
     NestedRows rows = run(query, 2);
@@ -179,6 +201,19 @@ final class SqlRunner {
   }
 
   NestedRows run(Ready statement, long most) {
+    return underOwnTerms(() -> execute(statement, most));
+  }
+
+  private <T extends @Nullable Object> T underOwnTerms(Supplier<T> statement) {
+    return session
+        .cancellation()
+        .waitingAs(
+            session.settings().values().terms().lockTimeoutMillis(),
+            session.transaction().advisoryOwnerId(),
+            statement);
+  }
+
+  private NestedRows execute(Ready statement, long most) {
     CachedPlan plan = statement.plan();
     if (statement.tree() instanceof Statement.CallProcedure && plan != null) {
       return call(statement, false);

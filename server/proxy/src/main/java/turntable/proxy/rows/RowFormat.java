@@ -13,6 +13,7 @@ import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
+import turntable.sql.type.RowShape;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
 
@@ -74,7 +75,8 @@ public final class RowFormat {
           in.get(bytes);
           row[i] =
               fields.get(i).binary()
-                  ? codecs.get(i).fromBinary(bytes)
+                  ? RowShape.withNames(
+                      codecs.get(i).fromBinary(bytes), fields.get(i).type(), environment)
                   : codecs.get(i).fromText(new String(bytes, UTF_8), environment);
         }
       }

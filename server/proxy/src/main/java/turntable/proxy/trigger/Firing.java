@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
@@ -26,10 +27,20 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Trigger;
 import turntable.sql.schema.Trigger.Event;
 import turntable.sql.schema.Trigger.Timing;
+import turntable.sql.type.Environment;
 import turntable.sql.type.Types;
 
 /** Tests and calls single triggers. */
-public record Firing(Session session, Entries entries, TriggerFormulas formulas) {
+public record Firing(
+    Session session,
+    Entries entries,
+    TriggerFormulas formulas,
+    UnaryOperator<Environment> inStatement) {
+  /** For a statement that has no snapshot for its stable functions to share. */
+  public Firing(Session session, Entries entries, TriggerFormulas formulas) {
+    this(session, entries, formulas, UnaryOperator.identity());
+  }
+
   /** Those of a relation that are enabled for this session, in the order in which they fire. */
   Stream<Trigger> of(Item relation, Timing timing, Event event, boolean forEachRow) {
     boolean replica = session.transaction().isReplica();
@@ -68,7 +79,8 @@ public record Firing(Session session, Entries entries, TriggerFormulas formulas)
   }
 
   @Nullable Object evaluate(Expr formula, List<@Nullable Object> columns) {
-    return Folding.evaluate(formula, columns, new StatementContext(session, entries));
+    return Folding.evaluate(
+        formula, columns, inStatement.apply(new StatementContext(session, entries)));
   }
 
   /** Returns the row that the function does. */

@@ -37,7 +37,13 @@ public final class Cancellation {
     return under(terms.profiledAs(id), inner);
   }
 
-  private <T> T under(Terms other, Supplier<T> inner) {
+  /** Runs a routine's statement, for which the session may have another time-out or new locks. */
+  public <T extends @Nullable Object> T waitingAs(
+      int lockTimeoutMillis, long companion, Supplier<T> inner) {
+    return under(terms.withLockTimeout(lockTimeoutMillis).withCompanion(companion), inner);
+  }
+
+  private <T extends @Nullable Object> T under(Terms other, Supplier<T> inner) {
     Terms outer = terms;
     terms = other;
     try {
