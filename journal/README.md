@@ -69,6 +69,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [Reading the past](decisions/reading-the-past.md)
 - [Real Spark as engine B](decisions/real-spark.md)
 - [A busy proxy must not pass for a frozen one](decisions/reconnect-storms.md)
+- [What became of the work that CI refused](decisions/refused-work.md)
 - [Rehearsing before serving](decisions/rehearsals.md)
 - [Relays, not shards](decisions/relays.md)
 - [Replacing a node while it serves](decisions/replacing-nodes.md)

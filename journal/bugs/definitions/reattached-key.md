@@ -1,0 +1,9 @@
+# A detached partition could not be attached again
+
+Found by a model tester of the core.
+
+**Showed.** If its table has a foreign key, `ATTACH PARTITION` gives `42710`.
+
+**Cause,** by reading. `DETACH` gives the table a copy of that key, and `ATTACH` does not merge it with its original.
+
+**Open.** No fix was tried. `cases/reattached-partitions.txt` shows it, as `reattached-key`.
