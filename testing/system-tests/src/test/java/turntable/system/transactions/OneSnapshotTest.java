@@ -97,7 +97,7 @@ class OneSnapshotTest extends TappedCluster {
   @Test
   void aWriteThatWaitsForARowKeepsItsSnapshotThroughACrash() throws SQLException {
     two.must("BEGIN", "UPDATE t SET v = 5 WHERE id = 1");
-    CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1");
+    CompletableFuture<String> write = one.startWithDetail("UPDATE t SET v = v + 1");
     two.awaitLockWaitOf(write);
     try (Client third = new Client(cluster.connect("proxy-2"), schema)) {
       third.must("INSERT INTO t VALUES (3, 0)");
