@@ -27,6 +27,7 @@ final class Applier {
   private final Map<Long, NetChanges> tables = new HashMap<>();
   private final Set<Long> newlyDescribed = new HashSet<>();
   private final Set<Long> skipped = new HashSet<>();
+  final Set<Long> truncated = new HashSet<>();
   private long beingWritten;
 
   private long transaction;
@@ -158,6 +159,7 @@ final class Applier {
       NetChanges table = tableFor(id);
       inPart |= table == null || table.writer.layout.isPartition();
       if (table != null) {
+        truncated.add(id);
         names.add(table.writer.layout.table().name());
       }
     }
@@ -186,17 +188,9 @@ final class Applier {
         merged.add(table.writer.layout.table());
       }
     }
-    if (merged.isEmpty()) {
-      return;
-    }
-    for (long triggered :
-        target.query(
-            row -> row.getLong(1),
-            "SELECT tgrelid::int8 FROM pg_trigger WHERE tgenabled IN ('R', 'A') AND tgtype & 1 = 1")) {
-      if (merged.stream().anyMatch(table -> table.id() == triggered || table.partitioned())) {
-        throw Sql.refusal(
-            SqlState.TRIGGER_PROTOCOL_VIOLATED, "a trigger needs each change by itself");
-      }
+    if (!merged.isEmpty() && Table.anyFiresTriggers(target, merged)) {
+      throw Sql.refusal(
+          SqlState.TRIGGER_PROTOCOL_VIOLATED, "a trigger needs each change by itself");
     }
   }
 

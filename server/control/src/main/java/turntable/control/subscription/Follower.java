@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,9 @@ final class Follower {
 
   private long oneByOneUntil;
 
+  /** The ids of the tables that the source has truncated since the last comparison. */
+  private final Set<Long> truncated = new HashSet<>();
+
   Follower(Subscription subscription) {
     this.subscription = subscription;
   }
@@ -73,11 +78,11 @@ final class Follower {
         error == null ? null : error.getMessage());
   }
 
-  /** Whether it comes from a fault, which needs no person. 55006 is a slot that is still in use. */
+  /** Whether it comes from a fault, or a slot or lock in use. Those need no person. */
   static boolean isPassing(SQLException error) {
     return Endpoint.isRefusal(error)
         || Endpoint.isDoubt(error)
-        || "55006".equals(error.getSQLState());
+        || Sql.is(error, SqlState.OBJECT_IN_USE, SqlState.LOCK_NOT_AVAILABLE);
   }
 
   /** Brings this cluster to exactly the state that the source has now. */
@@ -147,10 +152,9 @@ final class Follower {
             && applied == subscription.start();
     target.atomically(() -> {
       for (Published table : published) {
-        Progress.Copy copy = progress.copyOf(table.id());
         if (skipsCopies) {
           progress.noteCopy(target, table, 0);
-        } else if (copy != null && copy.stamp().isEmpty() && progress.follows(table)) {
+        } else if (progress.hasShorterStamp(table) && progress.follows(table)) {
           progress.noteAgreement(target, table);
         }
       }
@@ -171,19 +175,30 @@ final class Follower {
     }
   }
 
-  private static void settle(
+  private void settle(
       Servers servers, Sql target, Progress progress, List<Published> doubted, Snapshot snapshot)
       throws SQLException {
     Map<String, Comparison.Verdict> verdicts =
         Comparison.of(servers, doubted.stream().map(Published::name).toList(), snapshot);
     for (Published table : doubted) {
       Comparison.Verdict verdict = verdicts.get(table.name());
-      if (verdict != null && verdict.same()) {
+      if (verdict != null && (verdict.same() || triggersExplain(target, table, verdict))) {
         progress.noteAgreement(target, table);
       } else if (verdict != null) {
         progress.giveUp(target, table.id());
       }
     }
+    truncated.clear();
+  }
+
+  /**
+   * Triggers may change rows, or send them all elsewhere. A new copy would fire them twice for each
+   * row, so neither a truncation nor an empty table is reason enough for one.
+   */
+  private boolean triggersExplain(Sql target, Published table, Comparison.Verdict verdict)
+      throws SQLException {
+    return (truncated.contains(table.id()) || verdict.rows() == 0)
+        && Table.anyFiresTriggers(target, List.of(Table.read(target, table.name())));
   }
 
   private void apply(Servers servers, Source source, Sql target, Progress progress, long until)
@@ -208,6 +223,8 @@ final class Follower {
                 ? FOR_EVER
                 : applier.transaction() + ONE_BY_ONE_BYTES;
         throw new StartOver(String.valueOf(e.getMessage()));
+      } finally {
+        truncated.addAll(applier.truncated);
       }
     }
   }

@@ -120,6 +120,8 @@ final class Freeze {
   private static boolean asOwner(Sql source, String expected, Sql.Work work) throws SQLException {
     boolean[] owns = {false};
     source.atomically(() -> {
+      // A controller that freezes here must not keep its locks.
+      source.run("SET LOCAL idle_in_transaction_session_timeout = " + LONGEST_END.toMillis());
       source.run("SELECT pg_advisory_xact_lock(hashtextextended(?, 0))", NAME);
       owns[0] = ownerOn(source).equals(expected);
       if (owns[0]) {

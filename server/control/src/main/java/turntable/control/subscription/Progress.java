@@ -137,7 +137,15 @@ final class Progress {
   /** Whether only a comparison can tell that no change was left out. */
   boolean doubts(Published published) {
     Copy copy = copyOf(published.id());
-    return copy != null && published.complete() && !copy.stamp().equals(published.stamp());
+    return copy != null && published.complete() && !published.stamp().startsWith(copy.stamp());
+  }
+
+  /** Whether its stamp has only grown, as from the empty one of an earlier release. */
+  boolean hasShorterStamp(Published published) {
+    Copy copy = copyOf(published.id());
+    return copy != null
+        && published.stamp().startsWith(copy.stamp())
+        && !published.stamp().equals(copy.stamp());
   }
 
   /** The position that the source must have reached at some time. */

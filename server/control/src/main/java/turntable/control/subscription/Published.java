@@ -11,8 +11,8 @@ import java.util.List;
  *     catalog's row that says so
  * @param complete whether every kind of change is sent
  * @param stamp changes with each command that may have changed rows without sending them: one that
- *     rewrites or moves the table, changes its partitions, fills or drops a column, or alters the
- *     publication
+ *     rewrites or moves the table, changes its partitions, fills, renames or drops a column, or
+ *     alters the publication. A new column without values only lengthens it.
  * @param relatives the ids under which the source could send the same rows, its own included
  */
 record Published(
@@ -47,7 +47,10 @@ record Published(
             ARRAY(SELECT (attnum, attisdropped)::text FROM pg_attribute WHERE attrelid = rel AND (attisdropped OR atthasmissing) ORDER BY 1))
             ORDER BY rel) AS facts
         FROM family JOIN pg_class c ON c.oid = rel GROUP BY id)
-      SELECT id::int8, nspname, relname, memberships, complete AND logged, md5(concat(versions, facts)), relatives
+      SELECT id::int8, nspname, relname, memberships, complete AND logged,
+        concat(md5(concat(versions, facts)),
+          (SELECT string_agg(left(md5(attname), 6), '' ORDER BY attnum) FROM pg_attribute WHERE attrelid = id AND attnum > 0)),
+        relatives
       FROM ways JOIN parts USING (id) JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
       """;
 

@@ -52,6 +52,8 @@ record Sql(Connection connection) implements AutoCloseable {
   }
 
   void limitSilence(Duration longest) throws SQLException {
+    // The server would go on waiting for a lock after we have left.
+    run("SET lock_timeout = " + longest.toMillis() / 2);
     connection.setNetworkTimeout(Runnable::run, (int) longest.toMillis());
   }
 

@@ -181,6 +181,16 @@ record Table(
         name);
   }
 
+  /** Whether a subscription's change to one of these tables here may fire a row trigger. */
+  static boolean anyFiresTriggers(Sql target, List<Table> tables) throws SQLException {
+    return target
+        .query(
+            row -> row.getLong(1),
+            "SELECT tgrelid::int8 FROM pg_trigger WHERE tgenabled IN ('R', 'A') AND tgtype & 1 = 1")
+        .stream()
+        .anyMatch(id -> tables.stream().anyMatch(table -> table.id == id || table.partitioned));
+  }
+
   /** Refuses a column of the source that this table would store in another way. */
   void requireLike(Column theirs) throws SQLException {
     Column own = column(theirs.name());

@@ -109,6 +109,10 @@ abstract class SubscriptionFixture {
   }
 
   String connection() {
+    return connectionTo(source);
+  }
+
+  static String connectionTo(Postgres source) {
     return "host=127.0.0.1 user=postgres port=" + source.environment().get("PGPORT");
   }
 

@@ -16,6 +16,7 @@ class SubscriptionGapsTest extends SubscriptionFixture {
   void changesThatTheSourceNeverSendsStopItUntilTheTableIsCopiedAgain() throws Exception {
     onBoth(TABLE + "; CREATE SCHEMA aside");
     run(source, "INSERT INTO t VALUES (0, 1)");
+    run(cluster, "ALTER TABLE t ADD w int");
     follow("TABLES IN SCHEMA public");
     for (String gap :
         List.of(
@@ -23,12 +24,13 @@ class SubscriptionGapsTest extends SubscriptionFixture {
             "ALTER TABLE t SET SCHEMA aside; INSERT INTO aside.t VALUES (2, 2); ALTER TABLE aside.t SET SCHEMA public; UPDATE t SET v = 3",
             "ALTER PUBLICATION p SET (publish = 'insert'); UPDATE t SET v = 4; ALTER PUBLICATION p SET (publish = 'insert, update, delete, truncate')",
             "ALTER TABLE t ALTER v TYPE int USING v * 100",
+            "ALTER TABLE t ADD w int; ALTER TABLE t RENAME v TO x; ALTER TABLE t RENAME w TO v; ALTER TABLE t RENAME x TO w",
             "ALTER TABLE t DROP v, ADD v int DEFAULT 7")) {
       run(source, gap);
       awaitStop("public.t must be empty");
       run(cluster, "TRUNCATE t", "ALTER SUBSCRIPTION s REFRESH PUBLICATION");
       awaitFollowing();
-      assertSameRows("TABLE t");
+      assertSameRows("SELECT id, v FROM t");
     }
   }
 
@@ -44,6 +46,22 @@ class SubscriptionGapsTest extends SubscriptionFixture {
     await("SELECT max(id) FROM t", "3");
     awaitFollowing();
     assertSameRows("TABLE t");
+  }
+
+  @Test
+  void aTableWhoseTriggerChangesRowsMayBeTruncated() throws Exception {
+    onBoth(TABLE);
+    run(
+        cluster,
+        """
+        CREATE FUNCTION mask() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.v = 0; RETURN new; END';
+        CREATE TRIGGER mask BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION mask();
+        ALTER TABLE t ENABLE REPLICA TRIGGER mask
+        """);
+    follow("ALL TABLES");
+    run(source, "TRUNCATE t; INSERT INTO t VALUES (1, 1)");
+    await("SELECT sum(v) FROM t", "0");
+    awaitFollowing();
   }
 
   @Test

@@ -1,0 +1,13 @@
+# Changes were lost while a table was out of its publication
+
+B197, found by a model tester of subscriptions, and by a model tester who retold public bug reports.
+
+**How it showed.** Rows written while a table was unlogged, in another schema, or under a narrowed publication never arrived. The state stayed `following`.
+
+**Cause.** A membership was known by catalog ids, and these spells leave the ids as they were.
+
+**Fix.** Each copy has a stamp of the catalog rows that such commands change. It is read at each new description of the table, and every two seconds. A new stamp starts a comparison of that table, and a difference gives up its copy. Stopping at every new stamp was rejected, since `TRUNCATE` and `VACUUM FULL` change it too. The stamp is stored where the last release ignores it.
+
+**Cost.** After such a command on the source, following waits for the source's open transactions and for a read of that table on both sides. Later changes can be visible, under `waiting`, before the stop. A table that is meant to differ then stops the subscription. One with replica triggers is let pass if it is empty here or was truncated, so only the cutover's comparison guards it then.
+
+**Test.** `SubscriptionGapsTest` and `RandomSubscriptionTest`.
