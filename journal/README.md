@@ -124,6 +124,7 @@ of bug reports, and codes such as `M1` name performance targets.
 - [The main job on bb3bc28b, beside 0.1.0](runs/second-release-figures.md)
 - [Where the slowest writes spend their time](runs/slow-writes.md)
 - [Where a fault's stall comes from](runs/stalls.md)
+- [The first landing of the correctness round](runs/worst-first.md)
 - [The tail](runs/tail.md)
 - [Why 1,000 machines did not hold 25,000 statements/s](runs/thousand-machines.md)
 - [The peak day in three zones](runs/three-zones.md)
@@ -142,6 +143,7 @@ Each bug has one file, with its cause, its cure and its test.
 | [rights](bugs/rights/) | Roles, rights and leaks |
 | [statements](bugs/statements/) | Single statements, cursors, settings and the wire protocol |
 | [storage](bugs/storage/) | The log, blob nodes, S3, backups, Parquet and Iceberg |
+| [subscriptions](bugs/subscriptions/) | Copying, following and cutting over |
 | [transactions](bugs/transactions/) | Locks, isolation and commits |
 | [triggers](bugs/triggers/) | Triggers |
 | [waits](bugs/waits/) | Waits past the deadline |

@@ -70,7 +70,10 @@ final class Command implements AutoCloseable {
       } catch (SQLException e) {
         if (end.passed()) {
           throw Sql.refusal(
-              SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "%s: %s", leftBehind, e.getMessage());
+              SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+              "%s: %s",
+              leftBehind,
+              String.valueOf(e.getMessage()));
         }
         LockSupport.parkNanos(Worker.AFTER_FAULT.toNanos());
       }

@@ -159,6 +159,7 @@ final class Freeze {
           source,
           "CREATE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %1$s.refuse(); ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s"
               .formatted(NAME, table));
+@SuppressWarnings("InlineFormatString") // Too long to read inside the call.
     }
     if (source.texts("SHOW is_superuser").contains("on")) {
       String create =

@@ -26,6 +26,7 @@ record Published(
       "UNION SELECT n.oid FROM pg_publication_namespace n WHERE pnpubid = p.oid AND pnnspid = a.relnamespace";
 
   /** It reads only catalogs, so it waits for no table's lock. */
+  @SuppressWarnings("InlineFormatString") // Too long to read inside the call.
   private static final String QUERY =
       """
       WITH RECURSIVE t (id) AS (SELECT oid FROM pg_class WHERE oid = ANY (?::oid[]) AND relpersistence = 'p'),
