@@ -159,9 +159,9 @@ final class Freeze {
           source,
           "CREATE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %1$s.refuse(); ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s"
               .formatted(NAME, table));
-@SuppressWarnings("InlineFormatString") // Too long to read inside the call.
     }
     if (source.texts("SHOW is_superuser").contains("on")) {
+      @SuppressWarnings("InlineFormatString") // Too long to read inside the call.
       String create =
           "CREATE EVENT TRIGGER %1$s ON ddl_command_start EXECUTE FUNCTION %1$s.refuse_ddl(); ALTER EVENT TRIGGER %1$s ENABLE ALWAYS";
       requireOwned(asOwner(source, owner, () -> source.run(create.formatted(NAME))));
