@@ -7,5 +7,5 @@
 
 A model tester ran the promise check on fd38b102. Seeds 11001 and 11002 held, and 11006 [failed P62](../bugs/statements/open-finds-of-clients.md).
 
-Not done: the full CI on the final commit, the demo in a fresh clone, timing against fd38b102, and recording the new cases' reference answers.
-No independent report on the fixes or on the changed tests had come in, nor on a rolling upgrade from fd38b102.
+Not done: the full rolling upgrade from fd38b102, the demo in a fresh clone, timing against fd38b102, and recording the new cases' reference answers.
+A new model tester tried some of the SQL fixes, and found [regressions](../bugs/triggers/open-regressions.md). The fixes of subscriptions and storage were only read.
