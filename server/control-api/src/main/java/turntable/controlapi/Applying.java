@@ -14,7 +14,13 @@ public enum Applying {
   /**
    * A TRUNCATE names partitions, or leaves out tables copied after it. It checks no foreign key.
    */
-  PART_OF_TRUNCATE;
+  PART_OF_TRUNCATE,
+
+  /** A refresh of a materialized view takes the rows of {@link #VIEW_ROWS}, not of its query. */
+  COPY_OF_VIEW;
+
+  /** A temporary table. */
+  public static final String VIEW_ROWS = "turntable_view_rows";
 
   /** A custom setting, which proxies of every release accept. */
   public static final String SETTING = "turntable_subscription.applying";

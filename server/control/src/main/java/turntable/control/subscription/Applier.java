@@ -94,6 +94,13 @@ final class Applier {
           table.add(change);
         }
       }
+      case Output.Oversized change -> {
+        NetChanges table = tableFor(change.relation());
+        if (table != null) {
+          beingWritten = change.relation();
+          throw BoundedMessages.tooLarge(table.writer.layout.table().name(), change.bytes());
+        }
+      }
       case Output.Truncate truncate -> truncate(truncate);
       case Output.Commit _, Output.Remark _ -> {}
     }
@@ -119,13 +126,29 @@ final class Applier {
     return !progress.follows(table) || (stopsAtDoubt && progress.doubts(table));
   }
 
-  /** A row is missing or in the way. If that may come from unsent changes, only a copy cures it. */
-  void giveUpIfRowsWereMissed(SQLException failure) throws SQLException {
-    if (Sql.is(failure, SqlState.UNIQUE_VIOLATION, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
-        && Published.among(source, List.of(beingWritten)).stream().anyMatch(progress::doubts)) {
+  void giveUpIfOnlyACopyCures(SQLException failure) throws SQLException {
+    if (comesOfMissedRows(failure) || isUnstorableInEmptiedTable(failure)) {
       progress.giveUp(target, beingWritten);
       throw new StartOver("a table must be copied again");
     }
+  }
+
+  /** Whether a row is missing or in the way, and that may come from unsent changes. */
+  private boolean comesOfMissedRows(SQLException failure) throws SQLException {
+    return Sql.is(failure, SqlState.UNIQUE_VIOLATION, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+        && Published.among(source, List.of(beingWritten)).stream().anyMatch(progress::doubts);
+  }
+
+  /**
+   * The source's log keeps such a row even once it is mended there, so only a later copy gets past
+   * it. Triggers would miss the changes up to that copy.
+   */
+  private boolean isUnstorableInEmptiedTable(SQLException failure) throws SQLException {
+    Progress.Copy copy = progress.copyOf(beingWritten);
+    return copy != null
+        && String.valueOf(failure.getSQLState()).matches("22...|54...|53200|0A000")
+        && target.isEmpty(copy.name())
+        && !Table.firesTriggers(target, copy.name());
   }
 
   /** Null if this cluster has the transaction's changes to it already, or does not want them. */

@@ -14,7 +14,7 @@ import org.postgresql.copy.CopyOut;
 /** Compares every row of both servers, each at a snapshot of the same position. */
 final class Comparison {
   /** The sum of the rows' hashes, which needs no order. */
-  private record Contents(long rows, long hashes) {}
+  record Contents(long rows, long hashes) {}
 
   record Verdict(long sourceRows, long rows, boolean same) {}
 
@@ -89,7 +89,7 @@ final class Comparison {
     return copy != null && copy.position() > progress.position();
   }
 
-  private static Contents read(Sql server, @Nullable Table table, Collection<String> columns)
+  static Contents read(Sql server, @Nullable Table table, Collection<String> columns)
       throws SQLException {
     long rows = 0;
     long hashes = 0;

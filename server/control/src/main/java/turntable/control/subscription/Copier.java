@@ -16,7 +16,7 @@ record Copier(Servers servers, Source source, Sql target, Progress progress) {
   void requireEmpty(List<Published> tables) throws SQLException {
     source.tablesFitting(target, tables);
     for (Published table : tables) {
-      if (!target.texts("SELECT 1 FROM " + table.name() + " LIMIT 1").isEmpty()) {
+      if (!target.isEmpty(table.name())) {
         throw Sql.refusal(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "%s must be empty to be copied%s",
@@ -54,19 +54,26 @@ record Copier(Servers servers, Source source, Sql target, Progress progress) {
       new Source(reader, servers.subscription).requireFit(table, writer);
       writer.connection().setAutoCommit(false);
       CopyIn rows = writer.copyIn(table.name(), table.storedColumns());
-      CopyOut read = table.copyOut(reader, table.storedColumns());
-      ByteArrayOutputStream piece = new ByteArrayOutputStream();
-      for (byte[] row; (row = read.readFromCopy()) != null; ) {
-        piece.writeBytes(row);
-        if (piece.size() > PIECE_BYTES) {
-          rows.writeToCopy(piece.toByteArray(), 0, piece.size());
-          piece.reset();
-        }
-      }
-      rows.writeToCopy(piece.toByteArray(), 0, piece.size());
-      rows.endCopy();
-      progress.noteCopy(writer, published, snapshot.position());
+      pass(table.copyOut(reader, table.storedColumns()), rows);
+      progress.noteCopy(
+          writer,
+          published,
+          snapshot.position(),
+          new Source(reader, servers.subscription).started());
       writer.connection().commit();
     }
+  }
+
+  static void pass(CopyOut from, CopyIn to) throws SQLException {
+    ByteArrayOutputStream piece = new ByteArrayOutputStream();
+    for (byte[] row; (row = from.readFromCopy()) != null; ) {
+      piece.writeBytes(row);
+      if (piece.size() > PIECE_BYTES) {
+        to.writeToCopy(piece.toByteArray(), 0, piece.size());
+        piece.reset();
+      }
+    }
+    to.writeToCopy(piece.toByteArray(), 0, piece.size());
+    to.endCopy();
   }
 }

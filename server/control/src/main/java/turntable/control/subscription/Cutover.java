@@ -21,6 +21,7 @@ final class Cutover {
   private final Servers servers;
   private final Source source;
   private final Sql target;
+  private final ViewCopies views;
   private final boolean freezes;
   private final boolean compares;
   private final Set<Shape> agreed = new HashSet<>();
@@ -32,15 +33,19 @@ final class Cutover {
     servers = command.servers;
     source = new Source(servers.source(), servers.subscription);
     target = servers.target();
+    views = new ViewCopies(source, target);
   }
 
   /** Returns the number of sequences, and for how many milliseconds neither side took writes. */
   List<List<String>> run() throws SQLException {
-    Freeze freeze = new Freeze(source.sql());
+    Freeze freeze = new Freeze(source);
     // All is done once before the pause, so that it is short and nothing fails in it.
     List<Shape> shapes = requireReady();
+    if (freezes) {
+      Freeze.requireEventTriggers(source.sql());
+    }
     catchUpAndCompare(shapes, false);
-    Sequences.pair(source.sql(), target).copy();
+    Sequences.pair(source.sql(), target).requireAllInRange();
     command.requireWanted();
     long start = System.nanoTime();
     try {
@@ -58,6 +63,9 @@ final class Cutover {
         command.insist(
             "the cutover failed, and the source may still be read-only",
             fresh -> freeze.lift(fresh.source()));
+        command.insist(
+            "the cutover failed, and the source is writable, but still has the schema turntable_cutover",
+            fresh -> freeze.removeTriggers(fresh.source()));
       }
       throw e;
     }
@@ -76,24 +84,12 @@ final class Cutover {
             "the source has large objects, which are not supported; move them to bytea columns");
       }
     }
-    List<String> unfilled = materializedViews(target, false);
-    unfilled.retainAll(materializedViews(source.sql(), true));
-    if (!unfilled.isEmpty()) {
-      throw Sql.refusal(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "materialized views are not copied; run REFRESH MATERIALIZED VIEW here for %s",
-          String.join(", ", unfilled));
+    if (!compares) {
+      views.requireAllFilled();
     }
     return IntStream.range(0, tables.size())
         .mapToObj(i -> new Shape(published.get(i), tables.get(i)))
         .toList();
-  }
-
-  private static List<String> materializedViews(Sql server, boolean filled) throws SQLException {
-    return server.query(
-        row -> Table.nameOf(row.getString(1), row.getString(2)),
-        "SELECT schemaname, matviewname FROM pg_matviews WHERE ispopulated = ? ORDER BY 1, 2",
-        filled);
   }
 
   /** The first time the shapes are older than the snapshot, and the last time they are newer. */
@@ -124,6 +120,7 @@ final class Cutover {
       shapes.stream()
           .filter(s -> s.published().complete() && verdicts.containsKey(s.published().name()))
           .forEach(agreed::add);
+      views.bringUpToDate(freezes);
     }
   }
 }

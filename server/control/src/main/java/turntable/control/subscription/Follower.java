@@ -115,7 +115,8 @@ final class Follower {
       applied = progress.position();
       source.requireSameServer(progress);
       List<Published> published = source.published();
-      adoptEarlierProgress(target, progress, published);
+      String started = source.started();
+      reviewProgress(target, progress, published, started);
       copyNewTables(new Copier(servers, source, target, progress), published);
       List<Published> doubted = published.stream().filter(progress::doubts).toList();
       // A command compares the tables itself.
@@ -123,7 +124,7 @@ final class Follower {
       if (compares) {
         try (Snapshot snapshot = Snapshot.take(servers)) {
           apply(servers, source, target, progress, snapshot.position());
-          settle(servers, target, progress, doubted, snapshot);
+          settle(servers, target, progress, doubted, snapshot, started);
         }
         throw new StartOver("tables have been compared");
       }
@@ -143,7 +144,8 @@ final class Follower {
   }
 
   /** Earlier releases stored no stamps, and left copy_data = false to the first attempt. */
-  private void adoptEarlierProgress(Sql target, Progress progress, List<Published> published)
+  private void reviewProgress(
+      Sql target, Progress progress, List<Published> published, String started)
       throws SQLException {
     boolean skipsCopies =
         !subscription.copiesData()
@@ -153,9 +155,12 @@ final class Follower {
     target.atomically(() -> {
       for (Published table : published) {
         if (skipsCopies) {
-          progress.noteCopy(target, table, 0);
+          progress.noteUncopied(target, table);
+        } else if (progress.isUnproven(table, started)
+            && !Table.firesTriggers(target, table.name())) {
+          progress.doubt(target, table);
         } else if (progress.hasShorterStamp(table) && progress.follows(table)) {
-          progress.noteAgreement(target, table);
+          progress.noteAgreement(target, table, started);
         }
       }
     });
@@ -176,14 +181,19 @@ final class Follower {
   }
 
   private void settle(
-      Servers servers, Sql target, Progress progress, List<Published> doubted, Snapshot snapshot)
+      Servers servers,
+      Sql target,
+      Progress progress,
+      List<Published> doubted,
+      Snapshot snapshot,
+      String started)
       throws SQLException {
     Map<String, Comparison.Verdict> verdicts =
         Comparison.of(servers, doubted.stream().map(Published::name).toList(), snapshot);
     for (Published table : doubted) {
       Comparison.Verdict verdict = verdicts.get(table.name());
       if (verdict != null && (verdict.same() || triggersExplain(target, table, verdict))) {
-        progress.noteAgreement(target, table);
+        progress.noteAgreement(target, table, started);
       } else if (verdict != null) {
         progress.giveUp(target, table.id());
       }
@@ -198,7 +208,7 @@ final class Follower {
   private boolean triggersExplain(Sql target, Published table, Comparison.Verdict verdict)
       throws SQLException {
     return (truncated.contains(table.id()) || verdict.rows() == 0)
-        && Table.anyFiresTriggers(target, List.of(Table.read(target, table.name())));
+        && Table.firesTriggers(target, table.name());
   }
 
   private void apply(Servers servers, Source source, Sql target, Progress progress, long until)
@@ -214,7 +224,7 @@ final class Follower {
         }
         failedAt = Math.max(failedAt, applier.transaction());
         if (applier.goesOneByOne()) {
-          applier.giveUpIfRowsWereMissed(e);
+          applier.giveUpIfOnlyACopyCures(e);
           throw e;
         }
         // Gathered changes can break a unique key where the source's order does not.

@@ -10,8 +10,8 @@ import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
 
 /**
- * Stops the writes to the source's database. That becomes read-only by default, and each table gets
- * a trigger for the sessions that override or miss the default.
+ * Stops the writes to the source's database. That becomes read-only by default, and triggers guard
+ * its tables and definitions from the sessions that override or miss the default.
  *
  * <p>The comment on the triggers' schema names the cutover that did so. Each step checks it, so a
  * controller that was frozen can neither undo a later cutover nor start after one.
@@ -31,6 +31,11 @@ final class Freeze {
 
   private static final int LOCK_ATTEMPTS = 3;
 
+  /** Our own transactions pass the triggers. A controller that freezes in one loses its locks. */
+  private static final String WORKING =
+      "SET LOCAL turntable_cutover.working = on; SET LOCAL idle_in_transaction_session_timeout = "
+          + LONGEST_END.toMillis();
+
   private static final String SETTING =
       """
       SELECT option_value FROM pg_db_role_setting, pg_options_to_table(setconfig), pg_database d
@@ -42,20 +47,19 @@ final class Freeze {
   private static final String FUNCTION =
       """
       CREATE OR REPLACE FUNCTION %s.%s() RETURNS %s LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ BEGIN
-        IF (%s)::bool THEN
+        IF (%s)::bool AND current_setting('turntable_cutover.working', true) IS DISTINCT FROM 'on' THEN
           RAISE read_only_sql_transaction USING MESSAGE = 'this database is read-only, since Turntable has taken over from it';
         END IF;
         RETURN %s;
       END $$
       """;
 
-  /** The tables that have the trigger, or those that lack it. */
-  private static final String TABLES =
+  /** A trigger that an earlier cutover left may have been disabled since. */
+  private static final String UNGUARDED_TABLES =
       """
       SELECT c.oid::regclass FROM pg_class c WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND c.oid >= 16384
-        AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '%s') = ?
-      """
-          .formatted(NAME);
+        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ? AND tgenabled = 'A')
+      """;
 
   private final String earlierOwner;
 
@@ -64,14 +68,21 @@ final class Freeze {
 
   private final String owner;
 
-  Freeze(Sql source) throws SQLException {
+  /** Whether another subscription has taken over from the source, which must then stay closed. */
+  private final boolean takenByAnother;
+
+  Freeze(Source followed) throws SQLException {
+    Sql source = followed.sql();
     earlierOwner = ownerOn(source);
     String setting = String.join("", source.texts(SETTING));
     earlierSetting =
         earlierOwner.isEmpty() || !setting.equals("on")
             ? setting
             : earlierOwner.substring(earlierOwner.indexOf('/') + 1);
-    owner = UUID.randomUUID() + "/" + earlierSetting;
+    String slot = followed.subscription().slot() + " ";
+    owner = slot + UUID.randomUUID() + "/" + earlierSetting;
+    takenByAnother =
+        setting.equals("on") && !earlierOwner.isEmpty() && !earlierOwner.startsWith(slot);
   }
 
   /** Refuses a source that would go on taking writes, or has some that would never arrive. */
@@ -103,11 +114,39 @@ final class Freeze {
                 """,
                 published.stream().map(Published::id).toArray(Long[]::new), source.publications());
     if (!obstacles.isEmpty()) {
-      throw Sql.refusal(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "a cutover could lose writes, since the source's %s; stop the writers yourself, and add --writers-stopped",
-          obstacles.getFirst());
+      throw couldLoseWrites(obstacles.getFirst());
     }
+  }
+
+  /** It is tried and undone, since hosted servers let some roles do it that are no superusers. */
+  static void requireEventTriggers(Sql source) throws SQLException {
+    try {
+      source.atomically(() -> {
+        source.run(WORKING + "; CREATE SCHEMA IF NOT EXISTS " + NAME);
+        guardDefinitions(source);
+        source.connection().rollback();
+      });
+    } catch (SQLException e) {
+      throw Sql.is(e, SqlState.INSUFFICIENT_PRIVILEGE)
+          ? couldLoseWrites("role may not make an event trigger, as a superuser may")
+          : e;
+    }
+  }
+
+  private static SQLException couldLoseWrites(String obstacle) {
+    return Sql.refusal(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "a cutover could lose writes, since the source's %s; stop the writers yourself, and add --writers-stopped",
+        obstacle);
+  }
+
+  private static void guardDefinitions(Sql source) throws SQLException {
+    source.run("DROP EVENT TRIGGER IF EXISTS " + NAME);
+    source.run(FUNCTION.formatted(NAME, "refuse_ddl", "event_trigger", SETTING, ""));
+    source.run(
+        "CREATE EVENT TRIGGER %1$s ON ddl_command_start EXECUTE FUNCTION %1$s.refuse_ddl()"
+            .formatted(NAME));
+    source.run("ALTER EVENT TRIGGER " + NAME + " ENABLE ALWAYS");
   }
 
   private static String ownerOn(Sql source) throws SQLException {
@@ -120,8 +159,7 @@ final class Freeze {
   private static boolean asOwner(Sql source, String expected, Sql.Work work) throws SQLException {
     boolean[] owns = {false};
     source.atomically(() -> {
-      // A controller that freezes here must not keep its locks.
-      source.run("SET LOCAL idle_in_transaction_session_timeout = " + LONGEST_END.toMillis());
+      source.run(WORKING);
       source.run("SELECT pg_advisory_xact_lock(hashtextextended(?, 0))", NAME);
       owns[0] = ownerOn(source).equals(expected);
       if (owns[0]) {
@@ -143,28 +181,21 @@ final class Freeze {
             source,
             earlierOwner,
             () -> {
-              source.run("DROP EVENT TRIGGER IF EXISTS " + NAME);
               if (earlierOwner.isEmpty()) {
                 source.run("CREATE SCHEMA " + NAME);
               }
-              source.run("COMMENT ON SCHEMA " + NAME + " IS " + Identifiers.literal(owner));
+              setOwner(source, owner);
               source.run(FUNCTION.formatted(NAME, "refuse", "trigger", SETTING, "NULL"));
-              source.run(FUNCTION.formatted(NAME, "refuse_ddl", "event_trigger", SETTING, ""));
+              guardDefinitions(source);
               setDefault(source, "on");
             }));
     endSessions(source, now(source));
     // Making a trigger also waits for each transaction that has written to the table.
-    for (String table : source.texts(TABLES, false)) {
+    for (String table : source.texts(UNGUARDED_TABLES, NAME)) {
       alterTable(
           source,
-          "CREATE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %1$s.refuse(); ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s"
+          "DROP TRIGGER IF EXISTS %1$s ON %2$s; CREATE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %1$s.refuse(); ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s"
               .formatted(NAME, table));
-    }
-    if (source.texts("SHOW is_superuser").contains("on")) {
-      @SuppressWarnings("InlineFormatString") // Too long to read inside the call.
-      String create =
-          "CREATE EVENT TRIGGER %1$s ON ddl_command_start EXECUTE FUNCTION %1$s.refuse_ddl(); ALTER EVENT TRIGGER %1$s ENABLE ALWAYS";
-      requireOwned(asOwner(source, owner, () -> source.run(create.formatted(NAME))));
     }
   }
 
@@ -185,6 +216,10 @@ final class Freeze {
   /** Undoes whatever part of {@link #impose} was done, unless another cutover has taken over. */
   void lift(Sql source) throws SQLException {
     source.limitSilence(LONGEST_END);
+    if (takenByAnother) {
+      asOwner(source, owner, () -> setOwner(source, earlierOwner));
+      return;
+    }
     Sql.Work reopen =
         () -> {
           source.run("DROP EVENT TRIGGER IF EXISTS " + NAME);
@@ -194,30 +229,33 @@ final class Freeze {
       return;
     }
     String reopenedAt = now(source);
-    bear(() -> {
+    try {
       endSessions(source, reopenedAt);
       LockSupport.parkNanos(LONGEST_LOGIN.toNanos());
       endSessions(source, reopenedAt);
-    });
-    bear(() -> {
-      // Clients are at work again, and would queue behind a long wait for a lock.
-      for (String table : source.texts(TABLES, true)) {
-        String drop = "SET LOCAL lock_timeout = 500; DROP TRIGGER " + NAME + " ON " + table;
-        asOwner(source, owner, () -> source.run(drop));
-      }
-      asOwner(source, owner, () -> source.run("DROP SCHEMA " + NAME + " CASCADE"));
-    });
-  }
-
-  /** A trigger that stays lets all writes pass, and some sessions are not ours to end. */
-  private static void bear(Sql.Work work) throws SQLException {
-    try {
-      work.run();
     } catch (SQLException e) {
+      // Some sessions are not ours to end.
       if (!Sql.is(e, SqlState.LOCK_NOT_AVAILABLE, SqlState.INSUFFICIENT_PRIVILEGE)) {
         throw e;
       }
     }
+  }
+
+  /** Follows {@link #lift}. It fails while a table is in use, and can then be called again. */
+  void removeTriggers(Sql source) throws SQLException {
+    source.limitSilence(LONGEST_END);
+    for (String table :
+        source.texts(
+            "SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = ? ORDER BY random()", NAME)) {
+      // Clients are at work again, and would queue behind a long wait for a lock.
+      String drop = "SET LOCAL lock_timeout = 200; DROP TRIGGER " + NAME + " ON " + table;
+      asOwner(source, owner, () -> source.run(drop));
+    }
+    asOwner(source, owner, () -> source.run("DROP SCHEMA " + NAME + " CASCADE"));
+  }
+
+  private static void setOwner(Sql source, String owner) throws SQLException {
+    source.run("COMMENT ON SCHEMA " + NAME + " IS " + Identifiers.literal(owner));
   }
 
   private static void setDefault(Sql source, String value) throws SQLException {

@@ -41,6 +41,11 @@ sealed interface Output {
       @Nullable Map<Integer, @Nullable String> after)
       implements Output {}
 
+  /** What {@link BoundedMessages} sends in place of a change that is too large to read. */
+  record Oversized(long relation, long bytes) implements Output {
+    static final byte KIND = '!';
+  }
+
   record Truncate(List<Long> relations, boolean restartsIdentity) implements Output {}
 
   /** The name of an origin or of a type. */
@@ -69,6 +74,7 @@ sealed interface Output {
         }
         yield new Truncate(relations, restartsIdentity);
       }
+      case Oversized.KIND -> new Oversized(id(in), in.getLong());
       case 'O', 'Y' -> new Remark();
       default -> throw new IllegalArgumentException("kind " + kind);
     };

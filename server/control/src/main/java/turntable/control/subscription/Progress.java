@@ -1,5 +1,7 @@
 package turntable.control.subscription;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Subscription;
 import turntable.sql.SqlState;
@@ -21,6 +24,12 @@ final class Progress {
 
   /** A stamp is stored after the memberships, where earlier releases take it for one that ended. */
   private static final String STAMP = " #";
+
+  /** Among the memberships, marks the start of the server that gave the copy. */
+  private static final String STARTED = "@";
+
+  /** No table's stamp starts with this one. */
+  private static final String DOUBTED = "?";
 
   /**
    * A table here that has every commit before {@code position}.
@@ -158,15 +167,40 @@ final class Progress {
     return position == furthest();
   }
 
-  void noteCopy(Sql target, Published published, long at) throws SQLException {
-    store(target, new Copy(published.name(), at, published.memberships(), published.stamp()));
+  /** {@code started} is that of {@link Source#started}. */
+  void noteCopy(Sql target, Published published, long at, String started) throws SQLException {
+    List<String> marked =
+        Stream.concat(published.memberships().stream(), Stream.of(STARTED + started)).toList();
+    store(target, new Copy(published.name(), at, marked, published.stamp()));
   }
 
-  void noteAgreement(Sql target, Published published) throws SQLException {
+  /** It is followed from the rows that it has, as under copy_data = false. */
+  void noteUncopied(Sql target, Published published) throws SQLException {
+    noteCopy(target, published, 0, "");
+  }
+
+  void noteAgreement(Sql target, Published published, String started) throws SQLException {
     Copy copy = copyOf(published.id());
     if (copy != null) {
-      noteCopy(target, published, copy.position());
+      noteCopy(target, published, copy.position(), started);
     }
+  }
+
+  /**
+   * Whether its copy may differ for a reason that no stamp shows. Earlier releases missed changes.
+   * And the stream's history does not cover a copy that is ahead of it when the source restarts.
+   */
+  boolean isUnproven(Published published, String started) {
+    Copy copy = copyOf(published.id());
+    return copy != null
+        && copy.position() > 0
+        && (copy.stamp().isEmpty()
+            || (copy.position() > position && !copy.memberships().contains(STARTED + started)));
+  }
+
+  void doubt(Sql target, Published published) throws SQLException {
+    Copy copy = requireNonNull(copyOf(published.id()));
+    store(target, new Copy(copy.name(), copy.position(), copy.memberships(), DOUBTED));
   }
 
   /** The table must be copied again before any more of its changes are applied. */

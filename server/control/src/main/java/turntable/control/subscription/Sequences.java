@@ -14,6 +14,15 @@ record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) 
   /** A sequence and a column that owns it or draws from it, or else the sequence's own name. */
   private record Use(String sequence, String by) {}
 
+  private record State(long value, boolean called) {}
+
+  /** Has a row if a sequence here is behind the source's state. */
+  private static final String TO_MOVE =
+      """
+       FROM %s s, (VALUES (?::int8, ?::bool)) v (theirs, called), pg_sequence WHERE seqrelid = ?::regclass
+        AND CASE theirs WHEN last_value THEN called ELSE (theirs > last_value) = (seqincrement > 0) END
+      """;
+
   static Sequences pair(Sql source, Sql target) throws SQLException {
     Map<String, Set<String>> ours = new HashMap<>();
     for (Use use : uses(target)) {
@@ -61,28 +70,46 @@ record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) 
     }
   }
 
+  /** Refuses a state that {@link #copy} could not store, and changes nothing. */
+  void requireAllInRange() throws SQLException {
+    for (Map.Entry<String, Set<String>> each : counterparts.entrySet()) {
+      for (String ours : each.getValue()) {
+        State theirs = stateOf(each.getKey());
+        String outside =
+            "SELECT 1" + TO_MOVE.formatted(ours) + " AND theirs NOT BETWEEN seqmin AND seqmax";
+        if (!target.texts(outside, theirs.value(), theirs.called(), ours).isEmpty()) {
+          throw Sql.refusal(
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+              "the source's value %d is out of bounds for sequence %s",
+              theirs.value(),
+              ours);
+        }
+      }
+    }
+  }
+
+  private State stateOf(String theirs) throws SQLException {
+    return source
+        .query(
+            row -> new State(row.getLong(1), row.getBoolean(2)),
+            "SELECT last_value, is_called FROM " + theirs)
+        .getFirst();
+  }
+
   /**
-   * Gives the sequences here the source's states, and returns how many. Only one that cycles may go
-   * back, since a frozen controller may get here after clients have moved.
+   * Gives the sequences here the source's states, and returns how many. None goes back, since a
+   * frozen controller may get here after clients have moved.
    */
   int copy() throws SQLException {
     Set<String> copied = new HashSet<>();
     for (Map.Entry<String, Set<String>> each : counterparts.entrySet()) {
       for (String ours : each.getValue()) {
-        Object[] state =
-            source
-                .query(
-                    row -> new Object[] {row.getLong(1), row.getBoolean(2), ours},
-                    "SELECT last_value, is_called FROM " + each.getKey())
-                .getFirst();
+        State theirs = stateOf(each.getKey());
         target.run(
-            """
-            SELECT setval(seqrelid::regclass, theirs, called)
-            FROM %s s, (VALUES (?::int8, ?::bool)) v (theirs, called), pg_sequence WHERE seqrelid = ?::regclass
-              AND (seqcycle OR CASE theirs WHEN last_value THEN called ELSE (theirs > last_value) = (seqincrement > 0) END)
-            """
-                .formatted(ours),
-            state);
+            "SELECT setval(seqrelid::regclass, theirs, called)" + TO_MOVE.formatted(ours),
+            theirs.value(),
+            theirs.called(),
+            ours);
         copied.add(ours);
       }
     }

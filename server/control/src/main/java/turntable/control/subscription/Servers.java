@@ -77,7 +77,7 @@ final class Servers implements AutoCloseable {
     requireOpen();
     Sql source = adopt(ConnectionString.parse(subscription.connection()).connect(all));
     source.run(PLAIN_SOURCE);
-    BoundedMessages.impose(source.connection());
+    BoundedMessages.impose(source.connection(), settings.containsKey("replication"));
     return source;
   }
 

@@ -60,6 +60,11 @@ record Source(Sql sql, Subscription subscription) {
         sql.texts("SELECT system_identifier FROM pg_control_system()").getFirst());
   }
 
+  /** Tells one run of the server from another. Within one, it cannot go back in time. */
+  String started() throws SQLException {
+    return sql.texts("SELECT extract(epoch FROM pg_postmaster_start_time())::text").getFirst();
+  }
+
   /** Of the log that is on disk, which is all that the source sends. */
   long logEnd() throws SQLException {
     return LogSequenceNumber.valueOf(sql.texts("SELECT pg_current_wal_flush_lsn()").getFirst())

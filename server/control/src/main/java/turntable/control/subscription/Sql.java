@@ -51,6 +51,10 @@ record Sql(Connection connection) implements AutoCloseable {
     return !texts("SELECT 1 WHERE to_regclass(?) IS NOT NULL", relation).isEmpty();
   }
 
+  boolean isEmpty(String table) throws SQLException {
+    return texts("SELECT 1 FROM " + table + " LIMIT 1").isEmpty();
+  }
+
   void limitSilence(Duration longest) throws SQLException {
     // The server would go on waiting for a lock after we have left.
     run("SET lock_timeout = " + longest.toMillis() / 2);

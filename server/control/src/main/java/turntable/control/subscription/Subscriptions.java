@@ -151,7 +151,7 @@ public final class Subscriptions implements AutoCloseable {
         progress.advance(target, start, progress.history().of(source.system()));
         // As in PostgreSQL, copy_data speaks only of the tables that are published now.
         for (Published table : asked.copiesData() ? List.<Published>of() : published) {
-          progress.noteCopy(target, table, 0);
+          progress.noteUncopied(target, table);
         }
       });
       return List.of(List.of(String.valueOf(start)));

@@ -82,11 +82,16 @@ record Table(
   }
 
   static @Nullable Table find(Sql server, String name) throws SQLException {
-    return find(server, "to_regclass(?)", name);
+    return find(server, "to_regclass(?) AND relkind IN ('r', 'p')", name);
+  }
+
+  /** A materialized one. */
+  static @Nullable Table findView(Sql server, String name) throws SQLException {
+    return find(server, "to_regclass(?) AND relkind = 'm'", name);
   }
 
   static @Nullable Table find(Sql server, long id) throws SQLException {
-    return find(server, "?::oid", id);
+    return find(server, "?::oid AND relkind IN ('r', 'p')", id);
   }
 
   private static @Nullable Table find(Sql server, String id, Object parameter) throws SQLException {
@@ -102,7 +107,7 @@ record Table(
                     columnsOf(server, row.getLong(1))),
             """
             SELECT c.oid::int8, nspname, relname, relkind = 'p', relispartition
-            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = %s AND relkind IN ('r', 'p')
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = %s
             """
                 .formatted(id),
             parameter);
@@ -189,6 +194,11 @@ record Table(
             "SELECT tgrelid::int8 FROM pg_trigger WHERE tgenabled IN ('R', 'A') AND tgtype & 1 = 1")
         .stream()
         .anyMatch(id -> tables.stream().anyMatch(table -> table.id == id || table.partitioned));
+  }
+
+  static boolean firesTriggers(Sql target, String name) throws SQLException {
+    Table table = find(target, name);
+    return table != null && anyFiresTriggers(target, List.of(table));
   }
 
   /** Refuses a column of the source that this table would store in another way. */

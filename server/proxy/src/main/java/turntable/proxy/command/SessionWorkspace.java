@@ -327,6 +327,12 @@ public final class SessionWorkspace implements Workspace {
   }
 
   @Override
+  public boolean copiesView() {
+    return session.transaction().applying() == Applying.COPY_OF_VIEW
+        && !session.nesting().isInside();
+  }
+
+  @Override
   public boolean truncatesInPart() {
     return session.transaction().applying() == Applying.PART_OF_TRUNCATE
         && !session.nesting().isInside();

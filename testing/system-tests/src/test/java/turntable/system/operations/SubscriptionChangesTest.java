@@ -145,6 +145,25 @@ class SubscriptionChangesTest extends SubscriptionFixture {
     assertThat(rows(cluster, "TABLE t")).containsExactly(List.of("small"));
   }
 
+  @Test
+  void aRowThatCannotBeStoredIsPassedByANewCopy() throws Exception {
+    onBoth("CREATE TABLE t (v text, n int[]); CREATE TABLE other (id int)");
+    run(source, "INSERT INTO t VALUES ('first')");
+    follow("ALL TABLES");
+    for (String row : List.of("repeat('x', 130 << 20)", "'', '[5:5]={1}'")) {
+      run(
+          source,
+          "INSERT INTO other VALUES (1); INSERT INTO t VALUES ("
+              + row
+              + "); INSERT INTO other VALUES (2)");
+      await("SELECT state FROM turntable.subscriptions", "stopped");
+      run(source, "ALTER TABLE t REPLICA IDENTITY FULL; UPDATE t SET v = 'small', n = NULL");
+      run(cluster, "TRUNCATE t", "ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+      awaitFollowing();
+      assertSameRows("TABLE t", "TABLE other");
+    }
+  }
+
   private String sender() throws Exception {
     return ask(source, "SELECT active_pid FROM pg_replication_slots WHERE slot_name = 's'");
   }

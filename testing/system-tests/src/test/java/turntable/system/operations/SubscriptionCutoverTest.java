@@ -41,7 +41,7 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
     onBoth(
         TABLE
             + "; CREATE TABLE l (y int) PARTITION BY LIST (y); CREATE TABLE l1 PARTITION OF l FOR VALUES IN (1)"
-            + "; CREATE TABLE l2 PARTITION OF l DEFAULT; CREATE MATERIALIZED VIEW m AS TABLE t WITH NO DATA");
+            + "; CREATE TABLE l2 PARTITION OF l DEFAULT");
     run(source, "INSERT INTO l VALUES (1), (2); INSERT INTO t DEFAULT VALUES");
     follow("ALL TABLES");
     run(source, "ALTER TABLE l DETACH PARTITION l1");
@@ -50,9 +50,9 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
     run(source, "DROP TABLE l1");
     assertCutOverRefused("the rows of public.l");
     run(cluster, "DROP TABLE l1");
-    run(source, "REFRESH MATERIALIZED VIEW m");
+    run(source, "CREATE MATERIALIZED VIEW m AS TABLE t");
     assertCutOverRefused("public.m");
-    run(cluster, "REFRESH MATERIALIZED VIEW m");
+    run(cluster, "CREATE MATERIALIZED VIEW m AS TABLE t WITH NO DATA");
     run(source, "SELECT lo_create(7)");
     assertCutOverRefused("large objects");
     run(source, "SELECT lo_unlink(7); CREATE SEQUENCE v; SELECT nextval('v')");
@@ -129,6 +129,88 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
   }
 
   @Test
+  void materializedViewsGetTheSourcesRowsAndNotThoseOfTheirQueries() throws Exception {
+    onBoth(TABLE);
+    for (String view : List.of("stale", "unfilled", "late")) {
+      onBoth(
+          "CREATE MATERIALIZED VIEW %1$s AS TABLE t WITH NO DATA; CREATE UNIQUE INDEX ON %1$s (id)"
+              .formatted(view));
+      run(source, "INSERT INTO t DEFAULT VALUES", "REFRESH MATERIALIZED VIEW " + view);
+    }
+    run(
+        cluster,
+        "REFRESH MATERIALIZED VIEW stale",
+        "CREATE ROLE clerk",
+        "ALTER MATERIALIZED VIEW stale OWNER TO clerk");
+    follow("ALL TABLES");
+    try (Connection setting = holdTheFreeze();
+        Running running = new Running(CUT_OVER)) {
+      awaitHeldFreeze();
+      run(
+          source,
+          "INSERT INTO t DEFAULT VALUES",
+          "REFRESH MATERIALIZED VIEW CONCURRENTLY late",
+          "INSERT INTO t DEFAULT VALUES");
+      setting.rollback();
+      running.outcome.get();
+    }
+    assertSameRows("TABLE stale", "TABLE unfilled", "TABLE late");
+  }
+
+  @Test
+  void aRoleThatCannotGuardTheDefinitionsIsRefused() throws Exception {
+    onBoth(TABLE);
+    run(
+        source,
+        "CREATE ROLE mover LOGIN REPLICATION IN ROLE pg_signal_backend; ALTER TABLE t OWNER TO mover; ALTER DATABASE postgres OWNER TO mover");
+    follow("ALL TABLES");
+    run(
+        cluster,
+        "ALTER SUBSCRIPTION s CONNECTION '" + connection() + " user=mover dbname=postgres'");
+    assertCutOverRefused("event trigger");
+    assertStillFollowed();
+    run(cluster, "CALL turntable.cut_over('s', false)");
+  }
+
+  @Test
+  void aFailedCutoverOutwaitsAReaderToRemoveItsTriggersAndMovesNoSequence() throws Exception {
+    onBoth(TABLE);
+    run(source, "CREATE DATABASE other", "SELECT setval('t_id_seq', 50)");
+    follow("ALL TABLES");
+    try (Connection setting = holdTheFreeze();
+        Running running = new Running(CUT_OVER);
+        Connection _ = holdThePause(setting)) {
+      try (Connection reader = source.connect()) {
+        running.statement.cancel();
+        while (reader.isValid(0)) {
+          Thread.sleep(10);
+        }
+      }
+      run(source, "BEGIN; TABLE t; SELECT pg_sleep(3)");
+      running.assertFails("57014");
+    }
+    assertStillFollowed();
+    assertThat(ask(cluster, "SELECT nextval('t_id_seq')")).isEqualTo("1");
+  }
+
+  @Test
+  void aFailedCutoverDoesNotReopenASourceThatAnotherSubscriptionHasTakenOver() throws Exception {
+    run(source, "CREATE DATABASE other");
+    follow("ALL TABLES");
+    run(
+        cluster,
+        "CREATE SUBSCRIPTION u CONNECTION '" + connection() + "' PUBLICATION p",
+        "CALL turntable.cut_over('u', true)");
+    try (Connection setting = holdTheFreeze();
+        Running running = new Running(CUT_OVER);
+        Connection _ = holdThePause(setting)) {
+      running.statement.cancel();
+      running.assertFails("57014");
+    }
+    assertThat(ask(source, "SHOW default_transaction_read_only")).isEqualTo("on");
+  }
+
+  @Test
   void aDropThatFailsLeavesItEnabled() throws Exception {
     follow("ALL TABLES");
     run(cluster, "ALTER SUBSCRIPTION s CONNECTION '" + connection() + " dbname=missing'");
@@ -163,6 +245,16 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
 
   private Connection holdTheFreeze() throws SQLException {
     return begin(source, "LOCK pg_db_role_setting IN SHARE MODE");
+  }
+
+  /** Lets the freeze go on, and keeps the cutover in its pause until the result is closed. */
+  private Connection holdThePause(Connection freeze) throws Exception {
+    awaitHeldFreeze();
+    Connection job = Endpoint.fromEnvironment(otherDatabase(source)).connect();
+    job.createStatement().execute("BEGIN; SELECT txid_current()");
+    freeze.rollback();
+    awaitWaitingSlot();
+    return job;
   }
 
   private void awaitHeldFreeze() throws Exception {

@@ -117,20 +117,58 @@ class SubscriptionGapsTest extends SubscriptionFixture {
   }
 
   @Test
-  void progressWithoutStampsOrHistoryIsTakenAsItIs() throws Exception {
+  void anEarlierReleasesTableThatWasNeverCopiedIsTakenAsItIs() throws Exception {
     onBoth(TABLE);
+    subscribe(" WITH (copy_data = false)");
+    awaitFollowing();
+    forgetStampsAndHistory();
+    run(cluster, "INSERT INTO t VALUES (1)", "ALTER SUBSCRIPTION s ENABLE");
+    run(source, "INSERT INTO t VALUES (2)");
+    await("SELECT count(*) FROM t", "2");
+    awaitFollowing();
+  }
+
+  @Test
+  void anEarlierReleasesCopiesAreCompared() throws Exception {
+    onBoth(TABLE + "; CREATE TABLE sound (id int)");
+    run(source, "INSERT INTO t VALUES (1, 1); INSERT INTO sound VALUES (1)");
     follow("ALL TABLES");
+    forgetStampsAndHistory();
+    run(source, "ALTER TABLE t ALTER v TYPE int USING 2");
+    run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+    awaitStop("public.t must be empty");
+    run(cluster, "TRUNCATE t", "ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+    awaitFollowing();
+    assertSame();
+  }
+
+  private void forgetStampsAndHistory() throws Exception {
     disable();
     String schema = ask(cluster, "SELECT nspname FROM pg_namespace WHERE nspname ~ 'subscription'");
     run(
         cluster,
         "UPDATE %s.progress SET memberships = CASE name WHEN '' THEN '' ELSE split_part(memberships, ' #', 1) END"
-            .formatted(schema),
-        "INSERT INTO t VALUES (1)",
-        "ALTER SUBSCRIPTION s ENABLE");
-    run(source, "INSERT INTO t VALUES (2)");
-    await("SELECT count(*) FROM t", "2");
-    awaitFollowing();
+            .formatted(schema));
+  }
+
+  /** The stream never reached what the source has lost. Only the copy has it. */
+  @Test
+  void aSourceThatHasGoneBackToBeforeACopyStopsIt() throws Exception {
+    onBoth(TABLE + "; CREATE TABLE late (id int)");
+    follow("TABLE t");
+    disable();
+    run(source, "INSERT INTO t VALUES (1)", "ALTER PUBLICATION p ADD TABLE late");
+    source.whileStopped("cp -a $0 $0.old");
+    run(source, "INSERT INTO late SELECT generate_series(1, 100)");
+    try (Connection _ = locking("t")) {
+      run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+      await("SELECT count(*) FROM late", "100");
+      disable();
+    }
+    source.whileStopped("rm -r $0; mv $0.old $0");
+    run(source, "INSERT INTO late VALUES (0)", "INSERT INTO t SELECT generate_series(2, 2000)");
+    run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+    awaitStop("public.late must be empty");
   }
 
   @Test

@@ -59,6 +59,11 @@ public interface Workspace {
 
   void truncate(Item table);
 
+  /** Whether a subscription brings its source's rows of the materialized view that it refreshes. */
+  default boolean copiesView() {
+    return false;
+  }
+
   /** Whether a subscription repeats a TRUNCATE, whose foreign keys its source has checked. */
   default boolean truncatesInPart() {
     return false;

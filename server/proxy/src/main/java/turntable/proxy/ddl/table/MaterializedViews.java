@@ -3,9 +3,11 @@ package turntable.proxy.ddl.table;
 import static java.util.Objects.requireNonNull;
 
 import turntable.catalog.api.Entry;
+import turntable.controlapi.Applying;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.view.Views;
+import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
@@ -14,6 +16,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 
 /** A materialized view is a table that keeps its query, and that only a refresh may write. */
@@ -87,7 +90,15 @@ public final class MaterializedViews {
     if (populated != refresh.withData()) {
       view = editor.replace(view, view.rel().marked(StoredObject.Rel.UNPOPULATED, populated));
     }
-    if (refresh.withData()) {
+    if (editor.workspace().copiesView()) {
+      Relation rows =
+          editor
+              .entries()
+              .asRelation(editor.table(new QualifiedName(Scope.TEMP, Applying.VIEW_ROWS, 0)));
+      editor
+          .workspace()
+          .reorder(view, "TABLE " + Identifiers.quote(rows.schema(), rows.name()), rows);
+    } else if (refresh.withData()) {
       fill(view);
     } else {
       editor.workspace().truncate(view);
