@@ -12,6 +12,7 @@ import turntable.net.Method;
 import turntable.net.Method.Nothing;
 import turntable.net.codec.Codec;
 import turntable.sql.SqlException;
+import turntable.sql.bind.Division;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 
@@ -31,6 +32,10 @@ public final class EngineProtocol {
   /** Says that an early read's rows went to no client, so that it does not count as a statement. */
   public static final Method<Nothing, Nothing> DISCARDED =
       Method.of("engine.discarded", Nothing.class, Nothing.class).perLoop();
+
+  /** The newest that the node knows. One that knows only the first does not serve this. */
+  public static final Method<Nothing, Division> DIVISION =
+      Method.of("engine.division", Nothing.class, Division.class);
 
   public static final Method<Probe, Progress> PROBE =
       Method.of("engine.probe", Probe.class, Progress.class).perLoop();

@@ -2,6 +2,7 @@ package turntable.engineapi;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.bind.Division;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
@@ -23,8 +24,11 @@ public sealed interface StatementText {
     }
   }
 
-  /** One of the {@code Pieces} of a statement with so many parameters. */
-  record Piece(int parameters, int index) {}
+  /**
+   * One of the {@code Pieces} of a statement with so many parameters. A proxy that names no
+   * division knows only the first.
+   */
+  record Piece(int parameters, int index, @Nullable Division division) {}
 
   record Spark(Rewritten rewritten) implements StatementText {}
 

@@ -45,6 +45,7 @@ import turntable.kernel.Resources;
 import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.Transport;
+import turntable.sql.bind.Division;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.table.Tables;
@@ -121,6 +122,8 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(
         EngineProtocol.RUN,
         request -> jobs.start(request, costs.timerFor(request), job -> run(job, request)));
+    transport.serve(
+        EngineProtocol.DIVISION, _ -> CompletableFuture.completedFuture(Division.SECOND));
     transport.serveBlocking(RanPlans.TAKE, services.profiles()::take);
     transport.serve(EngineProtocol.LASTING_WORK, _ -> jobs.countLasting());
     transport.serve(EngineProtocol.FETCH, id -> jobs.fetch(id.request()));

@@ -106,18 +106,23 @@ public record Pieces(
     return sent.size() - 1;
   }
 
-  public static Pieces of(BoundStatement statement) {
+  public static Pieces of(BoundStatement statement, Division division) {
+    if (division == Division.FIRST) {
+      return new Maker(statement, division).make();
+    }
     BoundStatement split = SavedSources.splitForProxy(statement);
-    return new Maker(WriteDivider.canShare(split) ? split : statement).make();
+    return new Maker(WriteDivider.canShare(split) ? split : statement, division).make();
   }
 
   private static final class Maker {
     private final BoundStatement whole;
+    private final Division division;
     private final List<Expr> steady = new ArrayList<>();
     private final PlanCutter cutter;
 
-    Maker(BoundStatement whole) {
+    Maker(BoundStatement whole, Division division) {
       this.whole = whole;
+      this.division = division;
 
       this.cutter = new PlanCutter(whole.sources());
     }
@@ -129,7 +134,7 @@ public record Pieces(
               ? write.saved().stream().map(query -> cutter.cut(query, STORED)).toList()
               : List.of();
       WriteDivider divider =
-          new WriteDivider(whole, cutter, whole.parameters().size() + steady.size());
+          new WriteDivider(whole, cutter, whole.parameters().size() + steady.size(), division);
       Here here =
           switch (divided) {
             case Program.Read<Plan>(Plan query) ->

@@ -32,6 +32,7 @@ import turntable.sql.type.SqlType;
 final class WriteDivider {
   private final BoundStatement whole;
   private final PlanCutter cutter;
+  private final Division division;
   private final Binding binding = new Binding(Namespace.EMPTY, List.of());
   private final List<Program<Plan>> writes = new ArrayList<>();
 
@@ -41,7 +42,8 @@ final class WriteDivider {
   /** With more slots, for the rows that are locked or written. */
   private BoundStatement widened;
 
-  WriteDivider(BoundStatement whole, PlanCutter cutter, int given) {
+  WriteDivider(BoundStatement whole, PlanCutter cutter, int given, Division division) {
+    this.division = division;
     this.whole = whole;
     this.widened = whole;
     this.cutter = cutter;
@@ -141,6 +143,7 @@ final class WriteDivider {
     }
     // A writer gives each lot a new snapshot, and has written a row before the proxy can check it.
     if (update != null
+        && division != Division.FIRST
         && (RoutineCall.anyVolatileIn(write.violations())
             || reads(update, Source.Role.SAVED)
             || (computes && reads(update, Source.Role.TABLE)))) {
@@ -149,7 +152,9 @@ final class WriteDivider {
     boolean returns =
         checks
             || reads(write.returning(), Source.Role.SAVED)
-            || (computes && reads(write.returning(), Source.Role.TABLE))
+            || (computes
+                && division != Division.FIRST
+                && reads(write.returning(), Source.Role.TABLE))
             || (computes && onConflict != null && onConflict.update() != null)
             || write.enclosed()
             || needProxy(write.returning());

@@ -1,6 +1,7 @@
 package turntable.engine.standin;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import turntable.engineapi.StatementText;
 import turntable.kernel.Planner;
 import turntable.kernel.Resources;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.Division;
 import turntable.sql.bind.Pieces;
 import turntable.sql.bind.RowSteps;
 import turntable.sql.bind.WriteSteps;
@@ -61,11 +63,13 @@ public record StandInA(Resources resources) implements QueryEngine {
   }
 
   private static BoundStatement bind(StatementText.Postgres text) {
-    if (text.piece() instanceof StatementText.Piece(int own, int index)) {
+    if (text.piece() instanceof StatementText.Piece(int own, int index, Division division)) {
       StatementText.Postgres whole =
           new StatementText.Postgres(
               text.form(), text.searchPath(), text.names(), text.parameters().subList(0, own));
-      return Pieces.of(bindAsWritten(whole)).sent().get(index);
+      return Pieces.of(bindAsWritten(whole), requireNonNullElse(division, Division.FIRST))
+          .sent()
+          .get(index);
     }
     SessionValues session = SessionValues.of(bindAsWritten(text));
     return session.asParameters(text.parameters().size() - session.parameterCount());

@@ -18,6 +18,7 @@ import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.sequence.SequenceAccess;
 import turntable.proxy.dispatch.staged.NamedLocks;
 import turntable.proxy.dispatch.statement.Statement;
+import turntable.sql.bind.Division;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.schema.Relation;
 
@@ -36,6 +37,9 @@ public interface Dispatcher extends Runner {
 
   /** Refuses a feature until the cluster has been raised to this version. */
   void requireVersion(int version, String feature);
+
+  /** How statements are to be cut into pieces for the engine nodes that run now. */
+  Division division();
 
   SequenceAccess sequences();
 

@@ -43,6 +43,7 @@ import turntable.proxy.dispatch.fleet.Nodes;
 import turntable.proxy.dispatch.fleet.OpenWork;
 import turntable.proxy.dispatch.fleet.Positions;
 import turntable.proxy.dispatch.fleet.RecentTargets;
+import turntable.proxy.dispatch.fleet.SharedDivision;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.lock.Readers;
 import turntable.proxy.dispatch.lock.TableGrantedException;
@@ -61,6 +62,7 @@ import turntable.proxy.dispatch.statement.Shipments;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.dispatch.write.Writing;
 import turntable.sql.SqlException;
+import turntable.sql.bind.Division;
 import turntable.sql.memory.Futures;
 import turntable.sql.memory.Overdue;
 import turntable.sql.plan.Plan;
@@ -90,6 +92,7 @@ public final class FleetDispatcher implements Dispatcher {
   private final SequenceAccess sequences;
   private final Readers readers;
   private final Courier courier;
+  private final SharedDivision division;
   private final KnownHeads known = new KnownHeads();
 
   public FleetDispatcher(
@@ -109,6 +112,12 @@ public final class FleetDispatcher implements Dispatcher {
     this.sequences = new SequenceAccess(links);
     this.readers = new Readers(links);
     this.courier = new Courier(links);
+    this.division = new SharedDivision(transport, catalog::fleet);
+  }
+
+  @Override
+  public Division division() {
+    return division.get();
   }
 
   @Override

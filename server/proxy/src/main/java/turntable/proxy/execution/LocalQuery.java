@@ -73,7 +73,7 @@ final class LocalQuery {
   ValueRows values(List<@Nullable Object> arguments, Environment environment) {
     if (confirmed.plan().callsRoutines()) {
       PieceRun run = new PieceRun(session, engines, confirmed, arguments, environment);
-      return run.open(requireNonNull(confirmed.plan().pieces().bound().here().rows()), Map.of())
+      return run.open(requireNonNull(run.plan.bound().here().rows()), Map.of())
           .thenClosing(run::close);
     }
     if (confirmed.plan().needsProxy()) {

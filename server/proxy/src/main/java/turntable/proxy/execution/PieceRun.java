@@ -44,7 +44,7 @@ import turntable.sql.type.SqlType;
 final class PieceRun implements AutoCloseable {
   private final Session session;
   private final EngineCalls engines;
-  private final PiecedPlan plan;
+  final PiecedPlan plan;
   private final CallerSnapshot own;
   private final Confirmed confirmed;
   private final Environment environment;
@@ -63,7 +63,7 @@ final class PieceRun implements AutoCloseable {
       Environment base) {
     this.session = session;
     this.engines = engines;
-    this.plan = statement.plan().pieces();
+    this.plan = statement.plan().pieces(session.services().dispatcher().division());
     this.own = new CallerSnapshot(session.transaction());
     this.confirmed = own.applyTo(statement);
     this.environment =

@@ -78,7 +78,7 @@ final class PiecedWrite {
 
   private final Session session;
   private final PieceRun run;
-  private final PiecedPlan plan;
+  final PiecedPlan plan;
   private final Pieces.Here here;
   private final BiFunction<Confirmed, Invocation, Result> writer;
   private final List<@Nullable Object[]> returned = new ArrayList<>();
@@ -99,7 +99,7 @@ final class PiecedWrite {
     this.confirmed = confirmed;
     this.run = run;
     this.writer = writer;
-    this.plan = confirmed.plan().pieces();
+    this.plan = run.plan;
     this.pieces = plan.bound();
     this.here = pieces.here();
     this.program = (Program.Write<Plan>) confirmed.plan().bound().program();

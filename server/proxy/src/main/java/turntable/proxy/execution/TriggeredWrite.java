@@ -49,11 +49,7 @@ final class TriggeredWrite {
     this.unsent = new WaitingRows<>(session, this::writeLot);
     this.triggers =
         new WriteTriggers(
-            new Firing(
-                session,
-                entries,
-                write.confirmed.plan().pieces().formulas(entries),
-                write::onSnapshot),
+            new Firing(session, entries, write.plan.formulas(entries), write::onSnapshot),
             Objects.requireNonNullElse(
                 write.program.fires(), new Program.Fires(write.table.id(), List.of(), List.of())),
             events,

@@ -22,6 +22,7 @@ import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Division;
 import turntable.sql.bind.Pieces;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.function.AdvisoryFunctions;
@@ -182,8 +183,8 @@ public final class CachedPlan {
   }
 
   /** For one of the pieces of another. */
-  CachedPlan(CachedPlan whole, int index, BoundStatement piece) {
-    statement = whole.statement.piece(index, piece);
+  CachedPlan(CachedPlan whole, Division division, int index, BoundStatement piece) {
+    statement = whole.statement.piece(division, index, piece);
     scope = whole.scope;
     stamp = new Object();
     lookups = whole.lookups;
@@ -241,10 +242,10 @@ public final class CachedPlan {
     return bound().program().fires() != null;
   }
 
-  public PiecedPlan pieces() {
+  public PiecedPlan pieces(Division division) {
     PiecedPlan plan = pieced;
-    if (plan == null) {
-      pieced = plan = new PiecedPlan(this);
+    if (plan == null || plan.division != division) {
+      pieced = plan = new PiecedPlan(this, division);
     }
     return plan;
   }
@@ -440,6 +441,9 @@ public final class CachedPlan {
 
   /** What engines get of it: itself, unless it calls routines. */
   public List<CachedPlan> sentParts() {
-    return callsRoutines() ? pieces().sent() : List.of(this);
+    PiecedPlan inUse = pieced;
+    return callsRoutines()
+        ? (inUse != null ? inUse : pieces(Division.SECOND)).sent()
+        : List.of(this);
   }
 }

@@ -12,11 +12,13 @@ import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
 import turntable.metadata.Entries;
+import turntable.sql.bind.Division;
 import turntable.sql.bind.Pieces;
 import turntable.sql.plan.Plan;
 
 /** The plans of a statement's {@link Pieces}. Safe for several threads. */
 public final class PiecedPlan {
+  final Division division;
   private final Pieces pieces;
   private final List<CachedPlan> sent;
   private final Map<Plan, PreparedQuery> prepared =
@@ -24,11 +26,12 @@ public final class PiecedPlan {
 
   private volatile @Nullable TriggerFormulas formulas;
 
-  PiecedPlan(CachedPlan whole) {
-    pieces = Pieces.of(whole.bound());
+  PiecedPlan(CachedPlan whole, Division division) {
+    this.division = division;
+    pieces = Pieces.of(whole.bound(), division);
     sent =
         IntStream.range(0, pieces.sent().size())
-            .mapToObj(i -> new CachedPlan(whole, i, pieces.sent().get(i)))
+            .mapToObj(i -> new CachedPlan(whole, division, i, pieces.sent().get(i)))
             .toList();
   }
 

@@ -18,6 +18,7 @@ import turntable.engineapi.PlanOutline;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
 import turntable.sql.SqlException;
+import turntable.sql.bind.Division;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.MaskedText;
@@ -133,9 +134,9 @@ public final class Statement {
   }
 
   /** One of its {@code Pieces}. */
-  public Statement piece(int index, BoundStatement part) {
+  public Statement piece(Division division, int index, BoundStatement part) {
     Statement statement = new Statement(form, text, searchPath, part);
-    statement.piece = new StatementText.Piece(bound.parameters().size(), index);
+    statement.piece = new StatementText.Piece(bound.parameters().size(), index, division);
     statement.partitions = partitions;
     return statement;
   }
