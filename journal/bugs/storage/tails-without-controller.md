@@ -4,7 +4,7 @@
 
 **Cause.** A writer flushes only a long tail, and only the controller looked at the sum.
 
-**Fix.** While the fleet has no controller, its first engine node does that chore.
+**Fix.** While the fleet has no controller, its first engine node does that chore. At twice the limit the first two do it in any case, since a controller may be in the fleet and unable to flush.
 
 **Cost.** One small request a second in that state.
 

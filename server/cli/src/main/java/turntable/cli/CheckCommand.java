@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import turntable.blob.BlobRepair;
 import turntable.blob.BlobStore;
+import turntable.blob.ClaimedStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.cli.cluster.Entrance;
@@ -35,12 +36,21 @@ final class CheckCommand implements Callable<Integer> {
           // Indexes are computed again, some of them in a zone.
           Entrance.takeZoneRules(catalog, Deadline.after(TimeLimits.STATEMENT));
           try (BlobStore store = where.directory().openStore(transport, catalog)) {
-            boolean copiesSound = blobs.isEmpty() || checkCopies(transport, catalog, blobs);
+            boolean copiesSound =
+                blobs.isEmpty() ? checkBucket(store) : checkCopies(transport, catalog, blobs);
             boolean sound = checkTables(catalog, store) && copiesSound;
             System.out.println(sound ? "All is sound." : "The check failed.");
             return sound ? 0 : 1;
           }
         });
+  }
+
+  private static boolean checkBucket(BlobStore store) {
+    boolean shared = ClaimedStore.isShared(store);
+    if (shared) {
+      System.out.println("Problem: " + ClaimedStore.PROBLEM);
+    }
+    return !shared;
   }
 
   private static boolean checkCopies(Transport transport, Catalog catalog, List<Member> blobs) {

@@ -18,6 +18,7 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.Notice;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.api.Tails;
 import turntable.catalog.client.Administration;
@@ -29,8 +30,10 @@ import turntable.catalog.client.LeaderLink;
 import turntable.catalog.client.LogPulls;
 import turntable.catalog.client.ReadPoints;
 import turntable.catalog.client.Relay;
+import turntable.catalog.client.Witness;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.host.ThreadScheduler;
+import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.state.Command;
@@ -109,6 +112,21 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   public void serveAsRelay() {
     heartbeats.keepInTouch();
     relay = new Relay(link, heartbeats);
+  }
+
+  /** Tells members that ask what this node has seen, which may be what it saw {@code earlier}. */
+  public void testify(@Nullable Sighting earlier) {
+    if (earlier != null) {
+      witness().recall(earlier);
+    }
+    link.transport()
+        .serve(
+            Protocol.SEEN,
+            _ -> CompletableFuture.completedFuture(new Protocol.Testimony(witness().seen())));
+  }
+
+  public Witness witness() {
+    return link.witness();
   }
 
   private void tick() {

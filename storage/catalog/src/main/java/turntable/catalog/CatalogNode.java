@@ -28,9 +28,14 @@ public final class CatalogNode implements AutoCloseable {
    * @param address where the other nodes reach this one; it is also the member's name in the group
    * @param members the group's members, from which a member with an empty disk learns the group
    */
-  public record Settings(Address address, List<Address> members, Path directory) {
+  public record Settings(Address address, List<Address> members, Path directory, Hearing hearing) {
     public Settings {
       members = List.copyOf(members);
+    }
+
+    /** For a catalog with no other nodes. */
+    public Settings(Address address, List<Address> members, Path directory) {
+      this(address, members, directory, new Hearing(List.copyOf(members), List.of()));
     }
   }
 
@@ -59,7 +64,8 @@ public final class CatalogNode implements AutoCloseable {
                   scheduler,
                   disk,
                   new SecureRandom(),
-                  tuning),
+                  tuning,
+                  () -> settings.hearing().hold(transport)),
               replica -> CatalogService.serve(replica, transport, scheduler));
     } catch (IOException | RuntimeException e) {
       disk.close();
@@ -92,6 +98,13 @@ public final class CatalogNode implements AutoCloseable {
     try (FileDisk disk = new FileDisk(directory)) {
       OriginFile.ensure(disk, assumed);
       return OriginFile.read(disk);
+    }
+  }
+
+  /** Makes a member's directory count as empty, and keeps its files under other names. */
+  public static void setAside(Path directory) throws IOException {
+    try (FileDisk disk = new FileDisk(directory)) {
+      OriginFile.setAside(disk);
     }
   }
 

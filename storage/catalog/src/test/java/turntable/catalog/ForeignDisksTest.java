@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
 import turntable.net.Address;
@@ -87,7 +86,6 @@ class ForeignDisksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "old-majority", withExceptions = AssertionError.class)
   void aRunningNodeIsNotTakenBackByOldDisks() throws IOException {
     try (TestGroup group = new TestGroup(root, 1)) {
       Address only = group.members.getFirst();
@@ -109,7 +107,6 @@ class ForeignDisksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "removed-member", withExceptions = AssertionError.class)
   void aLoneMemberDoesNotCopyFromOneThatWasRemoved() throws IOException {
     try (TestGroup group = new TestGroup(root, 2)) {
       CatalogClient node = group.client(group.network());

@@ -96,6 +96,7 @@ final class TestGroup implements AutoCloseable {
               network, new CatalogNode.Settings(member, members, directory(member)), SMALL);
       CatalogClient client = CatalogClient.connect(network, members);
       client.serveAsRelay();
+      client.testify(null);
       running.put(member, new Running(network, node, client));
     } catch (IOException e) {
       network.close();

@@ -26,6 +26,7 @@ import turntable.catalog.CatalogClient;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.catalog.store.SightingFiles;
 import turntable.cli.monitor.Metrics;
 import turntable.cli.monitor.Monitor;
 import turntable.control.ControllerNode;
@@ -135,6 +136,9 @@ public final class Node implements AutoCloseable {
 
   /** Returns once the node serves, which it cannot before the catalog does. */
   public void start() throws IOException {
+    if (cluster.s3() != null) {
+      new S3Access(directory, cluster.s3()).refuseCopy();
+    }
     Path data = Files.createDirectories(directory.dataDirectory(self));
     Member member = self.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
     monitor.add(page -> Metrics.ofProcess(page, data));
@@ -155,7 +159,10 @@ public final class Node implements AutoCloseable {
         startCatalog(member, data);
       }
     }
-    CatalogClient catalog = awaitCatalog(entrance);
+    CatalogClient catalog = awaitCatalog(entrance, data);
+    if (SeenNote.isKeptBy(self)) {
+      own(new SeenNote(data, catalog));
+    }
     switch (member.role()) {
       case CATALOG -> {
         catalog.join(member, () -> Long.MAX_VALUE);
@@ -233,7 +240,11 @@ public final class Node implements AutoCloseable {
         duties = new Duties.OfProxy(proxy);
       }
       case CONTROLLER -> {
-        BlobStore store = own(directory.openStore(transport, catalog, self.zone()));
+        BlobStore store =
+            own(
+                cluster.s3() == null
+                    ? directory.openStore(transport, catalog, self.zone())
+                    : new S3Access(directory, cluster.s3()).openToCleanUp(catalog));
         ConsoleAccess access = new ConsoleAccess(directory, cluster, catalog);
         String password = Subscription.password(directory.read(ClusterDirectory.SECRET));
         duties =
@@ -309,12 +320,16 @@ public final class Node implements AutoCloseable {
   }
 
   private void startCatalog(Member member, Path data) throws IOException {
-    new Origins(directory).check(data);
+    new Origins(directory).check(data, transport);
     CatalogNode node =
         own(
             CatalogNode.start(
                 transport,
-                new CatalogNode.Settings(member.address(), cluster.catalogAddresses(), data)));
+                new CatalogNode.Settings(
+                    member.address(),
+                    cluster.catalogAddresses(),
+                    data,
+                    SeenNote.hearingOf(directory, cluster))));
     var _ =
         node.stopped()
             .whenComplete((nothing, failure) -> {
@@ -327,9 +342,10 @@ public final class Node implements AutoCloseable {
     Transport.await(CompletableFuture.anyOf(node.ready(), stopped));
   }
 
-  private CatalogClient awaitCatalog(Entrance entrance) {
+  private CatalogClient awaitCatalog(Entrance entrance, Path data) {
     CatalogClient catalog =
         own(CatalogClient.connect(transport, cluster.catalogAddresses(), cluster.relaysOf(self)));
+    catalog.testify(SightingFiles.readSeen(data).orElse(null));
     entrance.watch(catalog);
     catalog.report(new LoopQueues(network.loops()));
     if (self.reachesCatalogItself()) {

@@ -10,6 +10,10 @@ package turntable.catalog.api;
 public record Origin(long source, long draw) {
   public static final Origin UNKNOWN = new Origin(0, 0);
 
+  public boolean lacksOnlyDraw() {
+    return source != 0 && draw == 0;
+  }
+
   public boolean contradicts(Origin other) {
     return !completedBy(other).equals(other.completedBy(this));
   }

@@ -133,6 +133,9 @@ public final class Administration {
   }
 
   private static CatalogStatus.Health healthOf(Standing member) {
+    if (member.objection() != null) {
+      return CatalogStatus.Health.LOST_DISK;
+    }
     return member.trust() == Trust.TRUSTED
         ? CatalogStatus.Health.UP
         : member.whole() ? CatalogStatus.Health.SUSPECT : CatalogStatus.Health.LOST_DISK;

@@ -54,7 +54,8 @@ public final class CommandStream {
                         view.term(),
                         new Request.Commands(commands),
                         last || link.servesSessions(),
-                        notices),
+                        notices,
+                        link.witness().seen()),
                     link.scheduler().after(MAX_WAIT));
               }
 

@@ -23,6 +23,10 @@ public final class EditionWatch {
     return outdated;
   }
 
+  void stop(String why) {
+    outdated.complete(why);
+  }
+
   long zoneRulesAt() {
     return zoneRulesAt;
   }

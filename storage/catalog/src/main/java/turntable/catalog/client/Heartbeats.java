@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.FleetUpdate;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.RecentFleets;
@@ -48,6 +49,7 @@ public final class Heartbeats {
   // Guarded by this.
   private final Map<String, Request.Beat> carried = new TreeMap<>();
   private final RecentFleets handedOut = new RecentFleets();
+  private @Nullable Sighting unaccounted;
 
   public Heartbeats(LeaderLink link) {
     this.link = link;
@@ -74,6 +76,9 @@ public final class Heartbeats {
     }
     link.transport().serve(Protocol.PING, CompletableFuture::completedFuture);
     link.logWays();
+    if (self.role() != Member.Role.CATALOG) {
+      link.witness().startsCaching();
+    }
     joined = new Joined(self, oldestOpenPosition);
   }
 
@@ -111,6 +116,12 @@ public final class Heartbeats {
   synchronized Reply carry(Request.Heartbeat heartbeat) {
     Stream.concat(Stream.ofNullable(heartbeat.own()), heartbeat.carried().stream())
         .forEach(beat -> carried.put(beat.member().key(), beat));
+    Sighting own = link.witness().seen();
+    for (Sighting seen : heartbeat.seen()) {
+      if (own == null || seen.fateIn(own) == Sighting.Fate.MISSING) {
+        unaccounted = seen;
+      }
+    }
     Fleet known = fleet;
     if (!isInTouch()) {
       return new Reply.Unavailable();
@@ -122,7 +133,16 @@ public final class Heartbeats {
     return new Reply.Alive(
         ahead ? null : handedOut.since(heartbeat.fleetVersion(), known),
         periodMillis,
-        link.edition().newest());
+        link.edition().newest(),
+        link.witness().current().orElse(null));
+  }
+
+  private synchronized List<Sighting> takeSightings() {
+    List<Sighting> seen =
+        Stream.concat(Stream.ofNullable(link.witness().seen()), Stream.ofNullable(unaccounted))
+            .toList();
+    unaccounted = null;
+    return seen;
   }
 
   private synchronized List<Request.Beat> takeCarried() {
@@ -157,7 +177,8 @@ public final class Heartbeats {
                     link.edition().zoneRulesAt()),
             takeCarried(),
             known.version(),
-            view.relay() != null || termOf(known.version()) == view.term() ? null : known);
+            view.relay() != null || termOf(known.version()) == view.term() ? null : known,
+            takeSightings());
     var _ =
         link.attempt(view, heartbeat, link.scheduler().after(MAX_WAIT))
             .thenAccept(reply -> {

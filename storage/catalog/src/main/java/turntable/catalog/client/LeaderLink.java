@@ -74,6 +74,7 @@ public final class LeaderLink {
   private final Probes probes;
   private final RelayChoice relays;
   private final EditionWatch edition = new EditionWatch();
+  private final Witness witness = new Witness(edition::stop);
 
   // Guarded by this.
   private final Set<Attempt> attempts = new LinkedHashSet<>();
@@ -130,7 +131,11 @@ public final class LeaderLink {
     return edition;
   }
 
-  Transport transport() {
+  public Witness witness() {
+    return witness;
+  }
+
+  public Transport transport() {
     return transport;
   }
 
@@ -216,7 +221,10 @@ public final class LeaderLink {
     var _ =
         call.whenComplete((reply, failure) -> {
           boolean answered =
-              failure == null && !(reply instanceof Reply.Unavailable) && edition.admits(reply);
+              failure == null
+                  && !(reply instanceof Reply.Unavailable)
+                  && witness.admits(reply)
+                  && edition.admits(reply);
           synchronized (this) {
             if (attempts.remove(attempt)) {
               doubted = !answered;

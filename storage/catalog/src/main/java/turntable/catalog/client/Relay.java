@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
@@ -61,6 +63,8 @@ public final class Relay {
       case Request.Heads(long[] ids) ->
           readPoints.of(ids, deadline).thenApply(point -> confirmed(only(ids, point)));
       case Request.AllHeads _ -> readPoints.ofAll(deadline).thenApply(this::confirmed);
+      case Request.Submit submit when isGone(submit.seen()) ->
+          CompletableFuture.completedFuture(new Reply.Unavailable());
       case Request.Submit submit -> submit(submit, deadline);
       case Request.Heartbeat heartbeat ->
           CompletableFuture.completedFuture(heartbeats.carry(heartbeat));
@@ -85,8 +89,18 @@ public final class Relay {
     };
   }
 
+  /** A node with a later term may only be ahead of this relay. */
+  private boolean isGone(@Nullable Sighting seen) {
+    Sighting now = link.witness().seen();
+    return seen != null
+        && now != null
+        && now.term() >= seen.term()
+        && seen.fateIn(now) != Sighting.Fate.KEPT;
+  }
+
   private Reply confirmed(ReadPoint point) {
-    return new Reply.Confirmable(0, List.of(), point, link.edition().newest());
+    return new Reply.Confirmable(
+        0, List.of(), point, link.edition().newest(), link.witness().current().orElse(null));
   }
 
   private static ReadPoint only(long[] ids, ReadPoint merged) {
@@ -107,7 +121,10 @@ public final class Relay {
           commands.submit(batch.get(i), submit.notices().getOrDefault(i, List.of()), deadline));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new Reply.Results(results.stream().map(CompletableFuture::join).toList()));
+        .thenApply(_ ->
+            new Reply.Results(
+                results.stream().map(CompletableFuture::join).toList(),
+                link.witness().current().orElse(null)));
   }
 
   /** Fails the requests whose deadlines have passed. */

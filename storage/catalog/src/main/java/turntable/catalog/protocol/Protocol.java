@@ -1,6 +1,8 @@
 package turntable.catalog.protocol;
 
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Sighting;
 import turntable.net.Method;
 import turntable.net.Method.Nothing;
 import turntable.net.RpcException;
@@ -10,12 +12,18 @@ public final class Protocol {
   /** {@code trusted} is false while the member is suspect, and then its term proves nothing. */
   public record Term(int term, boolean trusted) {}
 
+  public record Testimony(@Nullable Sighting seen) {}
+
   public static final Method<Request, Reply> ASK =
       Method.of("catalog.ask", Request.class, Reply.class);
   public static final Method<Nothing, Term> TERM =
       Method.of("catalog.term", Nothing.class, Term.class).perLoop();
   public static final Method<Nothing, Standing> STANDING =
       Method.of("catalog.standing", Nothing.class, Standing.class);
+
+  /** Served by every node: the newest commits that it has heard of, if any. */
+  public static final Method<Nothing, Testimony> SEEN =
+      Method.of("catalog.seen", Nothing.class, Testimony.class);
 
   /** Served by relays and members. A read point in the reply has been confirmed already. */
   public static final Method<Request, Reply> RELAY =

@@ -7,6 +7,7 @@ import turntable.catalog.api.Edition;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.api.Tails;
 import turntable.catalog.state.CatalogState;
@@ -20,8 +21,18 @@ public sealed interface Reply {
   /** Not the leader, not caught up or too busy. A Submit may have been applied all the same. */
   record Unavailable() implements Reply {}
 
-  record Confirmable(int term, List<Address> members, ReadPoint point, Edition edition)
-      implements Reply {}
+  /** A reply that says how far the log had come. An earlier release does not. */
+  interface Stamped {
+    @Nullable Sighting sighting();
+  }
+
+  record Confirmable(
+      int term,
+      List<Address> members,
+      ReadPoint point,
+      Edition edition,
+      @Nullable Sighting sighting)
+      implements Reply, Stamped {}
 
   record Updates(EntryUpdates updates) implements Reply {}
 
@@ -64,11 +75,16 @@ public sealed interface Reply {
   /** The time-zone rules, and the position at which they were set. */
   record ZoneRules(long at, byte[] rules) implements Reply {}
 
-  record Results(List<Command.Result> results) implements Reply {}
+  record Results(List<Command.Result> results, @Nullable Sighting sighting)
+      implements Reply, Stamped {}
 
   /** {@code update} is null if the sender's fleet is current. */
-  record Alive(@Nullable FleetUpdate update, int nextHeartbeatMillis, Edition edition)
-      implements Reply {}
+  record Alive(
+      @Nullable FleetUpdate update,
+      int nextHeartbeatMillis,
+      Edition edition,
+      @Nullable Sighting sighting)
+      implements Reply, Stamped {}
 
   record Description(Standing standing, CatalogState.Totals totals) implements Reply {}
 

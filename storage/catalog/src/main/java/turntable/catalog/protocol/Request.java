@@ -8,6 +8,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Notice;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.state.Command;
 import turntable.net.Address;
 import turntable.net.Versions;
@@ -52,9 +53,15 @@ public sealed interface Request {
   /**
    * Only the leader of {@code term} takes it, so a later batch cannot pass one that was turned
    * away. It is {@code hurried} if others may be queueing behind it: for its locks, or because its
-   * sender can send no more. {@code notices} are by the index of their command.
+   * sender can send no more. {@code notices} are by the index of their command. The commands may
+   * rest on what their sender has {@code seen}.
    */
-  record Submit(int term, Commands commands, boolean hurried, Map<Integer, List<Notice>> notices)
+  record Submit(
+      int term,
+      Commands commands,
+      boolean hurried,
+      Map<Integer, List<Notice>> notices,
+      @Nullable Sighting seen)
       implements Request {}
 
   /**
@@ -75,9 +82,15 @@ public sealed interface Request {
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which
-   * it includes until this leader has answered.
+   * it includes until this leader has answered. {@code seen} has its sighting, and any from behind
+   * it that it cannot account for.
    */
-  record Heartbeat(@Nullable Beat own, List<Beat> carried, long fleetVersion, @Nullable Fleet known)
+  record Heartbeat(
+      @Nullable Beat own,
+      List<Beat> carried,
+      long fleetVersion,
+      @Nullable Fleet known,
+      List<Sighting> seen)
       implements Request {}
 
   record Describe() implements Request {}

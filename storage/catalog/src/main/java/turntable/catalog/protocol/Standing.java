@@ -3,6 +3,7 @@ package turntable.catalog.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Origin;
+import turntable.catalog.api.Sighting;
 import turntable.net.Address;
 
 /**
@@ -13,6 +14,7 @@ import turntable.net.Address;
  * @param syncNanos how long the quickest of its last few syncs took
  * @param majorityLag of the round trips by which it would reach a majority
  * @param origin null from a release that knows none
+ * @param objection commits that a node has seen and the catalog lacks, so that it serves nobody
  */
 public record Standing(
     Address address,
@@ -26,7 +28,8 @@ public record Standing(
     long syncNanos,
     Lag majorityLag,
     List<Address> members,
-    @Nullable Origin origin) {
+    @Nullable Origin origin,
+    @Nullable Sighting objection) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;
@@ -17,6 +18,9 @@ import turntable.catalog.store.Operation;
 
 /** Applies committed entries to the catalog's state. */
 final class Applier implements StateMachine, InternalCommitAware {
+  /** A term in which this member led, and how far it has applied that term's entries. */
+  record Reign(int term, long firstIndex, long index) {}
+
   private final Limits limits;
   private final RaftThread thread;
   private final Snapshots snapshots;
@@ -24,6 +28,7 @@ final class Applier implements StateMachine, InternalCommitAware {
   private final LongConsumer rejoined;
   private volatile CatalogState state;
   private volatile int appliedTerm;
+  private volatile @Nullable Reign reign;
 
   Applier(
       Limits limits,
@@ -51,10 +56,26 @@ final class Applier implements StateMachine, InternalCommitAware {
     return appliedTerm;
   }
 
+  /** The last one, if any. It covers whatever the state showed during it. For any thread. */
+  @Nullable Reign reign() {
+    return reign;
+  }
+
+  private void extendReign(long index) {
+    Reign last = reign;
+    int term = raft.get().log().getLogEntry(index).getTerm();
+    if (last != null && last.term() == term) {
+      reign = new Reign(term, last.firstIndex(), index);
+    } else if (raft.get().leaderState() != null && raft.get().term() == term) {
+      reign = new Reign(term, index, index);
+    }
+  }
+
   @Override
   public Object runOperation(long index, Object operation) {
     List<List<Command.Result>> results = new ArrayList<>();
     thread.runOrThrow(() -> {
+      extendReign(index);
       switch ((Operation) operation) {
         case Operation.Commands commands -> {
           for (byte[] batch : commands.batches()) {

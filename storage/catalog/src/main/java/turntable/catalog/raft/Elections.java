@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Standing;
 import turntable.catalog.protocol.Standing.Trust;
@@ -41,9 +42,6 @@ final class Elections {
   /** An operator's consent to lose data lapses after 30 s. */
   private static final int CONSENT_TICKS = 600;
 
-  /** More elections than the members left out of a forced recovery can have held unseen. */
-  private static final int TERM_LEAP = 1 << 16;
-
   /** Terms that count seconds from here last until 2083, and then still leave room to go on. */
   private static final Instant FIRST_DATED_TERM = Instant.parse("2020-01-01T00:00:00Z");
 
@@ -58,6 +56,7 @@ final class Elections {
   private final RaftState state;
   private final TickClock clock;
   private final Suspicion suspicion;
+  private final Witnesses witnesses;
   private final RandomGenerator random;
   private long ticks;
   private long nextAttemptTick;
@@ -70,11 +69,17 @@ final class Elections {
   private long consentUntilTick;
   private int termAfterLoss;
 
-  Elections(RaftNodeImpl node, TickClock clock, Suspicion suspicion, RandomGenerator random) {
+  Elections(
+      RaftNodeImpl node,
+      TickClock clock,
+      Suspicion suspicion,
+      Witnesses witnesses,
+      RandomGenerator random) {
     this.node = node;
     this.state = node.state();
     this.clock = clock;
     this.suspicion = suspicion;
+    this.witnesses = witnesses;
     this.random = random;
   }
 
@@ -161,8 +166,12 @@ final class Elections {
   void acceptLoss(List<Address> members, Instant now) {
     absent = members;
     long dated = FIRST_DATED_TERM.until(now, ChronoUnit.SECONDS);
-    termAfterLoss = Math.max(state.term() + TERM_LEAP, Math.clamp(dated, 0, LAST_DATED_TERM));
+    int known = Math.max(state.term(), witnesses.highestTerm());
+    termAfterLoss = Math.max(known + Sighting.TERM_LEAP, Math.clamp(dated, 0, LAST_DATED_TERM));
     consentUntilTick = ticks + CONSENT_TICKS;
+    if (witnesses.holdTheCatalogBack()) {
+      node.toFollower(termAfterLoss);
+    }
   }
 
   private void considerRecovery(Standing self, List<Standing> others) {
@@ -200,7 +209,8 @@ final class Elections {
       suspectTicks = 0;
     } else if (++suspectTicks >= RECOVERY_TICKS
         && mayLead()
-        && Collections.max(present, NEWEST_LOG).equals(self)) {
+        && Collections.max(present, NEWEST_LOG).equals(self)
+        && (consented || witnesses.allowRecovery(self))) {
       node.toFollower(Math.max(highestTerm(others), consented ? termAfterLoss : 0));
       if (self.members().equals(List.of(self.address()))) {
         node.toSingletonLeader();

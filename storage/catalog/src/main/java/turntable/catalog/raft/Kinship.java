@@ -2,6 +2,7 @@ package turntable.catalog.raft;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,10 +22,12 @@ final class Kinship {
 
   private final Disk disk;
   private final Suspicion suspicion;
+  private final boolean startedWithLog;
   private volatile Origin origin;
   private List<Address> reported = List.of();
 
-  Kinship(Disk disk, Suspicion suspicion) throws IOException {
+  Kinship(Disk disk, Suspicion suspicion, boolean startedWithLog) throws IOException {
+    this.startedWithLog = startedWithLog;
     this.disk = disk;
     this.suspicion = suspicion;
     origin = OriginFile.read(disk);
@@ -45,12 +48,39 @@ final class Kinship {
       }
       return false;
     }
-    Origin known = theirs == null ? origin : origin.completedBy(theirs);
+    if (theirs != null) {
+      learn(theirs);
+    }
+    return true;
+  }
+
+  private void learn(Origin parts) throws IOException {
+    Origin known = origin.completedBy(parts);
     if (!known.equals(origin)) {
       OriginFile.write(disk, known);
       origin = known;
     }
-    return true;
+  }
+
+  /**
+   * A cluster from an earlier release has no draw. One member makes it, once all are trusted and
+   * can store it.
+   */
+  void drawIfDue(Standing self, List<Standing> others, RandomGenerator random) throws IOException {
+    if (awaitsDraw(self)
+        && others.size() == self.members().size() - 1
+        && others.stream()
+            .allMatch(other ->
+                awaitsDraw(other)
+                    && other.address().toString().compareTo(self.address().toString()) > 0)) {
+      learn(new Origin(0, random.nextLong(1, Long.MAX_VALUE)));
+    }
+  }
+
+  private static boolean awaitsDraw(Standing member) {
+    return member.trust() == Standing.Trust.TRUSTED
+        && member.origin() != null
+        && member.origin().lacksOnlyDraw();
   }
 
   /** Those of the answering members that are of this cluster. */
@@ -67,9 +97,10 @@ final class Kinship {
     return answering.stream().filter(each -> !foreign.contains(each.address())).toList();
   }
 
-  /** An earlier release names no origin. */
+  /** An earlier release names no origin. A log from before the draw may be any cluster's. */
   private boolean isForeign(@Nullable Origin theirs) {
-    return theirs != null && origin.contradicts(theirs);
+    boolean unproven = startedWithLog && origin.lacksOnlyDraw() && !suspicion.trusted();
+    return theirs != null && (origin.contradicts(theirs) || (unproven && theirs.draw() != 0));
   }
 
   private void giveWayTo(List<Address> others) {

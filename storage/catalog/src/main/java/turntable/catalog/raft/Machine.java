@@ -1,7 +1,10 @@
 package turntable.catalog.raft;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.host.Disk;
 import turntable.catalog.host.Scheduler;
 import turntable.net.Address;
@@ -18,4 +21,26 @@ public record Machine(
     Scheduler scheduler,
     Disk disk,
     RandomGenerator random,
-    Tuning tuning) {}
+    Tuning tuning,
+    Supplier<CompletableFuture<List<Sighting>>> witnesses) {
+
+  /** For a member that has nobody to ask what the cluster has seen. */
+  public Machine(
+      Address address,
+      List<Address> seeds,
+      Transport transport,
+      Scheduler scheduler,
+      Disk disk,
+      RandomGenerator random,
+      Tuning tuning) {
+    this(
+        address,
+        seeds,
+        transport,
+        scheduler,
+        disk,
+        random,
+        tuning,
+        () -> CompletableFuture.completedFuture(List.of()));
+  }
+}

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.state.Command;
 import turntable.catalog.store.Operation;
@@ -37,6 +39,7 @@ final class Proposals {
   private final RaftNode node;
   private final RaftThread thread;
   private final RaftThread.Task appended;
+  private final Supplier<@Nullable Sighting> sighting;
 
   // Guarded by this, since network threads add.
   private final Queue<Proposal> waiting = new ArrayDeque<>();
@@ -57,7 +60,12 @@ final class Proposals {
   private List<Trace.Step> lastAwaited = List.of();
 
   /** {@code appended} runs whenever an entry has been added to the log. */
-  Proposals(RaftNode node, RaftThread thread, RaftThread.Task appended) {
+  Proposals(
+      RaftNode node,
+      RaftThread thread,
+      RaftThread.Task appended,
+      Supplier<@Nullable Sighting> sighting) {
+    this.sighting = sighting;
     this.appended = appended;
     this.node = node;
     this.thread = thread;
@@ -186,7 +194,7 @@ final class Proposals {
           .complete(
               results == null
                   ? new Reply.Unavailable()
-                  : new Reply.Results(results.getResult().get(i)));
+                  : new Reply.Results(results.getResult().get(i), sighting.get()));
     }
     postIfDue();
   }

@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.host.Disk;
 import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
@@ -51,6 +53,7 @@ public final class Replica {
   private final long incarnation;
   private final Transport transport;
   private final Disk disk;
+  private final RandomGenerator random;
   private final RaftThread thread;
   private final RaftNodeImpl node;
   private final RaftState state;
@@ -60,6 +63,7 @@ public final class Replica {
   private final LogGuard guard;
   private final Suspicion suspicion;
   private final Kinship kinship;
+  private final Witnesses witnesses;
   private final Elections elections;
   private final Resignation resignation;
   private final Peers peers;
@@ -81,6 +85,7 @@ public final class Replica {
     this.self = machine.address();
     this.transport = machine.transport();
     this.disk = machine.disk();
+    this.random = machine.random();
     this.thread = thread;
     this.identity = identity;
     incarnation = machine.random().nextLong();
@@ -123,11 +128,13 @@ public final class Replica {
     logEnd = state.log().lastLogOrSnapshotEntry();
     guard = new LogGuard(state);
     suspicion = new Suspicion(incarnation, state);
-    kinship = new Kinship(disk, suspicion);
-    elections = new Elections(node, clock, suspicion, machine.random());
+    // A restored founder starts at index 1.
+    kinship = new Kinship(disk, suspicion, logEnd.getIndex() > 1);
+    witnesses = new Witnesses(machine, thread, node, kinship);
+    elections = new Elections(node, clock, suspicion, witnesses, random);
     resignation = new Resignation(thread.scheduler());
     peers = new Peers(transport, thread, elections::gone);
-    proposals = new Proposals(node, thread, this::review);
+    proposals = new Proposals(node, thread, this::review, this::sighting);
     succession = new Succession(state, thread, peers, proposals, this::resign);
   }
 
@@ -140,6 +147,11 @@ public final class Replica {
   }
 
   void start() throws IOException {
+    // The library makes a lone member leader as it starts.
+    if (others().isEmpty() && !witnesses.allowRecovery(standing())) {
+      thread.post(this::start, TickClock.TICK);
+      return;
+    }
     Transport.await(node.start());
     transport.serve(
         Envelope.METHOD,
@@ -248,6 +260,8 @@ public final class Replica {
     List<Address> others = others();
     List<Standing> answering =
         kinship.among(peers.of(others), Protocol.majorityOf(members().size()));
+    kinship.drawIfDue(standing(), answering, random);
+    witnesses.shareObjections(answering);
     majorityLag = peers.lagOfQuickest(others, Protocol.majorityOf(members().size()) - 1);
     if (majorityLag.worstMillis() >= Lag.NOTICEABLE_MILLIS) {
       peers.ask(List.of(self));
@@ -375,13 +389,14 @@ public final class Replica {
     RaftTerm term = node.getTerm();
     boolean serving =
         node.getLocalEndpoint().equals(term.getLeaderEndpoint())
-            && applier.appliedTerm() == term.getTerm();
+            && applier.appliedTerm() == term.getTerm()
+            && witnesses.objection() == null;
     return serving ? OptionalInt.of(term.getTerm()) : OptionalInt.empty();
   }
 
   public Protocol.Term term() {
     // Trust is read first, so that it covers the term that is reported.
-    boolean trusted = suspicion.trusted();
+    boolean trusted = suspicion.trusted() && witnesses.objection() == null;
     return new Protocol.Term(node.getTerm().getTerm(), trusted);
   }
 
@@ -411,7 +426,35 @@ public final class Replica {
         store.syncs().nanos(),
         majorityLag,
         members(),
-        kinship.origin());
+        kinship.origin(),
+        witnesses.objection());
+  }
+
+  /** Read after the state, it covers all that this member has shown of that as leader. */
+  public @Nullable Sighting sighting() {
+    Applier.Reign reign = applier.reign();
+    return reign == null
+        ? null
+        : new Sighting(
+            kinship.origin(), reign.term(), incarnation, reign.firstIndex(), reign.index());
+  }
+
+  /** Whether this member, as leader of the term, may work for a node that has seen this. */
+  public boolean honours(int term, @Nullable Sighting seen) {
+    Sighting now = sighting();
+    if (seen == null
+        || now == null
+        || now.term() != term
+        || seen.fateIn(now) == Sighting.Fate.KEPT) {
+      return witnesses.objection() == null;
+    }
+    if (seen.fateIn(now) == Sighting.Fate.MISSING) {
+      thread.post(() -> {
+        witnesses.doubt(term, seen);
+        review();
+      });
+    }
+    return false;
   }
 
   public CompletableFuture<Reply> submit(int term, Request.Commands batch, boolean hurried) {

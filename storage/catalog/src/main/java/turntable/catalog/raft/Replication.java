@@ -49,6 +49,8 @@ final class Replication {
   private void followGroup() {
     if (membersIndex != state.effectiveGroupMembers().getLogIndex()) {
       membersIndex = state.effectiveGroupMembers().getLogIndex();
+      // A removed member that never heard of it would teach its old log to an empty one.
+      feeds.values().forEach(Feed::sendNews);
       feeds.keySet().retainAll(Seat.addressesOf(state.remoteMembers()));
       for (RaftEndpoint member : state.remoteMembers()) {
         feeds.computeIfAbsent(

@@ -130,13 +130,13 @@ public final class CatalogService {
               }));
       case Request.OldestOpen _ ->
           completedFuture(asLeader(term -> new Reply.Position(fleet.oldestOpenPosition(term))));
+      case Request.Submit submit when !replica.honours(submit.term(), submit.seen()) ->
+          completedFuture(UNAVAILABLE);
       case Request.Submit submit ->
           replica
               .submit(submit.term(), submit.commands(), submit.hurried())
               .thenApply(reply -> afterNotices(submit, reply));
-      case Request.Heartbeat heartbeat ->
-          completedFuture(
-              asLeader(term -> fleet.heard(term, heartbeat, replica.state().edition())));
+      case Request.Heartbeat heartbeat -> completedFuture(asLeader(term -> heard(term, heartbeat)));
       case Request.Describe _ ->
           completedFuture(new Reply.Description(replica.standing(), replica.state().totals()));
       case Request.ChangeMembers change -> replica.changeMembers(change.subject(), change.add());
@@ -147,9 +147,15 @@ public final class CatalogService {
     };
   }
 
+  /** A node that is not honoured is answered too, and learns why from the sighting. */
+  private Reply heard(int term, Request.Heartbeat heartbeat) {
+    heartbeat.seen().forEach(seen -> replica.honours(term, seen));
+    return fleet.heard(term, heartbeat, replica.state().edition(), replica.sighting());
+  }
+
   private Reply afterNotices(Request.Submit submit, Reply reply) {
     if (!submit.notices().isEmpty()
-        && reply instanceof Reply.Results(List<Command.Result> results)) {
+        && reply instanceof Reply.Results(List<Command.Result> results, var _)) {
       for (int i = 0; i < results.size(); i++) {
         if (results.get(i) instanceof Command.Result.Ended(Outcome.Committed committed)) {
           for (Notice notice : submit.notices().getOrDefault(i, List.of())) {
@@ -170,7 +176,8 @@ public final class CatalogService {
     return asLeader(term -> {
       CatalogState state = replica.state();
       // The edition is read last, so it covers whatever the read point shows.
-      return new Reply.Confirmable(term, replica.members(), read.apply(state), state.edition());
+      return new Reply.Confirmable(
+          term, replica.members(), read.apply(state), state.edition(), replica.sighting());
     });
   }
 

@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Edition;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
@@ -109,12 +110,13 @@ final class FleetTracker {
     this.scheduler = scheduler;
   }
 
-  synchronized Reply heard(int leaderTerm, Request.Heartbeat heartbeat, Edition edition) {
+  synchronized Reply heard(
+      int leaderTerm, Request.Heartbeat heartbeat, Edition edition, @Nullable Sighting sighting) {
     enter(leaderTerm);
     Request.Beat own = heartbeat.own();
     if (own != null && edition.replacesZoneRules(own.zoneRulesAt())) {
       // It gets no work, and stops when it reads this.
-      return new Reply.Alive(null, (int) TICK.toMillis(), edition);
+      return new Reply.Alive(null, (int) TICK.toMillis(), edition, sighting);
     }
     // A new leader starts from the fleet that its clients know, before it tells them of any other.
     Fleet known = heartbeat.known();
@@ -156,7 +158,8 @@ final class FleetTracker {
     return new Reply.Alive(
         handedOut.since(heartbeat.fleetVersion(), published),
         (int) TICK.multipliedBy(heartbeatTicks()).toMillis(),
-        edition);
+        edition,
+        sighting);
   }
 
   private void note(Request.Beat beat, String via) {

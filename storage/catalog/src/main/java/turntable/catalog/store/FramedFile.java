@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -95,6 +96,16 @@ final class FramedFile {
             .putInt(body.length)
             .putInt(checksum(body, 0, body.length));
     return frame.putInt(checksum(frame.array(), 0, 2 * Integer.BYTES)).put(body).array();
+  }
+
+  /** Empty unless the bytes start with a sound frame. */
+  static Optional<byte[]> firstBody(byte[] bytes) {
+    if (!isHeader(bytes, 0)) {
+      return Optional.empty();
+    }
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    return Optional.of(Arrays.copyOfRange(bytes, HEADER_BYTES, HEADER_BYTES + header.getInt(0)))
+        .filter(body -> checksum(body, 0, body.length) == header.getInt(Integer.BYTES));
   }
 
   /** The record of a file that holds only one. Empty if the file is missing or damaged. */

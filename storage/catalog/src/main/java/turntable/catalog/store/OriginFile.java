@@ -22,6 +22,16 @@ public final class OriginFile {
     FramedFile.publish(disk, FILE, List.of(CODEC.toBytes(origin)).iterator());
   }
 
+  /** Makes the directory count as empty. Its files stay, under other names. */
+  public static void setAside(Disk disk) throws IOException {
+    for (String name : disk.list("")) {
+      if (name.matches("identity|(log|extent|snapshot)-.*")) {
+        disk.rename(name, "aside-" + name);
+      }
+    }
+    write(disk, Origin.UNKNOWN);
+  }
+
   /**
    * Gives {@code assumed} to a catalog from a release that wrote no such file. An empty directory
    * gets a file too, so that it never passes for one of those.

@@ -14,9 +14,15 @@ import turntable.table.TableHistory;
 
 /**
  * While no controller runs, the first engine node keeps many short tails from filling the catalog.
+ * Whoever is in charge may be unable to flush, so at twice the limit the first two step in.
  */
 public final class SpareFlusher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpareFlusher.class);
+
+  private static final int SPARES = 2;
+
+  /** The leader goes through all tables for each look. */
+  private static final int ROUNDS_PER_LOOK = 5;
 
   private final Catalog catalog;
   private final Member self;
@@ -25,6 +31,8 @@ public final class SpareFlusher implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("spare flusher").factory());
+
+  private long rounds;
 
   /** It leaves the tails alone until they add up to more than {@code totalBytes}. */
   public SpareFlusher(
@@ -42,10 +50,13 @@ public final class SpareFlusher implements AutoCloseable {
   public void flushIfNeeded() {
     try {
       Fleet fleet = catalog.fleet();
-      if (fleet.withRole(Member.Role.CONTROLLER).isEmpty()
-          && fleet.engines().stream().limit(1).anyMatch(self::equals)
-          && Transport.await(catalog.largestTails(1, TableHistory.deadline())).totalBytes()
-              > totalBytes) {
+      int place = fleet.engines().indexOf(self);
+      boolean inCharge = place == 0 && fleet.withRole(Member.Role.CONTROLLER).isEmpty();
+      if (place >= 0
+          && place < SPARES
+          && (inCharge || ++rounds % ROUNDS_PER_LOOK == 0)
+          && Transport.await(catalog.largestTails(0, TableHistory.deadline())).totalBytes()
+              > (inCharge ? totalBytes : 2 * totalBytes)) {
         flusher.flushLargest();
       }
     } catch (RuntimeException e) {

@@ -22,11 +22,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import turntable.bench.faults.inject.Disks;
 import turntable.blob.BlobException;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalSize;
+import turntable.cli.cluster.Node;
 import turntable.cli.cluster.S3Access;
 import turntable.s3.Bucket;
 import turntable.s3.S3Store;
@@ -181,6 +183,17 @@ final class S3ClusterTest {
         .contains("403 SignatureDoesNotMatch")
         .doesNotContain("mistyped");
     assertThat(new ClusterDirectory(root.resolve("refused")).exists()).isFalse();
+  }
+
+  @Test
+  void aCopiedDirectoryDoesNotStartBesideItsOriginal() throws IOException {
+    create(KEY, "original", true, "up", "--detach").checked();
+    turntable(Map.of(), "original", "down").checked();
+    Disks.copy(root.resolve("original"), root.resolve("copy"));
+    ClusterDirectory copy = new ClusterDirectory(root.resolve("copy"));
+    try (Node node = new Node(copy, "catalog-1", transport -> transport)) {
+      assertThatThrownBy(node::start).hasMessageContaining("is a copy of");
+    }
   }
 
   @Test

@@ -1,10 +1,15 @@
 package turntable.system.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.bench.faults.inject.Disks;
@@ -15,6 +20,7 @@ import turntable.cli.cluster.Node;
 import turntable.system.EmbeddedCluster;
 import turntable.system.ProcessCluster;
 import turntable.system.Shell;
+import turntable.system.protocol.Psql;
 
 class OriginsTest {
   @Test
@@ -41,6 +47,80 @@ class OriginsTest {
     // As an earlier release would have left it.
     Files.delete(disk.resolve("origin"));
     assertRefused(directory);
+  }
+
+  @Test
+  void anOldCatalogDiskIsNoticedAfterEveryNodeHasStopped(@TempDir Path root) throws Exception {
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    directory.create(Layouts.smallest());
+    Path disk = directory.dataRoot().resolve("catalog-1");
+    new EmbeddedCluster(directory.root()).close();
+    Disks.copy(disk, root.resolve("old"));
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory.root())) {
+      Psql.run(cluster, "-c", "CREATE TABLE kept AS SELECT 7 AS id");
+    }
+    Files.move(disk, root.resolve("right"));
+    Files.move(root.resolve("old"), disk);
+    try (Node member = new Node(directory, "catalog-1", transport -> transport)) {
+      FutureTask<Boolean> serves =
+          new FutureTask<>(() -> {
+            member.start();
+            return true;
+          });
+      Thread.startVirtualThread(serves);
+      assertThatThrownBy(() -> serves.get(4, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+    }
+    Disks.delete(disk);
+    Files.move(root.resolve("right"), disk);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory.root())) {
+      assertThat(Psql.query(cluster, "TABLE kept")).isEqualTo("7");
+    }
+  }
+
+  @Test
+  void aBlobNodeRefusesTheDiskOfAnotherCluster(@TempDir Path root) throws Exception {
+    ClusterDirectory other = new ClusterDirectory(root.resolve("other"));
+    other.create(Layouts.smallest());
+    new EmbeddedCluster(other.root()).close();
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    directory.create(Layouts.smallest());
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory.root())) {
+      cluster.stop("blob-1");
+      Disks.delete(directory.dataRoot().resolve("blob-1"));
+      Files.move(other.dataRoot().resolve("blob-1"), directory.dataRoot().resolve("blob-1"));
+      try (Node node = new Node(directory, "blob-1", transport -> transport)) {
+        assertThatThrownBy(node::start).hasMessageContaining("another cluster");
+      }
+    }
+  }
+
+  @Test
+  void aDiskThatNamesNoClusterIsRefilledOnceTheClusterHasItsName(@TempDir Path root)
+      throws Exception {
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    try (EmbeddedCluster earlier = new EmbeddedCluster(directory.root())) {
+      Psql.run(earlier, "-c", "CREATE TABLE earlier ()");
+    }
+    Files.move(directory.dataRoot(), root.resolve("old"));
+    directory.foundCatalog(directory.description(), directory.description().nodes());
+    // As an earlier release would have left both.
+    Files.delete(directory.root().resolve("origin.json"));
+    for (String member : List.of("catalog-1", "catalog-2", "catalog-3")) {
+      Files.delete(directory.dataRoot().resolve(member, "origin"));
+      Files.delete(root.resolve("old", member, "origin"));
+    }
+    Path disk = directory.dataRoot().resolve("catalog-3");
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory.root())) {
+      Psql.run(cluster, "-c", "CREATE TABLE kept ()");
+      cluster.stop("catalog-3");
+      Disks.delete(disk);
+      Disks.copy(root.resolve("old/catalog-3"), disk);
+      cluster.start("catalog-3");
+      assertThat(disk.resolve("aside-identity")).exists();
+      assertThat(disk.resolve("origin"))
+          .hasSameBinaryContentAs(disk.resolveSibling("catalog-1/origin"));
+    }
   }
 
   private static void assertRefused(ClusterDirectory directory) throws Exception {

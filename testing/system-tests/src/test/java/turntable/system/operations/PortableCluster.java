@@ -17,6 +17,7 @@ import turntable.cli.cluster.NodeDescription;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
+import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
 
@@ -54,6 +55,10 @@ final class PortableCluster {
     @Override
     public <Q, R> CompletableFuture<R> call(
         Address to, Method<Q, R> method, Q request, Deadline deadline) {
+      if (!listening.containsKey(to)) {
+        return CompletableFuture.failedFuture(
+            new RpcException(RpcException.Reason.NOT_SENT, "no node is on a spare port"));
+      }
       return network.call(requireNonNull(listening.get(to)), method, request, deadline);
     }
 

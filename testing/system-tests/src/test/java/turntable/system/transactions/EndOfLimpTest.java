@@ -81,7 +81,8 @@ class EndOfLimpTest {
                   Map.of(),
                   real.homes()),
               alive.nextHeartbeatMillis(),
-              alive.edition());
+              alive.edition(),
+              alive.sighting());
     }
 
     @Override

@@ -19,7 +19,7 @@ public final class Disks {
     }
   }
 
-  static void copy(Path from, Path to) throws IOException {
+  public static void copy(Path from, Path to) throws IOException {
     for (Path path : tree(from)) {
       Files.copy(path, to.resolve(from.relativize(path)));
     }

@@ -1,0 +1,43 @@
+package turntable.catalog.api;
+
+/**
+ * How far a leader had committed when a node heard from it. Members with old disks cannot know what
+ * they lack, but the node can tell.
+ *
+ * @param leader its incarnation, since members with old disks use their terms again
+ * @param firstIndex where the leader's own entries begin in the log
+ */
+public record Sighting(Origin origin, int term, long leader, long firstIndex, long index) {
+  /**
+   * A forced recovery raises the term by at least this. It is more elections than the members left
+   * out can have held unseen.
+   */
+  public static final int TERM_LEAP = 1 << 16;
+
+  /** What has become of the commits that were seen. */
+  public enum Fate {
+    KEPT,
+    /** The other leader lacks them. Either it has been deposed, or they are lost. */
+    MISSING,
+    /** An operator has since accepted that they may be lost. */
+    GIVEN_UP,
+    FOREIGN
+  }
+
+  public Fate fateIn(Sighting now) {
+    if (leader == now.leader && term == now.term) {
+      return Fate.KEPT;
+    }
+    if (origin.contradicts(now.origin)) {
+      return Fate.FOREIGN;
+    }
+    if (isGivenUpIn(now.term)) {
+      return Fate.GIVEN_UP;
+    }
+    return now.term > term && now.firstIndex > index ? Fate.KEPT : Fate.MISSING;
+  }
+
+  public boolean isGivenUpIn(int laterTerm) {
+    return laterTerm - term >= TERM_LEAP / 2;
+  }
+}
