@@ -6,4 +6,6 @@ Found by a model tester of clients.
 
 **Cause,** by reading. `CopyCommands.unload` lets a lone statement commit before any row is encoded.
 
-**Open,** with no test. Passing `Place.FOLLOWED` there should cure it, but was not tried.
+**Fix.** The query of an export is never alone if it writes, so the transaction commits only after the last row is encoded. `EXPLAIN ANALYZE` also runs an inner statement alone, but nothing that it does afterwards depends on the rows.
+
+**Test.** `UnfinishedStatementsTest.anExportThatFailsKeepsNoWrite`.

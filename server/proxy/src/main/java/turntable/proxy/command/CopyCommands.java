@@ -156,8 +156,10 @@ final class CopyCommands {
     planning.confirmAndFix(query);
     List<String> names = requireNonNull(query.fields()).stream().map(Field::name).toList();
     CopyOptions options = CopyOptions.of(copy.options(), false, names);
+    // The export can still fail after the query has ended, so a write must not commit by itself.
+    Place place = requireNonNull(query.plan()).writes() ? Place.FOLLOWED : call.place();
     try (Answer answer =
-        executor.run(query, new Call(List.of(), List.of(options.binary()), call.place()))) {
+        executor.run(query, new Call(List.of(), List.of(options.binary()), place))) {
       CopyOut out = new CopyOut(connection.replies(), names, options);
       long count = 0;
       for (Chunk chunk = answer.rows().next(); chunk != null; chunk = answer.rows().next()) {

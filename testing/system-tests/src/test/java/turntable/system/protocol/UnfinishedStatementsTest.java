@@ -100,6 +100,20 @@ final class UnfinishedStatementsTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> anExportThatFailsKeepsNoWrite() {
+    return Stream.of(
+            "WITH u AS (UPDATE t SET n = 1 WHERE id = 1 RETURNING chr(8364)) TABLE u",
+            "WITH d AS (DELETE FROM t RETURNING id) SELECT chr(8364) FROM d",
+            "SELECT emptied()")
+        .map(write ->
+            same(
+                write,
+                query(
+                    "CREATE FUNCTION emptied() RETURNS text LANGUAGE sql AS 'DELETE FROM t; SELECT chr(8364)'"),
+                query("COPY (" + write + ") TO STDOUT (ENCODING latin1)")));
+  }
+
+  @TestFactory
   Stream<DynamicTest> whatDoesNotReadRowsStillWaitsForTheTable() {
     return Stream.of(
         behind("LOCK t", "a bound read", bind("", "read", 0)),
