@@ -4,4 +4,7 @@ Found by CI, at commit 8534102b.
 
 **Showed.** Seed 4 of `ClusterSimulationTest.serializableTransactionsHaveASerialOrderThroughFlipsAndFaults` ended with "waited in vain for the clients". Its history had no other complaint.
 
-**Open, and not traced.** The seed passes at 5034c4fd, but no commit between the two was aimed at it, and any change moves a seed's order of events. So take it for a hang that is still there. Replay it at 8534102b with `-Dsimulation.first=4 -Dsimulation.count=1`, and print the clients' stacks.
+**Cause.** The test was wrong. A replay at that commit showed a write that waited for a row of a transaction whose client had ended its work. That client's last statement had failed inside a savepoint, and it only rolls back as it begins the next transaction.
+PostgreSQL too keeps the locks from before the savepoint. In the same replay, `ROLLBACK TO` succeeded on that connection, and the waiter ended within a second of its logout.
+
+**Fix.** The clients of `Storm` log out when they stop. The workload, the seeds and the limit are unchanged.
