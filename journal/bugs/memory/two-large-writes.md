@@ -8,7 +8,7 @@
 are a quarter of the draft, pass 250,000 or find no memory, the change is written again without them. Only rows that were given another key are kept, and they are charged.
 
 **Cost.** The second write still looks each row up four times while it holds its claim: 61 s for 1,500,000 rows, on three cores of a loaded machine, against about a second with no overlap.
-Rows that moved take about 600 bytes each, so on a heap of 720 MB, 200,000 of them get `53200`. They committed before, outside the account.
+Rows that moved take about 600 bytes each. At first 200,000 of them got `53200` on a heap of 720 MB. Now a write that meets over 20,000, or finds no memory for them, starts over in chunks.
 
 **Independent try.** At first any 10,001 such keys had the change written again. That held the writers of a table of 2,000,000 rows back for 20 s, where listing the keys takes half a second.
 

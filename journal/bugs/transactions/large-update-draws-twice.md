@@ -6,4 +6,8 @@ Found by a model tester of the core.
 
 **Cause,** by reading. `BulkDraft` learns that keys change only from rows that it has computed, and `SnapshotPath` then starts over. `Patches.recheck` runs the whole select list to find what a row was joined to.
 
-**Open.** Keeping every update that draws off the bulk path was considered, and not tried: such backfills would then lock their rows throughout. The engine should rather learn from the plan whether a key can change. `cases/drafted-writes.txt` shows it, as `serial-gaps`.
+**Fix.** An `UPDATE` or `DELETE` that draws for each row is kept off the bulk path.
+
+**Cost.** Such a write goes in chunks, and so locks its rows as it applies them, as in PostgreSQL, where it used to lock them only at its end.
+
+**Test.** The first case of `cases/drafted-writes.txt`.

@@ -42,12 +42,17 @@ public final class Lockstep {
 
   private Lockstep() {}
 
+  public static List<Expr.Call> draws(Plan query) {
+    return Pace.effects(List.of(new Expr.Exists(query))).stream()
+        .filter(call -> call.function().equals(Functions.nextValue()))
+        .toList();
+  }
+
   /** Whether two of these queries draw from the same sequence. */
   public static boolean shareDraws(List<Plan> queries) {
     Set<Expr> drawn = new HashSet<>();
     for (Plan query : queries) {
-      List<Expr.Call> own = Pace.effects(List.of(new Expr.Exists(query)));
-      own = own.stream().filter(call -> call.function().equals(Functions.nextValue())).toList();
+      List<Expr.Call> own = draws(query);
       if (!Collections.disjoint(drawn, own)) {
         return true;
       }

@@ -19,6 +19,11 @@ public interface PlannedQuery extends PreparedQuery {
   /** Whether one source row may give several rows. It is always safe to say so. */
   boolean joins();
 
+  /** Whether it may take values from a sequence, which a second run would skip. */
+  default boolean draws() {
+    return false;
+  }
+
   /** A plan for these sources that no other run shares, so that it can be profiled. */
   default PreparedQuery plannedAnew(IntFunction<DataSource> slots) {
     return this;

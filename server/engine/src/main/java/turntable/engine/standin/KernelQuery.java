@@ -44,6 +44,7 @@ final class KernelQuery implements PlannedQuery {
   private final List<SqlType> types;
   private final int[] scannedSlots;
   private final boolean joins;
+  private final boolean draws;
   private final boolean readSingly;
   private final Map<Long, PreparedQuery> bySizes = new ConcurrentHashMap<>(2);
 
@@ -58,6 +59,7 @@ final class KernelQuery implements PlannedQuery {
     List<Plan> nodes = new ArrayList<>();
     Plans.forEach(plan, nodes::add);
     this.joins = nodes.stream().anyMatch(node -> node instanceof Plan.Join);
+    this.draws = !Lockstep.draws(plan).isEmpty();
     this.scannedSlots =
         nodes.stream()
             .filter(node -> node instanceof Plan.Scan)
@@ -76,6 +78,11 @@ final class KernelQuery implements PlannedQuery {
         program.map(
             query -> new KernelQuery(query, query.equals(singly), sources, resources, spelling)),
         sources);
+  }
+
+  @Override
+  public boolean draws() {
+    return draws;
   }
 
   @Override

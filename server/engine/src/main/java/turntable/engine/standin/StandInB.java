@@ -58,6 +58,11 @@ public record StandInB(Resources resources) implements QueryEngine {
     }
 
     @Override
+    public boolean draws() {
+      return query.draws();
+    }
+
+    @Override
     public boolean isReadSingly() {
       return query.isReadSingly();
     }

@@ -39,7 +39,7 @@ import turntable.table.Snapshot;
  * locks.
  */
 public final class BulkDraft implements AutoCloseable {
-  /** Says that an update changes a key, which takes row locks. */
+  /** Says that a write needs row locks: it changes a key, or others have changed too many. */
   public static final class KeysChange extends RuntimeException {
     KeysChange() {
       super(null, null, false, false);
@@ -86,7 +86,9 @@ public final class BulkDraft implements AutoCloseable {
         && program.returning() == null
         && program.subqueryLock() == null
         && switch (program.command()) {
-          case INSERT, UPDATE, DELETE -> true;
+          case INSERT -> true;
+          // Their drafts may be given up, or computed again for the rows that others have changed.
+          case UPDATE, DELETE -> !program.changes().draws();
           case MERGE, LOCK, LOCK_NOWAIT, LOCK_SKIP_LOCKED -> false;
         };
   }
@@ -136,7 +138,7 @@ public final class BulkDraft implements AutoCloseable {
     try {
       writer.add(fields, deletes);
     } catch (SqlException error) {
-      throw blameDuplicate(error, writer);
+      throw blameDuplicate(error, writer, RowKey.PRIMARY);
     }
     rows += batch.size();
   }
@@ -196,10 +198,10 @@ public final class BulkDraft implements AutoCloseable {
     return rowsBefore.isEmpty() ? error : run.blame(error, numberOf(id));
   }
 
-  private SqlException blameDuplicate(SqlException error, ChangeWriter sorter) {
+  private SqlException blameDuplicate(SqlException error, ChangeWriter sorter, int constraint) {
     return error.state() == SqlState.UNIQUE_VIOLATION
         ? blame(
-            Constraints.inTable(run, error, Arrays.asList(sorter.duplicateKey())),
+            Constraints.duplicate(run, layout.key(constraint, List.of(sorter.duplicateKey()))),
             sorter.duplicateId())
         : error;
   }
@@ -251,7 +253,7 @@ public final class BulkDraft implements AutoCloseable {
     try {
       change = writer.finish();
     } catch (SqlException error) {
-      throw blameDuplicate(error, writer);
+      throw blameDuplicate(error, writer, RowKey.PRIMARY);
     }
     if (inserts()
         && layout.constraints() > 1

@@ -53,6 +53,9 @@ public final class CatchUp implements WrittenRegion {
   /** A moved row has two keys, and a place in several maps. */
   private static final int BYTES_PER_MOVE = 600;
 
+  /** With more in a round, the write goes over its snapshot again in chunks, which need less. */
+  private static final int MAX_MOVES = 20_000;
+
   private final WriteRun run;
   private final Locking locking;
   private final Layout layout;
@@ -268,8 +271,10 @@ public final class CatchUp implements WrittenRegion {
   }
 
   private void keep(Set<RowKey> keys, RowKey key) {
-    if (keys.add(key)) {
-      memory.require(0, BYTES_PER_MOVE + ValueSizes.of(key.values()));
+    if (keys.add(key)
+        && (keys.size() > MAX_MOVES
+            || !memory.addOrSpill(0, BYTES_PER_MOVE + ValueSizes.of(key.values())))) {
+      throw new BulkDraft.KeysChange();
     }
   }
 

@@ -3,7 +3,6 @@ package turntable.engine.write.bulk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import turntable.engine.run.Job;
 import turntable.engine.write.apply.WriteRun;
@@ -24,14 +23,18 @@ import turntable.table.Snapshot;
  * are sorted as if they were the primary key of a table of their own, whose files nothing commits.
  */
 final class UniqueKeys implements AutoCloseable {
+  interface Blame {
+    SqlException apply(SqlException error, ChangeWriter sorter, int constraint);
+  }
+
   private record Sorter(int constraint, ChangeWriter writer) {}
 
   private final Layout layout;
   private final List<Sorter> sorters = new ArrayList<>();
-  private final BiFunction<SqlException, ChangeWriter, SqlException> blame;
+  private final Blame blame;
 
   /** {@code blame} adds to a writer's error which row it is about. */
-  UniqueKeys(WriteRun run, BiFunction<SqlException, ChangeWriter, SqlException> blame) {
+  UniqueKeys(WriteRun run, Blame blame) {
     this.blame = blame;
     layout = run.layout();
     Snapshot target = run.view().own();
@@ -71,7 +74,7 @@ final class UniqueKeys implements AutoCloseable {
               whole.length == keys.size() ? keys : Batches.gather(keys, whole, whole.length),
               false);
     } catch (SqlException error) {
-      throw blame.apply(error, sorter.writer());
+      throw blame.apply(error, sorter.writer(), sorter.constraint());
     }
   }
 
@@ -115,7 +118,7 @@ final class UniqueKeys implements AutoCloseable {
       try {
         sorter.writer().finish();
       } catch (SqlException error) {
-        throw blame.apply(error, sorter.writer());
+        throw blame.apply(error, sorter.writer(), sorter.constraint());
       }
     }
   }
