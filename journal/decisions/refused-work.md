@@ -18,6 +18,8 @@ That is merged into the history and not into the tree, because the round after i
 - [Flips put off a short write's deadline](../bugs/waits/pieces-of-a-short-write.md)
 - [One table pushed out the past of others](../bugs/storage/past-crowded-out.md)
 - [A simulated client stayed in a failed transaction](../bugs/checks/no-rollback-after-an-unknown-piece.md)
+- [A time in an arbiter's condition](../bugs/statements/zone-in-arbiter.md), [a duplicate's detail](../bugs/statements/key-detail.md) and [bad PL/pgSQL](../bugs/definitions/bad-bodies-accepted.md)
+- [A failed transaction's snapshot](../bugs/transactions/snapshot-of-a-failed-transaction.md), and [`53200` behind many new keys](../bugs/memory/two-large-writes.md)
 - A row that moved between partitions fired no triggers (B164)
 
 The tests of the first three came with them. They pass here, and were not run again without their fixes.
@@ -30,7 +32,6 @@ The tests of the first three came with them. They pass here, and were not run ag
 | A worker on a queue loses until it gets `40001` | Fixed by `RightOfWay`, which does not come apart from the new queue at a busy row |
 | A few slow payments make a ledger's pieces fall back for good, and waiting pieces change places | Fixed as a part of that queue |
 | Heaps that grow on every core stall a node | Fixed by the pace of heap growth |
-| `zone-in-arbiter`, `key-detail`, bad PL/pgSQL that is accepted, a snapshot imported from a failed transaction, `53200` behind many new keys, and `check` naming a replaced file | Gone from its README. Their fixes have not been separated yet. |
 | A statement that runs again skips values of a sequence (`serial-gaps`). Two cases in CI did under load, perhaps by draws that were sent twice. | Open |
 | A locking subquery in both `DISTINCT ON` and `ORDER BY` gives `42P10`, and `OPEN` of a `CONSTANT` cursor that is NULL is accepted | Open, and not tried here |
 | Pieces starve at two saturated rows, and a large upsert may leave rows unlocked through a flip | Open, and not tried here |

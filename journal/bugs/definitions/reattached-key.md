@@ -6,4 +6,6 @@ Found by a model tester of the core.
 
 **Cause,** by reading. `DETACH` gives the table a copy of that key, and `ATTACH` does not merge it with its original.
 
-**Open.** No fix was tried. `cases/reattached-partitions.txt` shows it, as `reattached-key`.
+**Fix.** Each key of an ancestor takes the place of one valid key of the table that has the same columns, parent and rules.
+
+**Test.** `cases/reattached-partitions.txt`.

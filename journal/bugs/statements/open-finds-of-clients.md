@@ -1,4 +1,4 @@
-# Three false errors, all open
+# Two false errors, all open
 
 No fix was tried, and none has a test yet.
 
@@ -6,4 +6,3 @@ No fix was tried, and none has a test yet.
 | --- | --- | --- |
 | A binary array of an enum or a domain gets `42804` | `ArrayCodec.read` takes only one element type id | A model tester of clients |
 | A row of 120 MB got `40001` after 9 s, four times in four on two cores | Its transfer passes for a silence | The same |
-| `currval` gave `55000` after a write that drew nothing met a frozen engine. The promise check failed P62 for it, with seed 11006. | `WriteAttempt` forgets the session's values after any lost write | A model tester of the core |

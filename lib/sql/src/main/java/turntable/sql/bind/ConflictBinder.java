@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,23 @@ import turntable.sql.type.SqlType;
 
 /** ON CONFLICT: which key it watches, and what it does to the row that is in the way. */
 final class ConflictBinder {
-  private ConflictBinder() {}
+  private static final String NO_ARBITER =
+      "there is no unique or exclusion constraint matching the ON CONFLICT specification";
 
-  static Program.OnConflict<Plan> bind(
+  /** See {@link ZonedBounds}. */
+  private final List<Expr> assumed = new ArrayList<>();
+
+  /** The same rows, which fail if the session's zone makes the clause name another index. */
+  Plan requiringAssumed(Plan rows, Binding binding) {
+    return assumed.isEmpty()
+        ? rows
+        : new Plan.Filter(
+            rows,
+            Requirement.that(
+                Exprs.and(assumed), SqlState.INVALID_COLUMN_REFERENCE, NO_ARBITER, binding));
+  }
+
+  Program.OnConflict<Plan> bind(
       Modification.ConflictClause clause, WriteTarget target, CommonTables tables) {
     List<Integer> arbiter = arbiter(clause, target);
     if (arbiter != null) {
@@ -110,8 +125,7 @@ final class ConflictBinder {
                 SqlType.BOOL));
   }
 
-  private static @Nullable List<Integer> arbiter(
-      Modification.ConflictClause clause, WriteTarget target) {
+  private @Nullable List<Integer> arbiter(Modification.ConflictClause clause, WriteTarget target) {
     Definition.Table table = target.table();
     Stream<Definition.Key> keys =
         Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream());
@@ -172,22 +186,31 @@ final class ConflictBinder {
                 && Set.copyOf(key.columnIds()).equals(ids))
         .findFirst()
         .ifPresent(key -> arbiter.addAll(key.columnIds()));
-    arbiter.addAll(computedArbiters(clause, ids, target));
+    arbiter.addAll(computedArbiters(clause, ids, target, Implication::holds));
+    if (arbiter.isEmpty()) {
+      arbiter.addAll(computedArbiters(clause, ids, target, this::holdsInSomeZone));
+    }
     return requireAny(arbiter);
+  }
+
+  private boolean holdsInSomeZone(Expr given, Expr wanted) {
+    ZonedBounds matched = ZonedBounds.match(given, wanted);
+    return Implication.holds(matched.condition(), wanted) && assumed.addAll(matched.assumed());
   }
 
   private static List<Integer> requireAny(List<Integer> arbiter) {
     if (arbiter.isEmpty()) {
-      throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE,
-          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, NO_ARBITER);
     }
     return List.copyOf(arbiter);
   }
 
   /** The computed keys with just these parts, whose conditions the clause's implies. */
   private static List<Integer> computedArbiters(
-      Modification.ConflictClause clause, Set<Integer> ids, WriteTarget target) {
+      Modification.ConflictClause clause,
+      Set<Integer> ids,
+      WriteTarget target,
+      BiPredicate<Expr, Expr> implies) {
     List<Integer> found = new ArrayList<>();
     Set<Expr> expressions = new HashSet<>();
     clause
@@ -218,7 +241,7 @@ final class ConflictBinder {
         if (itsIds.equals(ids)
             && itsExpressions.equals(expressions)
             && (where == null
-                || Implication.holds(given, RowExpression.overPlaces(where, true, table)))) {
+                || implies.test(given, RowExpression.overPlaces(where, true, table)))) {
           found.add(~place);
         }
       }

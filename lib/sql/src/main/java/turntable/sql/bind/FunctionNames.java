@@ -34,7 +34,9 @@ public final class FunctionNames {
           "pg_jsonb_to_recordset",
           "pg_percentile",
           "pg_set_element",
-          "pg_set_member");
+          "pg_set_member",
+          "pg_unless_failed",
+          "pg_without_collation");
 
   private static final Map<String, Integer> ANY_TYPE_FROM =
       Map.of(

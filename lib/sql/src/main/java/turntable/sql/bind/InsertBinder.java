@@ -37,10 +37,10 @@ final class InsertBinder {
     WriteTarget target = WriteTarget.of(insert, scope.binding());
     target.need(Access.Privilege.INSERT);
     Plan changes = changes(target, insert.rows(), scope);
+    ConflictBinder conflicts = new ConflictBinder();
     Program.OnConflict<Plan> onConflict =
-        insert.onConflict() == null
-            ? null
-            : ConflictBinder.bind(insert.onConflict(), target, tables);
+        insert.onConflict() == null ? null : conflicts.bind(insert.onConflict(), target, tables);
+    changes = conflicts.requiringAssumed(changes, scope.binding());
     ChangedRows changed = new ChangedRows(target);
     if (!target.isView() && !target.isDivided() && UpsertMark.isTestedIn(insert.returning())) {
       changed.offer(UpsertMark.column(scope.binding()));

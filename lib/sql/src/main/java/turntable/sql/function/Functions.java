@@ -20,6 +20,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.DomainCast;
 import turntable.sql.bind.PartitionMoves;
+import turntable.sql.bind.Requirement;
 import turntable.sql.bind.VisibleRow;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.ScalarFunction.Intrinsic;
@@ -208,6 +209,9 @@ public final class Functions {
     }
     if (name.equals(PartitionMoves.REQUIRE.name())) {
       return PartitionMoves.REQUIRE;
+    }
+    if (name.equals(Requirement.FUNCTION.name())) {
+      return Requirement.FUNCTION;
     }
     if (name.equals(RowTests.IS_NULL.name())) {
       return RowTests.IS_NULL;

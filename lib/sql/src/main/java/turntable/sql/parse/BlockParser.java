@@ -71,7 +71,7 @@ public final class BlockParser {
     if (!in.accept("<<")) {
       return null;
     }
-    String label = in.label();
+    String label = body.newName();
     in.expect(">>");
     return label;
   }
@@ -119,7 +119,7 @@ public final class BlockParser {
 
   private Procedural.Declaration declaration() {
     int line = body.line();
-    String name = in.label();
+    String name = body.newName();
     if (in.accept("alias", "for")) {
       List<String> target = body.dottedName();
       Known known = body.find(target);
@@ -136,8 +136,11 @@ public final class BlockParser {
       List<Procedural.Variable> parameters =
           in.at("(")
               ? in.parenthesizedList(
-                  _ -> new Procedural.Variable(in.label(), type(), false, null, line))
+                  _ -> new Procedural.Variable(body.newName(), type(), false, null, line, false))
               : List.of();
+      body.enter(name, false);
+      parameters.forEach(each -> body.declare(each.name(), Known.PLAIN));
+      body.leave();
       in.expectAny("for", "is");
       Procedural.Cursor cursor =
           new Procedural.Cursor(name, scroll, parameters, body.sql(body.until(";")));
@@ -146,7 +149,7 @@ public final class BlockParser {
     }
     boolean constant = in.accept("constant");
     RoutineChange.TypeOf type = type();
-    var _ = TableParser.collation(in);
+    boolean collated = TableParser.collation(in) != null;
     boolean notNull = in.accept("not", "null");
     Sql initial = in.acceptAny(":=", "=", "default").isEmpty() ? null : body.expression(";");
     if (notNull && initial == null) {
@@ -155,7 +158,7 @@ public final class BlockParser {
           "variable \"" + name + "\" must have a default value, since it's declared NOT NULL");
     }
     body.declare(name, new Known(constant, null));
-    return new Procedural.Variable(name, type, notNull, initial, line);
+    return new Procedural.Variable(name, type, notNull, initial, line, collated);
   }
 
   private RoutineChange.TypeOf type() {
@@ -276,6 +279,7 @@ public final class BlockParser {
 
   /** Only what follows IN tells whether the loop declares its variable. */
   private Procedural.Turns forTurns() {
+    body.refuseReservedWord();
     int start = in.mark();
     List<List<String>> names = in.list(_ -> body.dottedName());
     in.expect("in");

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -23,6 +24,10 @@ final class BodyTokens {
 
   /** A block or a loop. */
   record Level(@Nullable String label, boolean loop, Map<String, Known> names) {}
+
+  private static final Set<String> RESERVED =
+      Keywords.words(
+          "all begin by case declare else end execute for foreach from if in into loop not null or strict then to using when while");
 
   final Tokens in;
   private final String source;
@@ -75,6 +80,18 @@ final class BodyTokens {
       }
     }
     return null;
+  }
+
+  /** That of a new variable or label. */
+  String newName() {
+    refuseReservedWord();
+    return in.label();
+  }
+
+  void refuseReservedWord() {
+    if (RESERVED.contains(in.peek().symbol())) {
+      throw in.unexpected();
+    }
   }
 
   boolean atName() {

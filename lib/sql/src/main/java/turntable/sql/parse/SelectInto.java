@@ -48,7 +48,12 @@ final class SelectInto {
         in.peek(ahead).kind() != Token.Kind.END && !in.peek(ahead).is(";");
         ahead++) {
       String symbol = in.peek(ahead).symbol();
-      depth += symbol.equals("(") ? 1 : symbol.equals(")") ? -1 : 0;
+      depth +=
+          switch (symbol) {
+            case "(", "[" -> 1;
+            case ")", "]" -> -1;
+            default -> 0;
+          };
       if (depth > 0 || (ahead > 0 && (in.peek(ahead - 1).is("as") || in.peek(ahead - 1).is(".")))) {
         continue;
       }

@@ -340,7 +340,9 @@ final class StepParser {
         !counted
             ? body.select(word.equals("last") ? "-1" : "1")
             : in.accept("all") ? null : body.expression("from", "in");
-    in.acceptAny("from", "in");
+    if (in.acceptAny("from", "in").isEmpty() && !nameOnly) {
+      throw body.error("expected FROM or IN");
+    }
     List<String> cursor = body.variable();
     if (!move) {
       in.expect("into");

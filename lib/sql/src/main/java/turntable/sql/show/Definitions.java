@@ -68,7 +68,12 @@ public record Definitions(Style style) {
 
   /** A part of an index's key, as errors name it. */
   public static String ofKey(Expression stored, Definition.Table table) {
-    return new Definitions(new Style(Style.Mode.PRETTY, Namespace.ofTypes(table.columns())))
+    return ofKey(stored, table, Namespace.ofTypes(table.columns()));
+  }
+
+  /** With the names of those stored functions that {@code names} has. */
+  public static String ofKey(Expression stored, Definition.Table table, Namespace names) {
+    return new Definitions(new Style(Style.Mode.PRETTY, names))
         .expression(stored, SqlType.TEXT, new Relation(0, "", "", table));
   }
 

@@ -25,7 +25,12 @@ public sealed interface Procedural {
   }
 
   record Variable(
-      String name, RoutineChange.TypeOf type, boolean notNull, @Nullable Sql initial, int line)
+      String name,
+      RoutineChange.TypeOf type,
+      boolean notNull,
+      @Nullable Sql initial,
+      int line,
+      boolean collated)
       implements Declaration {}
 
   record Alias(String name, List<String> target) implements Declaration {}

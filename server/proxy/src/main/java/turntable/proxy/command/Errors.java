@@ -1,6 +1,8 @@
 package turntable.proxy.command;
 
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,10 @@ import turntable.proxy.wire.ConnectionEnded;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Effort;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.EqualNulls;
+import turntable.sql.schema.Namespace;
+import turntable.sql.show.Definitions;
 
 /** Keeps bad input, outages and our own bugs apart in what a client is told. */
 public final class Errors {
@@ -50,11 +56,48 @@ public final class Errors {
     };
   }
 
+  /** Adds to an engine's error what only a proxy knows, for a client or a routine's handler. */
+  public static SqlException asSeenBy(Session session, SqlException error) {
+    return PartitionErrors.reworded(
+        withoutHiddenValues(withFunctionNames(error, session), session), session);
+  }
+
+  /** An engine has only the bodies of the stored functions in a key. */
+  private static SqlException withFunctionNames(SqlException error, Session session) {
+    String detail = error.fields().get('D');
+    Item table = error.state() == SqlState.UNIQUE_VIOLATION ? tableOf(error, session) : null;
+    if (detail == null || table == null || table.kind() != Entry.Kind.TABLE) {
+      return error;
+    }
+    Definition.Table definition = table.table();
+    for (Definition.Key key : definition.uniqueKeys()) {
+      if (key.name().equals(error.fields().get('n')) && key.computed() != null) {
+        String inlined = heading(key, definition, Namespace.ofTypes(definition.columns()));
+        if (detail.startsWith(inlined)) {
+          Namespace names = session.names(session.transaction().entries(), List.of());
+          return error.with(
+              'D', heading(key, definition, names) + detail.substring(inlined.length()));
+        }
+      }
+    }
+    return error;
+  }
+
+  private static String heading(Definition.Key key, Definition.Table table, Namespace names) {
+    return key.index().parts().stream()
+        .map(EqualNulls::asDeclared)
+        .map(part ->
+            part.expression() == null
+                ? table.column(part.columnId()).name()
+                : Definitions.ofKey(part.expression().expression(), table, names))
+        .collect(Collectors.joining(", ", "Key (", ")="));
+  }
+
   /**
    * An engine knows no roles, so it puts a row's values in each violation of a constraint. They
    * stay only for a role that could have read them.
    */
-  public static SqlException withoutHiddenValues(SqlException error, Session session) {
+  private static SqlException withoutHiddenValues(SqlException error, Session session) {
     if (!SHOW_VALUES.contains(error.state()) || !error.fields().containsKey('D')) {
       return error;
     }
@@ -67,7 +110,7 @@ public final class Errors {
         : error.without('D');
   }
 
-  public static @Nullable Item tableOf(SqlException violation, Session session) {
+  static @Nullable Item tableOf(SqlException violation, Session session) {
     return session
         .scope()
         .find(

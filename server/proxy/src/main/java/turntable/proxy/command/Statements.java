@@ -487,7 +487,7 @@ public final class Statements {
 
     @Override
     public SqlException disclosed(SqlException error) {
-      return Errors.withoutHiddenValues(error, session);
+      return Errors.asSeenBy(session, error);
     }
   }
 }

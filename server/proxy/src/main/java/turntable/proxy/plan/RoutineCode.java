@@ -28,6 +28,11 @@ public final class RoutineCode {
       List<Names.Lookup> lookups,
       @Nullable CachedPlan plan) {}
 
+  public static final List<String> TRIGGER_VARIABLES =
+      List.of(
+          "new old tg_argv tg_level tg_name tg_nargs tg_op tg_relid tg_relname tg_table_name tg_table_schema tg_when"
+              .split(" ", -1));
+
   private record Key(Procedural.Sql sql, Scope scope) {}
 
   private final String name;
@@ -54,12 +59,11 @@ public final class RoutineCode {
   private static BlockParser.Heading headingOf(String name, Routine routine) {
     List<String> variables = new ArrayList<>(List.of("found"));
     routine.parameters().forEach(each -> variables.add(each.name()));
-    IntStream.rangeClosed(0, routine.parameters().size()).forEach(i -> variables.add("$" + i));
+    IntStream.rangeClosed(
+            PseudoType.isPolymorphic(routine.result()) ? 0 : 1, routine.parameters().size())
+        .forEach(i -> variables.add("$" + i));
     if (PseudoType.isTrigger(routine.result())) {
-      variables.addAll(
-          List.of(
-              "new old tg_argv tg_level tg_name tg_nargs tg_op tg_relid tg_relname tg_table_name tg_table_schema tg_when"
-                  .split(" ", -1)));
+      variables.addAll(TRIGGER_VARIABLES);
     }
     return new BlockParser.Heading(
         name,

@@ -202,10 +202,7 @@ final class Conversation {
 
   /** Undoes the failed work, and gives the error that tells the truth about what remains. */
   private SqlException fail(Throwable failure) {
-    SqlException error =
-        effect.explain(
-            PartitionErrors.reworded(
-                Errors.withoutHiddenValues(Errors.forClient(failure), session), session));
+    SqlException error = effect.explain(Errors.asSeenBy(session, Errors.forClient(failure)));
     dropCancel();
     session.transaction().fail();
     return session.transaction().takeBackSessionLocks(error);

@@ -16,12 +16,11 @@ import turntable.sql.bind.RoutineTypes;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Trigger;
-import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
-import turntable.sql.syntax.RoutineChange;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.RowShape;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /** Reads routines' bodies without running them. */
@@ -34,6 +33,8 @@ public record BodyReader(Session session, Planning planning) {
       RoutineCode code = new RoutineCode(item.name(), item.routine());
       if (item.routine().types().noneMatch(PseudoType::isPolymorphic)) {
         check(callOf(item), code);
+      } else if (code.body() != null) {
+        check(callOf(item, SqlType.INT4), code);
       }
     } catch (SqlException error) {
       throw error.without('P');
@@ -44,13 +45,11 @@ public record BodyReader(Session session, Planning planning) {
     Frame frame = frameOf(call, code);
     Procedural.Body body = code.body();
     if (body != null) {
-      for (Procedural.Declaration declaration :
-          Nodes.all(Procedural.Declaration.class, body).toList()) {
-        if (declaration instanceof Procedural.Variable variable
-            && !(variable.type() instanceof RoutineChange.SameAs)) {
-          frame.declare(variable);
-        }
+      if (PseudoType.isTrigger(call.routine().result())) {
+        RoutineCode.TRIGGER_VARIABLES.forEach(name ->
+            frame.declare(name, name.startsWith("tg_") ? SqlType.TEXT : Value.RECORD, false));
       }
+      new VariableCheck(frame).check(body);
       return;
     }
     RowShape last = null;
@@ -100,12 +99,19 @@ public record BodyReader(Session session, Planning planning) {
   }
 
   public RoutineCall callOf(Item item) {
+    return callOf(item, Value.RECORD);
+  }
+
+  private RoutineCall callOf(Item item, SqlType polymorphic) {
     Names names = session.names(session.transaction().entries(), List.of());
     return RoutineTypes.call(
         item.id(),
         item.name(),
         item.routine(),
-        oid -> PseudoType.of(oid) != null ? Value.RECORD : RoutineTypes.resolve(oid, names));
+        oid ->
+            PseudoType.isPolymorphic(oid)
+                ? polymorphic
+                : PseudoType.of(oid) != null ? Value.RECORD : RoutineTypes.resolve(oid, names));
   }
 
   private Frame frameOf(RoutineCall call, RoutineCode code) {

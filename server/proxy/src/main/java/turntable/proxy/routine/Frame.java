@@ -183,7 +183,18 @@ final class Frame implements Variables {
     }
     Entries entries = session.transaction().entries();
     NamedSchemas.in(written).forEach(session.roles().rights(entries)::requireUsable);
-    return RoutineTypes.resolve(written, session.names(entries, List.of()));
+    try {
+      return RoutineTypes.resolve(written, session.names(entries, List.of()));
+    } catch (SqlException error) {
+      if (written instanceof RoutineChange.SameAs(List<String> name)
+          && (error.state() == SqlState.UNDEFINED_COLUMN
+              || error.state() == SqlState.UNDEFINED_TABLE)) {
+        throw new SqlException(
+                SqlState.SYNTAX_ERROR, "invalid type name \"" + String.join(".", name) + "%TYPE\"")
+            .with('D', error.getMessage());
+      }
+      throw error;
+    }
   }
 
   private @Nullable Place placeOf(List<String> name) {
@@ -216,6 +227,17 @@ final class Frame implements Variables {
               SqlState.SYNTAX_ERROR, '"' + String.join(".", name) + "\" is not a known variable");
     }
     return place;
+  }
+
+  /** Null for a field, which the record need not have yet. */
+  @Nullable Variable whole(List<String> name) {
+    for (Level each = level; each != null; each = each.outer()) {
+      boolean here = name.size() == 1 || (name.size() == 2 && name.getFirst().equals(each.label()));
+      if (here && each.variables().containsKey(name.getLast())) {
+        return each.variables().get(name.getLast());
+      }
+    }
+    return null;
   }
 
   Variable variable(List<String> name) {

@@ -63,6 +63,11 @@ public record ExportedSnapshots(Session session) {
 
   private boolean isOpen(String name, long position, int exporter) {
     Activity found = session.services().sessions().find(exporter);
+    if (found != null && found.transactionStart() == 0 && found.state().equals(Activity.ABORTED)) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "could not import the requested snapshot")
+          .with('D', "The transaction that exported it has failed.");
+    }
     return found != null
         && MessageDigest.isEqual(
             name.getBytes(UTF_8),

@@ -388,7 +388,7 @@ public final class Session implements AdvisoryLocks.Holder {
           case ACTIVE -> "active";
           case IDLE -> "idle";
           case IN_TRANSACTION -> "idle in transaction";
-          case ABORTED -> "idle in transaction (aborted)";
+          case ABORTED -> Activity.ABORTED;
         };
     Item role = roles.authenticated();
     return new Activity(
@@ -401,7 +401,7 @@ public final class Session implements AdvisoryLocks.Holder {
         peer.getHostString(),
         peer.getPort(),
         startTime,
-        transaction.startTime(),
+        state == State.ABORTED && !transaction.hasWork() ? 0 : transaction.startTime(),
         statementTime,
         stateTime,
         shown,

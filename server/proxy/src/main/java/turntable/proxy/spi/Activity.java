@@ -23,6 +23,7 @@ public record Activity(
     String state,
     @Nullable String awaitedLock,
     String query) {
+  public static final String ABORTED = "idle in transaction (aborted)";
 
   public Activity awaiting(@Nullable String lock) {
     return new Activity(

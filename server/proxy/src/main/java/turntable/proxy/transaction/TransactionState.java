@@ -220,6 +220,11 @@ public final class TransactionState {
         && advisoryOwnerId() == 0;
   }
 
+  /** For any thread. An error outside all savepoints ends the work, and its snapshot with it. */
+  public boolean hasWork() {
+    return work != null;
+  }
+
   public boolean mayHoldLocks() {
     return work != null || advisoryOwnerId() != 0;
   }

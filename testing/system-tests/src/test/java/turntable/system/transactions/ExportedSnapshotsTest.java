@@ -3,8 +3,11 @@ package turntable.system.transactions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
+import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 
 /** What the workers of a parallel dump rely on. */
@@ -39,6 +42,25 @@ class ExportedSnapshotsTest {
       assertThat(worker.run(adopt(name))).isEqualTo("error 22023");
       worker.must("ROLLBACK");
       leader.must("ROLLBACK");
+    }
+  }
+
+  @Test
+  void anErrorEndsTheSnapshotUnlessASavepointCatchesIt() throws SQLException {
+    try (Postgres oracle = new Postgres()) {
+      for (Server server : List.of(oracle, EmbeddedCluster.shared())) {
+        try (Client leader = new Client(server.connect(), "failing");
+            Client worker = new Client(server.connect(), "too_late")) {
+          leader.must(BEGIN);
+          String name = leader.must("SELECT pg_export_snapshot()");
+          leader.must("SAVEPOINT s");
+          assertThat(leader.run("SELECT 1 / 0")).isEqualTo("error 22012");
+          worker.must(BEGIN, adopt(name), "ROLLBACK", BEGIN);
+          leader.must("ROLLBACK TO s", "RELEASE s");
+          assertThat(leader.run("SELECT 1 / 0")).isEqualTo("error 22012");
+          assertThat(worker.run(adopt(name))).isEqualTo("error 55000");
+        }
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
@@ -140,15 +141,38 @@ class FailuresTest extends TappedCluster {
 
   @Test
   void aWriteWhoseWriterDiesAfterCommittingIsAnsweredAndNotRepeated() {
+    assertThat(withLostAnswer("UPDATE t SET v = v + 1 RETURNING id, v")).isEqualTo("1|1, 2|1");
+    assertThat(history()).isEqualTo("update|a|1");
+  }
+
+  @Test
+  void andLeavesTheValuesThatItsSessionHadDrawn() {
+    one.must("CREATE SEQUENCE s", "SELECT nextval('s')");
+    assertThat(withLostAnswer("UPDATE t SET v = 1 RETURNING v")).isEqualTo("1, 1");
+    assertThat(one.run("SELECT currval('s')")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("lost-currval")
+  void andThoseThatItDrewItself() {
+    one.must("CREATE SEQUENCE s");
+    assertThat(withLostAnswer("INSERT INTO t VALUES (3, nextval('s')) RETURNING v")).isEqualTo("1");
+    assertThat(one.run("SELECT currval('s')")).isEqualTo("1");
+  }
+
+  private String withLostAnswer(String statement) {
     CompletableFuture<?>[] committed =
         ENGINE_A.stream()
-            .map(node -> tap(node).holdReply(reply -> reply instanceof Reply.Written).sprung())
+            .map(node ->
+                tap(node)
+                    .holdReply(
+                        reply -> reply instanceof Reply.Written || reply instanceof Reply.Drew)
+                    .sprung())
             .toArray(CompletableFuture[]::new);
-    CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1 RETURNING id, v");
+    CompletableFuture<String> write = one.start(statement);
     CompletableFuture.anyOf(committed).join();
     restartEngineA();
-    assertThat(write.join()).isEqualTo("1|1, 2|1");
-    assertThat(history()).isEqualTo("update|a|1");
+    return write.join();
   }
 
   @Test

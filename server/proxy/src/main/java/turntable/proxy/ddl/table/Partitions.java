@@ -2,6 +2,7 @@ package turntable.proxy.ddl.table;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -225,9 +226,30 @@ final class Partitions {
             editor.get(tree.table().id()),
             "TABLE " + editor.entries().sqlName(rows));
     new ForeignKeys(editor).requireParents(tree.table(), editor.relation(attach.partition()));
-    keys.forEach(key -> new ForeignKeys(editor).copy(key, editor.relation(attach.partition())));
+    notInherited(keys, editor.relation(attach.partition()))
+        .forEach(key -> new ForeignKeys(editor).copy(key, editor.relation(attach.partition())));
     editor.drop(editor.get(rows.id()));
     noteRegrouped(tree.table());
+  }
+
+  /** As in PostgreSQL, each key from above takes the place of one equal key of the partition. */
+  private List<Link> notInherited(List<Link> own, Item partition) {
+    List<Link> rest = new ArrayList<>(own);
+    tree(partition)
+        .ancestors(partition)
+        .flatMap(editor.entries()::foreignKeysOf)
+        .map(key -> Link.of(key, editor.entries()))
+        .forEach(inherited ->
+            rest.stream()
+                .filter(key -> key.key().valid() && meaningOf(key).equals(meaningOf(inherited)))
+                .findFirst()
+                .ifPresent(rest::remove));
+    return rest;
+  }
+
+  private static List<Object> meaningOf(Link key) {
+    return List.of(
+        key.child().list(), key.parent().table().id(), key.parent().list(), key.key().rules());
   }
 
   /** Drops the foreign keys of a table or a partition, which its successor is to get. */

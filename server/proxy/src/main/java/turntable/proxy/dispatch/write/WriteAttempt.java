@@ -162,7 +162,7 @@ final class WriteAttempt {
       }
       Reply reply = readBack(committed);
       if (reply instanceof Reply.Written written && !written.returned().more()) {
-        write.invocation.draws().lost();
+        loseDraws();
         return reply;
       }
       if (!(reply instanceof Reply.Again) || !write.budget.pause()) {
@@ -176,10 +176,16 @@ final class WriteAttempt {
     if (late != null) {
       return late;
     }
-    write.invocation.draws().lost();
+    loseDraws();
     throw new SqlException(
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
         "the statement was committed, but its answer was lost");
+  }
+
+  private void loseDraws() {
+    if (write.statement.namesSequence()) {
+      write.invocation.draws().lost();
+    }
   }
 
   private Reply readBack(Outcome.Committed committed) {

@@ -1,4 +1,4 @@
-package turntable.proxy.protocol;
+package turntable.proxy.command;
 
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +10,6 @@ import turntable.engineapi.Offender;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
-import turntable.proxy.command.Errors;
 import turntable.proxy.session.Session;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
