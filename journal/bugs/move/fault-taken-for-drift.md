@@ -10,4 +10,6 @@ Found by model testers of the engines and of the Spark cluster, and by reading b
 
 **Test.** `TrialTest`, which failed before. The samples' half has no test of its own.
 
-**Still open,** with no test: a minute without executors during a first run still bars that shape from the cluster until the batch node restarts.
+**As a blocker.** A minute without executors during a first run barred that shape from the cluster until the batch node restarted. Any failure without a SQLSTATE counted as a limit of the engine.
+Now only the kinds in `Answer.isBug` and `SparkErrors.isLimit` do. Under `auto`, a fault in the cluster's check or job sends the statement to its engine node.
+`WitnessServiceTest` and `SparkClusterTest.aWorkersFailingDiskIsNeitherDriftNorABlocker` failed before.

@@ -5,5 +5,5 @@ reported a pass. The controller kept the newest verdict, so the list was empty w
 The first attempt to show this failed, because the driver sent the two numbers as different types, which made two shapes.
 
 A blocker now outweighs a pass under the same builds. That alone would lose the row at the next upgrade, when the shape passes on witness tables again. So a
-blocker found in a real run is marked, and outweighs every check until all its rows are dismissed. Blockers saved by c0b366e6 have no mark: after the upgrade
-such a one is listed again only when B next gives it up.
+blocker found in a real run is marked, and outweighs every check until all its rows are dismissed. Blockers saved by c0b366e6 have no mark, so they get one
+by their reason when they are read. `ShapeArchiveTest.aRunThatWasGivenUpInFormat3OutweighsTheNewBuildsPass` failed before that.

@@ -5,11 +5,12 @@ a verified table could find then passed the witness check, and engine B answered
 
 | Option | Verdict |
 | --- | --- |
-| Bind the report's statement again, and ban the new hash | Not built. A report has neither the search path nor the parameters' types, and its tables may be gone. |
+| Bind the report's statement again, and ban the new hash | Not enough. A report has neither the search path nor the parameters' types, and its tables may be gone. |
 | Keep everything off B while a ban from another build is open | Not built. With engine A retired, that is an outage. |
 | Know the shape by the two texts in its report | Chosen. It needs no new stored field, so it also covers the bans of earlier releases. |
 
 B's text is the same however the client spells the statement, and survives a change to the records. The client's text survives a change to the binder or the rewriter.
-If a build changes both the hash and B's text, another spelling of the shape is covered only once a proxy has seen the reported one.
+If a build changed both the hash and B's text, another spelling was covered only once a proxy had seen the reported one. So the report's statement is now also bound again, in its tables' schemas, and rewritten by this build.
+`GuardTest.aQuarantineCoversAnotherSpellingInABuildThatAlsoRewritesItAnew` shows that. It does not help once those tables are dropped, or if the client declared other types for the parameters.
 
 `GuardTest` gives an open report a foreign hash and rule. Before the fix, all four of its queries then got B's wrong answer.

@@ -32,9 +32,17 @@ public final class BatchProtocol {
    * @param call with its text and all its staged parts
    * @param stamp unless 0, the executors may write the rows to files, with this stamp
    * @param saved as in a {@link Draft}
+   * @param replaces whether the write's rows take the place of all that its target has
+   * @param fixedDraw what volatile calls give, if the rows are only to be compared
    */
   public record Start(
-      long id, Call call, Terms terms, long stamp, Map<Integer, Draft.Saved> saved) {}
+      long id,
+      Call call,
+      Terms terms,
+      long stamp,
+      Map<Integer, Draft.Saved> saved,
+      boolean replaces,
+      @Nullable Double fixedDraw) {}
 
   /** {@code taken} counts the steps received so far, so that one which was lost is sent again. */
   public record Next(long id, long taken) {}

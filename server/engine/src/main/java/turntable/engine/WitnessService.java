@@ -64,6 +64,9 @@ public final class WitnessService {
       // It is no verdict, so the proxy will ask again.
       throw fault;
     } catch (RuntimeException | StackOverflowError bug) {
+      if (!Answer.isBug(bug)) {
+        throw new RpcException(RpcException.Reason.HANDLER_FAILED, bug.toString());
+      }
       LOG.error("a witness check failed", bug);
       return new Trial.Answers(List.of(), "its check on engine B failed: " + bug);
     }

@@ -109,6 +109,15 @@ public final class PackScalar extends Expression implements Serializable {
     return routine.description().equals("pg_call" + List.of(signature));
   }
 
+  public boolean isVolatile() {
+    return !routine.deterministic();
+  }
+
+  /** The same object in each copy that Spark makes of this call. */
+  public Object identity() {
+    return routine;
+  }
+
   @Override
   public boolean deterministic() {
     return routine.deterministic() && super.deterministic();

@@ -33,6 +33,8 @@ import org.apache.spark.sql.catalyst.expressions.aggregate.V2Aggregator;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.DoubleType;
+import org.apache.spark.sql.types.FloatType;
 import org.apache.spark.sql.types.StringType;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
@@ -230,6 +232,21 @@ public final class SparkPack {
         new WindowExpression(
             new RowNumber(),
             new WindowSpecDefinition(partition, seq(order), UnspecifiedFrame$.MODULE$)));
+  }
+
+  /** Whether it has an aggregate that makes a list with no order of its own, or adds up floats. */
+  public static boolean dependsOnOrder(Expression value) {
+    return value.exists(node ->
+        node instanceof V2Aggregator<?, ?> call
+            && (call.aggrFunc().name().startsWith("pg_agg") || addsFloats(call)));
+  }
+
+  public static boolean addsFloats(Expression node) {
+    return node instanceof V2Aggregator<?, ?>
+        && node.children()
+            .exists(operand ->
+                operand.dataType() instanceof DoubleType
+                    || operand.dataType() instanceof FloatType);
   }
 
   public static SortOrder sortOrder(Expression key, boolean descending, boolean nullsFirst) {

@@ -65,12 +65,13 @@ public final class ShapeArchive {
     ByteBuf body = Unpooled.wrappedBuffer(bytes).skipBytes(1);
     return switch (format) {
       case 1 -> {
-        registry.restore(Codec.of(ShapeRegistry.Contents.class, format).read(body));
+        registry.restore(
+            Codec.of(ShapeRegistry.Contents.class, format).read(body).markingRunsGivenUp());
         yield Optional.empty();
       }
       case 2, 3, FORMAT -> {
         Saved saved = Codec.of(Saved.class, format).read(body);
-        registry.restore(saved.shapes());
+        registry.restore(format > 3 ? saved.shapes() : saved.shapes().markingRunsGivenUp());
         yield Optional.of(format == FORMAT ? saved.usage() : saved.usage().dismissingRows());
       }
       default ->

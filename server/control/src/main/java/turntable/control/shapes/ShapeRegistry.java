@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.KnownShape;
@@ -42,6 +43,19 @@ final class ShapeRegistry {
 
   /** The registry as it is saved. */
   record Contents(List<Known> shapes) {
+    /** Up to format 3, only its reason showed that engine B may have given up a client's run. */
+    Contents markingRunsGivenUp() {
+      return new Contents(
+          shapes.stream()
+              .map(known ->
+                  known.shape().verdict() == Verdict.BLOCKED
+                          && Stream.of("Spark ", "engine B cannot hold")
+                              .anyMatch(known.shape().reason()::startsWith)
+                      ? new Known(known.shape().givenUpAt(0L), known.uses())
+                      : known)
+              .toList());
+    }
+
     Set<Long> keys() {
       return shapes.stream()
           .map(known -> known.shape().key())

@@ -115,6 +115,23 @@ class ShapeArchiveTest {
   }
 
   @Test
+  void aRunThatWasGivenUpInFormat3OutweighsTheNewBuildsPass() {
+    KnownShape blocked =
+        SHAPE.judged(
+            KnownShape.Verdict.BLOCKED, 6, "Spark cannot hold NaN in a numeric(p,s) column");
+    ShapeArchive.Saved saved =
+        new ShapeArchive.Saved(
+            new ShapeRegistry.Contents(List.of(new ShapeRegistry.Known(blocked, List.of()))),
+            new Usage.Contents(List.of(RUN), List.of(), List.of()));
+    byte[] bytes =
+        Gzip.compress(new byte[] {3}, Codec.of(ShapeArchive.Saved.class, 3).toBytes(saved));
+    store.put("shapes/0-" + bytes.length, bytes);
+    ShapeRegistry registry = new ShapeRegistry();
+    new ShapeArchive(store, registry, new Usage(), () -> ++position).restore();
+    assertThat(registry.put(SHAPE).needsEngineA()).isTrue();
+  }
+
+  @Test
   void sendersForWhomThereIsNoRoomStillCount() {
     Controller controller = new Controller();
     for (int i = 0; i < 100; i++) {

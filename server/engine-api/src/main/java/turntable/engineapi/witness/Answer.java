@@ -1,8 +1,11 @@
 package turntable.engineapi.witness;
 
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
@@ -88,6 +91,30 @@ public record Answer(List<List<String>> rows, @Nullable SqlState error, boolean 
    */
   public static boolean isFault(SqlException error) {
     return !ANSWER_CLASSES.contains(error.state().code().substring(0, 2));
+  }
+
+  /**
+   * Whether a failure with no SQLSTATE is a mistake in code, which the same statement would meet
+   * again. Any other is a fault.
+   */
+  public static boolean isBug(Throwable failure) {
+    return switch (failure) {
+      case CancellationException _ -> false;
+      case NullPointerException _,
+          ClassCastException _,
+          IllegalArgumentException _,
+          IllegalStateException _,
+          IndexOutOfBoundsException _,
+          ArithmeticException _,
+          NoSuchElementException _,
+          UnsupportedOperationException _,
+          DateTimeException _,
+          MatchException _,
+          AssertionError _,
+          StackOverflowError _ ->
+          true;
+      default -> false;
+    };
   }
 
   public boolean hasRows() {

@@ -20,6 +20,7 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.StatementText;
 import turntable.engineapi.Terms;
 import turntable.engineapi.Values;
+import turntable.engineapi.witness.Answer;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.spill.Spool;
@@ -31,6 +32,7 @@ import turntable.net.Method;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Futures;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 
 /**
@@ -104,7 +106,13 @@ public final class BatchCall {
     while (true) {
       try (Attempt attempt = new Attempt()) {
         switch (attempt.run(stamp)) {
-          case BatchProtocol.Failed(Reply.Failed error) -> throw error.toException();
+          case BatchProtocol.Failed(Reply.Failed failed) -> {
+            SqlException error = failed.toException();
+            if (!Answer.isFault(error) || error.state() == SqlState.UNCHECKED_FOR_BATCH) {
+              throw error;
+            }
+            return instead(error);
+          }
           case BatchProtocol.Refused(String why) -> {
             return instead(refused(why));
           }
@@ -159,7 +167,14 @@ public final class BatchCall {
       if (ask(
               BatchProtocol.START,
               new BatchProtocol.Start(
-                  id, execution.call(), job.terms(), stamp, execution.exportSaved()))
+                  id,
+                  execution.call(),
+                  job.terms(),
+                  stamp,
+                  execution.exportSaved(),
+                  execution.statement().program() instanceof Program.Write<PlannedQuery> write
+                      && execution.replaces(write.target()),
+                  execution.surroundings(false).fixedDraw()))
           == null) {
         return silent;
       }

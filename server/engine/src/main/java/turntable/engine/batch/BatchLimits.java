@@ -38,15 +38,20 @@ public final class BatchLimits {
     if (nodes.stream().anyMatch(node -> node instanceof Plan.Recursive union && !union.all())) {
       return "it has a recursive UNION";
     }
-    return nodes.stream()
-            .filter(BatchLimits::mayRunInputTwice)
-            .flatMap(node ->
-                node instanceof Plan.Join join
-                    ? Stream.of(join.left())
-                    : Plans.children(node).stream())
-            .anyMatch(ties::mayVaryAnywhere)
+    return queriesOnCluster(program).stream().anyMatch(query -> mayCopyVaryingRows(query, ties))
         ? "Spark may compute twice some rows that depend on the order of their input"
         : null;
+  }
+
+  /** Whether a correlated subquery or a recursion takes rows that depend on their input's order. */
+  public static boolean mayCopyVaryingRows(Plan query, Ties ties) {
+    List<Plan> nodes = new ArrayList<>();
+    Plans.forEach(query, nodes::add);
+    return nodes.stream()
+        .filter(BatchLimits::mayRunInputTwice)
+        .flatMap(node ->
+            node instanceof Plan.Join join ? Stream.of(join.left()) : Plans.children(node).stream())
+        .anyMatch(ties::mayVaryAnywhere);
   }
 
   /** A read's query, or a write's changes and saved queries. The writer runs the others. */

@@ -67,7 +67,7 @@ public final class BatchRouting {
     long rows = 0;
     for (int slot = 0; slot < sources.size(); slot++) {
       Source.Role role = sources.get(slot).role();
-      if (role == Source.Role.TABLE || role == Source.Role.TARGET) {
+      if (role == Source.Role.TABLE || (role == Source.Role.TARGET && !execution.replaces(slot))) {
         rows += execution.view(slot).own().estimatedRows();
       }
     }

@@ -57,6 +57,7 @@ public final class Execution {
   private final @Nullable View[] views;
   private final @Nullable Speculation speculation;
   private @Nullable Snapshot substitute;
+  private int replacedSlot = -1;
   private List<EntryChange> premises = List.of();
   private @Nullable Double fixedDraw;
   private @Nullable Function<PlannedQuery, BatchStream> savedOpener;
@@ -179,7 +180,13 @@ public final class Execution {
     loadTablesExcept(-1);
   }
 
+  /** Whether the slot is the target of a write that starts it afresh, and so is never read. */
+  public boolean replaces(int slot) {
+    return slot == replacedSlot;
+  }
+
   public void loadTablesExcept(int exceptSlot) {
+    replacedSlot = exceptSlot;
     for (int slot = 0; slot < views.length; slot++) {
       Source.Role role = statement.sources().get(slot).role();
       if (slot != exceptSlot && (role == Source.Role.TABLE || role == Source.Role.TARGET)) {

@@ -62,11 +62,11 @@ final class Coaching {
         && ThreadLocalRandom.current().nextInt(ONE_IN) == 0
         && Rehearsal.suits(statement, invocation, point, micros)
         && places.tryAcquire()) {
-      Invocation repeat = Rehearsal.on(engine, statement, invocation);
       Thread.startVirtualThread(() -> {
         long start = System.nanoTime();
         try {
-          Nodes.readingOn(pupil, () -> dispatcher.dryRun(statement, repeat, point).close());
+          Nodes.readingOn(
+              pupil, () -> Rehearsal.runOn(engine, dispatcher, statement, invocation, point));
         } catch (SqlException | RpcException | RerunException _) {
           // No client waits for it.
         } finally {

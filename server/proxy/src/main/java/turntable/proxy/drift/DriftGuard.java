@@ -20,7 +20,6 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol;
-import turntable.controlapi.DriftReport;
 import turntable.controlapi.Flip;
 import turntable.controlapi.FlipRate;
 import turntable.controlapi.KnownShape;
@@ -56,6 +55,8 @@ public final class DriftGuard implements AutoCloseable {
 
   private static final int REWRITES_BEFORE_REPORT = 500;
   private static final Duration WAIT_BEFORE_ENGINE_A = Duration.ofSeconds(2);
+
+  private static final Duration OFF_CLUSTER_AFTER_FAULT = Duration.ofSeconds(10);
 
   private final Catalog catalog;
   private final Dispatcher dispatcher;
@@ -95,7 +96,7 @@ public final class DriftGuard implements AutoCloseable {
     this.quarantines = quarantines;
     Findings findings = new Findings(quarantines, shapes, catalog);
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
-    bans = new Bans(quarantines, witnesses);
+    bans = new Bans(quarantines, witnesses, rebind);
     onCluster = new ClusterCheck(transport, catalog, witnesses, findings);
     shadow = new Shadow(findings, meter);
     Slowdowns slowdowns = new Slowdowns();
@@ -265,16 +266,22 @@ public final class DriftGuard implements AutoCloseable {
     return watch.known.needsEngineA() && needs.note(watch.known, caller.get(), statement);
   }
 
+  private static boolean insistsOnCluster(Invocation invocation) {
+    return invocation.cancellation().terms().batchRows() == Terms.ALWAYS_BATCH;
+  }
+
   /** A statement that must run on the Spark cluster does not fall back on engine A either. */
   private Invocation insisting(Statement statement, Invocation invocation, ReadPoint point) {
-    return invocation.cancellation().terms().batchRows() == Terms.ALWAYS_BATCH
+    return insistsOnCluster(invocation)
             && invocation.forced() == null
             && mayReachB(statement, invocation, point)
         ? invocation.guardedBy(invocation.guard(), Engine.B)
         : invocation;
   }
 
-  /** The statement then runs again. If the batch node was lost meanwhile, it meets that itself. */
+  /**
+   * The statement then runs again: after a fault on its engine node, if the session allows that.
+   */
   private void checkOnCluster(Watch watch, Statement statement, Invocation invocation) {
     try (RetryBudget budget = RetryBudget.resume()) {
       WitnessCheck.awaitAtPaceOfB(
@@ -283,7 +290,13 @@ public final class DriftGuard implements AutoCloseable {
           budget,
           invocation.cancellation());
     } catch (RpcException e) {
+      if (insistsOnCluster(invocation) && watch.isOffCluster()) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "this statement could not be checked on the Spark cluster: " + e.getMessage());
+      }
       LOG.debug("a check on the Spark cluster was cut short: {}", e.getMessage());
+      watch.offClusterUntil = Deadline.after(OFF_CLUSTER_AFTER_FAULT);
     }
   }
 
@@ -296,7 +309,7 @@ public final class DriftGuard implements AutoCloseable {
     Invocation allowed = invocation.guardedBy(passage, forced);
     long start = System.nanoTime();
     try {
-      Result result = passage.runner.run(statement, allowed, point);
+      Result result = passage.onAllowedNodes(() -> passage.runner.run(statement, allowed, point));
       long now = System.nanoTime();
       meter.ran(result.engine(), (now - start) / 1_000);
       // A sample of a quarantined run would wait for the release, and then judge the old fault.
@@ -360,6 +373,12 @@ public final class DriftGuard implements AutoCloseable {
       return admitted;
     }
 
+    <T> T onAllowedNodes(Supplier<T> work) {
+      return watch.isOffCluster() && !insistsOnCluster(invocation)
+          ? invocation.cancellation().offTheCluster(work)
+          : work.get();
+    }
+
     private boolean mayUseA() {
       return (statement.target() == null
               ? invocation.forced() != Engine.B
@@ -407,6 +426,7 @@ public final class DriftGuard implements AutoCloseable {
 
     /** What cannot be shown to agree does not run on B. */
     private Optional<String> verify(ReadPoint point) {
+
       Optional<String> unknown =
           Optional.of(
               "it uses a verified table, and the engines' answers to it cannot be compared");
@@ -414,14 +434,18 @@ public final class DriftGuard implements AutoCloseable {
         return unknown;
       }
       try {
-        return switch (shadow
-            .compare(runner, watch, statement, invocation, point, DriftReport.Layer.VERIFY)
+        return switch (onAllowedNodes(
+                () -> shadow.verify(runner, watch, statement, invocation, point))
             .finding()) {
           case AGREED -> Optional.empty();
           case DRIFTED -> bans.on(watch).map(DriftGuard::reason).or(() -> unknown);
           case UNKNOWN -> unknown;
         };
       } catch (SqlException e) {
+        if (e.state() == SqlState.UNCHECKED_FOR_BATCH) {
+          checkOnCluster(watch, statement, invocation);
+          return bans.on(watch).map(DriftGuard::reason).or(() -> verify(point));
+        }
         if (e.state() == SqlState.BEYOND_ENGINE || e.state() == SqlState.INTERNAL_ERROR) {
           return unknown;
         }

@@ -11,8 +11,6 @@ import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.call.Invocation;
-import turntable.proxy.dispatch.result.Result;
-import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.SqlException;
@@ -58,8 +56,7 @@ final class Rehearsal {
         && !until.passed()
         && suits(statement, invocation, point, micros)
         && places.tryAcquire()) {
-      Thread.startVirtualThread(
-          () -> repeat(statement, on(Engine.B, statement, invocation), point));
+      Thread.startVirtualThread(() -> repeat(statement, invocation, point));
     }
   }
 
@@ -70,16 +67,23 @@ final class Rehearsal {
         && Shadow.repeatable(statement, invocation, point);
   }
 
-  static Invocation on(Engine engine, Statement statement, Invocation invocation) {
-    return Shadow.on(
-        engine,
-        invocation,
-        statement.target() != null ? List.of() : invocation.binary(),
-        new Cancellation());
+  static void runOn(
+      Engine engine,
+      Dispatcher dispatcher,
+      Statement statement,
+      Invocation invocation,
+      ReadPoint point) {
+    List<Boolean> binary = statement.target() != null ? List.of() : invocation.binary();
+    try (TimeBox box = new TimeBox(Shadow.LEAST_ON_B)) {
+      dispatcher
+          .dryRun(statement, Shadow.on(engine, invocation, binary, box.cancellation()), point)
+          .close();
+    }
   }
 
   private void repeat(Statement statement, Invocation invocation, ReadPoint point) {
-    try (Result _ = dispatcher.dryRun(statement, invocation, point)) {
+    try {
+      runOn(Engine.B, dispatcher, statement, invocation, point);
       meter.rehearsed();
     } catch (SqlException e) {
       meter.failed(Engine.B, e);

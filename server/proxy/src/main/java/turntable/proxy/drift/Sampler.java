@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
-import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.call.Invocation;
@@ -26,6 +25,7 @@ import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /**
  * The second layer. It spends a hundredth of the engines' processor time on shadow runs, always on
@@ -181,29 +181,28 @@ final class Sampler {
 
   /** Returns what it cost. */
   private long sample(Offer offer) {
+    long start = System.nanoTime();
     long micros;
+    long wasted = 0;
     try {
-      Shadow.Outcome outcome =
-          shadow.compare(
-              runner,
-              offer.watch(),
-              offer.statement(),
-              offer.invocation(),
-              offer.point(),
-              DriftReport.Layer.SAMPLE);
+      Shadow.Outcome outcome = shadow.compare(runner, offer);
       micros = Math.max(1, outcome.microsOnA() + outcome.microsOnB());
       slowdowns.note(
           offer.watch(),
           offer.statement(),
           outcome.microsOnA(),
           outcome.microsOnB(),
-          () -> shadow.microsOnB(runner, offer.statement(), offer.invocation(), offer.point()));
+          () -> shadow.onB(runner, offer).cpuMicros());
     } catch (SqlException | RerunException e) {
       LOG.debug("a sample was skipped: {}", e.getMessage());
       micros = Math.max(1, offer.expectedMicros());
+      if (e instanceof SqlException error && error.state() == SqlState.QUERY_CANCELED) {
+        // Only this shape has to save up for that. The others' samples go on.
+        wasted = (System.nanoTime() - start) / 1_000;
+      }
     }
-    offer.watch().sampledMicros += micros;
-    offer.watch().lastSampleMicros = micros;
+    offer.watch().sampledMicros += micros + wasted;
+    offer.watch().lastSampleMicros = micros + wasted;
     return micros;
   }
 }

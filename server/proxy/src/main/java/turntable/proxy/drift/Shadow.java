@@ -2,6 +2,8 @@ package turntable.proxy.drift;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
@@ -36,6 +39,14 @@ final class Shadow {
     UNKNOWN
   }
 
+  /** A sample has one thread, where the client's run may have had many. */
+  private static final int SLOWER_THAN_CLIENT = 30;
+
+  private static final Duration LEAST_ON_A = Duration.ofSeconds(5);
+
+  /** Real Spark takes seconds over a short recursion. */
+  static final Duration LEAST_ON_B = Duration.ofSeconds(20);
+
   private final Findings findings;
   private final Meter meter;
 
@@ -54,17 +65,35 @@ final class Shadow {
    * Reports any mismatch. Throws SqlException if an engine could not be asked. A client that waits
    * for the comparison can cancel it.
    */
-  Outcome compare(
-      Runner runner,
+  Outcome verify(
+      Runner runner, Watch watch, Statement statement, Invocation invocation, ReadPoint point) {
+    Cancellation cancellation = invocation.cancellation();
+    Sample a = sample(runner, statement, on(Engine.A, invocation, List.of(), cancellation), point);
+    Sample b = sample(runner, statement, on(Engine.B, invocation, List.of(), cancellation), point);
+    return judge(watch, statement, invocation, point, DriftReport.Layer.VERIFY, a, b);
+  }
+
+  /** As {@link #verify}, for a run that has ended. Each engine has a time limit instead. */
+  Outcome compare(Runner runner, Sampler.Offer run) {
+    Sample a = within(limit(LEAST_ON_A, run), runner, Engine.A, run);
+    return judge(
+        run.watch(),
+        run.statement(),
+        run.invocation(),
+        run.point(),
+        DriftReport.Layer.SAMPLE,
+        a,
+        onB(runner, run));
+  }
+
+  private Outcome judge(
       Watch watch,
       Statement statement,
       Invocation invocation,
       ReadPoint point,
-      DriftReport.Layer layer) {
-    Cancellation cancellation =
-        layer == DriftReport.Layer.VERIFY ? invocation.cancellation() : new Cancellation();
-    Sample a = sample(runner, statement, on(Engine.A, invocation, List.of(), cancellation), point);
-    Sample b = sample(runner, statement, on(Engine.B, invocation, List.of(), cancellation), point);
+      DriftReport.Layer layer,
+      Sample a,
+      Sample b) {
     Optional<Comparison.Difference> difference =
         difference(statement.shipped(), a.answers(), b.answers());
     difference.ifPresent(found ->
@@ -84,9 +113,31 @@ final class Shadow {
     return new Outcome(finding, a.cpuMicros(), b.cpuMicros());
   }
 
-  long microsOnB(Runner runner, Statement statement, Invocation invocation, ReadPoint point) {
-    return sample(runner, statement, on(Engine.B, invocation, List.of(), new Cancellation()), point)
-        .cpuMicros();
+  /** One that is cut short has no answer, but still shows that B is slow. */
+  Sample onB(Runner runner, Sampler.Offer run) {
+    Duration limit = limit(LEAST_ON_B, run);
+    try {
+      return within(limit, runner, Engine.B, run);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.QUERY_CANCELED) {
+        throw e;
+      }
+      return new Sample(List.of(Answer.STOPPED), limit.toNanos() / 1_000, 0);
+    }
+  }
+
+  private static Duration limit(Duration least, Sampler.Offer run) {
+    return least.plus(SLOWER_THAN_CLIENT * run.micros(), ChronoUnit.MICROS);
+  }
+
+  private Sample within(Duration limit, Runner runner, Engine engine, Sampler.Offer run) {
+    try (TimeBox box = new TimeBox(limit)) {
+      return sample(
+          runner,
+          run.statement(),
+          on(engine, run.invocation(), List.of(), box.cancellation()),
+          run.point());
+    }
   }
 
   /** For answers in which no difference was found: whether one would have been. */

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.KnownShape;
+import turntable.net.Deadline;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.plan.Program;
 
@@ -29,6 +30,9 @@ final class Watch {
 
   /** Guarded by that lock. */
   ClusterCheck.@Nullable Outcome onCluster;
+
+  /** Until when it stays on engine nodes, after a fault cut short its check on the cluster. */
+  volatile @Nullable Deadline offClusterUntil;
 
   /** How long this proxy has worked on its checks, and nodes of engine B have been heard to. */
   final AtomicLong trialNanos = new AtomicLong();
@@ -71,6 +75,11 @@ final class Watch {
             0,
             "",
             null);
+  }
+
+  boolean isOffCluster() {
+    Deadline until = offClusterUntil;
+    return until != null && !until.passed();
   }
 
   /** Why engine B itself, rather than the rewriter, cannot run the shape under these builds. */

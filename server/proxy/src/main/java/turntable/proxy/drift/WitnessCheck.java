@@ -154,6 +154,9 @@ final class WitnessCheck {
         throw failure;
       }
       LOG.error("a witness check failed", failure);
+      if (!Answer.isBug(failure)) {
+        throw new RpcException(RpcException.Reason.HANDLER_FAILED, failure.toString());
+      }
       block(watch, new SqlException(SqlState.BEYOND_ENGINE, "its check failed: " + failure), null);
     } finally {
       watch.checking.unlock();

@@ -29,6 +29,7 @@ final class WitnessRuns {
   private final Watch watch;
   private final Watch.Example example;
   private final BoundStatement bound;
+  private final boolean lightened;
   private final ZoneId zone;
   private final Findings findings;
   private final Function<Trial.Request, Stream<List<Answer>>> onEachBuild;
@@ -45,7 +46,10 @@ final class WitnessRuns {
     this.onEachBuild = onEachBuild;
     example = watch.example;
     BoundStatement shipped = example.statement().shipped();
-    bound = Shapes.isBulk(example.statement()) ? FewerRows.in(shipped) : shipped;
+    BoundStatement few = Shapes.isBulk(example.statement()) ? FewerRows.in(shipped) : shipped;
+    boolean hashes = CheapHashes.areNeededBy(few);
+    bound = hashes ? CheapHashes.in(few) : few;
+    lightened = hashes || Shapes.isBulk(example.statement());
     zone = example.zone();
     // One value for all volatile calls hides the rows that only different values reach.
     inDoubt = !DrawnValues.areOnlyPassedOn(bound);
@@ -68,7 +72,7 @@ final class WitnessRuns {
 
   /** Reports the first difference, if there is one. */
   boolean agree(Rewritten whole) {
-    Rewritten rewritten = Shapes.isBulk(example.statement()) ? rewrite(bound) : whole;
+    Rewritten rewritten = lightened ? rewrite(bound) : whole;
     Trial usual = thinned(Witnesses.of(bound, example.parameters(), zone, watch.key));
     if (!agreeAsWritten(rewritten, usual)) {
       return false;

@@ -31,6 +31,7 @@ import turntable.spark.engine.Tasks;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Futures;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 
 /**
@@ -84,9 +85,11 @@ final class BatchJob {
       end = job.memory().computing(() -> ClusterEngine.forJob(name, work));
     } catch (SqlException error) {
       end =
-          error.state() == SqlState.BEYOND_ENGINE
-              ? new BatchProtocol.Refused(error.getMessage())
-              : new BatchProtocol.Failed(Reply.Failed.of(error));
+          switch (error.state()) {
+            case BEYOND_ENGINE -> new BatchProtocol.Refused(error.getMessage());
+            case DISK_FULL -> new BatchProtocol.Unavailable(error.getMessage());
+            default -> new BatchProtocol.Failed(Reply.Failed.of(error));
+          };
     } catch (ClusterEngine.UnavailableException | RpcException e) {
       end = new BatchProtocol.Unavailable(String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error bug) {
@@ -115,7 +118,14 @@ final class BatchJob {
     if (verdict.limit() != null) {
       return new BatchProtocol.Refused(verdict.limit());
     }
-    execution.loadTables();
+    if (start.fixedDraw() != null) {
+      execution.fixDraws(start.fixedDraw());
+    }
+    if (start.replaces()) {
+      execution.loadTablesExcept(((Program.Write<String>) text.program()).target());
+    } else {
+      execution.loadTables();
+    }
     execution.restoreSaved(start.saved());
     if (start.stamp() == 0 || !writeFiles(execution, text)) {
       try (BatchStream rows =

@@ -50,7 +50,6 @@ class ClusterTasks implements Tasks {
   private static final int MAX_CARRIED_ROWS = 1_000;
 
   private static final int MAX_CARRIED_BYTES = 256 << 10;
-  private static final long MAX_ROWS_REPEATED_HERE = 10_000_000;
 
   private final Door door;
   private final int cores;
@@ -202,10 +201,5 @@ class ClusterTasks implements Tasks {
       }
       return task.taskAttemptId();
     }
-  }
-
-  @Override
-  public final boolean mayRepeatHere(long rows) {
-    return rows <= MAX_ROWS_REPEATED_HERE;
   }
 }

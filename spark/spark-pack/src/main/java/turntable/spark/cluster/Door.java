@@ -68,7 +68,7 @@ final class Door {
     if (grants.put(run.id(), grant) == null) {
       run.onEnd(() -> grants.remove(run.id()));
     }
-    return Link.of(way, run.id());
+    return Link.of(way, run.id(), grant.read().size());
   }
 
   private FileToken.Rights rightsOf(String run) {

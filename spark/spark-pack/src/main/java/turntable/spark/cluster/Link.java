@@ -29,8 +29,13 @@ import turntable.table.cache.SharedCache;
 import turntable.table.read.Split;
 import turntable.table.read.SplitReader;
 
-/** How a task reaches the batch node and the stored files. It travels with the task. */
-record Link(String encodedWay, String run) implements Serializable {
+/**
+ * How a task reaches the batch node and the stored files. It travels with the task.
+ *
+ * @param rights how many the run had by then, so that no task uses a token from before its own
+ *     right
+ */
+record Link(String encodedWay, String run, int rights) implements Serializable {
   private static final Codec<Way> WAY = Codec.tagged(Way.class);
 
   /** Spark gives up on a silent driver after about as long. */
@@ -48,8 +53,8 @@ record Link(String encodedWay, String run) implements Serializable {
         Caffeine.newBuilder().expireAfterAccess(PASS_KEPT).build();
   }
 
-  static Link of(Way way, String run) {
-    return new Link(Base64.getEncoder().encodeToString(WAY.toBytes(way)), run);
+  static Link of(Way way, String run, int rights) {
+    return new Link(Base64.getEncoder().encodeToString(WAY.toBytes(way)), run, rights);
   }
 
   private Way way() {

@@ -28,6 +28,8 @@ import turntable.spark.SparkValues;
 import turntable.spark.engine.SparkRun;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 import turntable.table.Snapshot;
 import turntable.table.format.FileName;
 import turntable.table.read.Split;
@@ -39,33 +41,37 @@ import turntable.table.read.Split;
 final class WritingTasks extends ClusterTasks {
   private final Execution execution;
   private final Rewritten text;
-  private final Snapshot target;
+  private final Relation target;
   private final Layout layout;
   private final boolean inserts;
   private final long stamp;
   private volatile List<RunTask.Result> results = List.of();
 
   private WritingTasks(
-      ClusterEngine cluster, Execution execution, Rewritten text, Snapshot target, long stamp) {
+      ClusterEngine cluster, Execution execution, Rewritten text, Relation target, long stamp) {
     super(
         cluster.door(),
         cluster.cores(),
-        List.of(FileName.startOf(target.tableId(), execution.call().position())));
+        List.of(FileName.startOf(target.id(), execution.call().position())));
     this.execution = execution;
     this.text = text;
     this.target = target;
     this.stamp = stamp;
-    layout = new Layout(target.definition());
+    layout = new Layout((Definition.Table) target.definition());
     inserts = ((Program.Write<String>) text.program()).command() == Program.Command.INSERT;
   }
 
   /** Null if the table has unique keys besides its primary key, which no one task could check. */
   static @Nullable WritingTasks of(
       ClusterEngine cluster, Execution execution, Rewritten text, long stamp) {
-    Snapshot target = execution.view(((Program.Write<String>) text.program()).target()).own();
-    return target.definition().uniqueKeys().isEmpty()
+    Relation target = execution.relation(targetSlot(text));
+    return ((Definition.Table) target.definition()).uniqueKeys().isEmpty()
         ? new WritingTasks(cluster, execution, text, target, stamp)
         : null;
+  }
+
+  private static int targetSlot(Rewritten text) {
+    return ((Program.Write<String>) text.program()).target();
   }
 
   /**
@@ -99,10 +105,11 @@ final class WritingTasks extends ClusterTasks {
   @Override
   public void run(SparkRun run, RDD<InternalRow> rows, StructType schema) {
     byte[] storedKeys = null;
-    if (inserts && layout.hasPrimaryKey()) {
-      allowReading(target.tableId());
+    if (inserts && layout.hasPrimaryKey() && !execution.replaces(targetSlot(text))) {
+      allowReading(target.id());
+      Snapshot stored = execution.view(targetSlot(text)).own();
       storedKeys =
-          run.outsideSpark(() -> target.split(layout.keyColumns(RowKey.PRIMARY), List.of(), 1))
+          run.outsideSpark(() -> stored.split(layout.keyColumns(RowKey.PRIMARY), List.of(), 1))
               .getFirst()
               .toBytes();
     }
@@ -115,8 +122,8 @@ final class WritingTasks extends ClusterTasks {
             new DoorProtocol.Order(
                 text,
                 execution.call().parameters(),
-                target.tableId(),
-                Split.Wanted.tableOf(target.definition()),
+                target.id(),
+                Split.Wanted.tableOf(layout.definition()),
                 execution.call().position(),
                 stamp,
                 run.outsideSpark(() -> execution.services().ids().range(ids)),

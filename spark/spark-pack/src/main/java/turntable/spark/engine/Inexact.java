@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import turntable.dialectb.DialectB;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.operator.Pace;
 import turntable.sql.SqlException;
@@ -18,7 +17,6 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
-import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Ties;
 import turntable.sql.type.SqlType;
 
@@ -29,9 +27,8 @@ import turntable.sql.type.SqlType;
 final class Inexact {
   private Inexact() {}
 
-  static void refuse(Rewritten statement) {
-    Ties ties = new Ties(statement.sources());
-    for (Plan query : DialectB.compile(statement).queries()) {
+  static void refuse(List<Plan> queries, Ties ties) {
+    for (Plan query : queries) {
       volatileCalls(query, Set.copyOf(query.output()));
       Plans.forEach(
           query,
@@ -191,7 +188,7 @@ final class Inexact {
     return set.kind() == Plan.SetKind.UNION && set.all();
   }
 
-  private static SqlException blocker(String reason) {
+  static SqlException blocker(String reason) {
     return new SqlException(SqlState.BEYOND_ENGINE, reason);
   }
 }

@@ -76,11 +76,6 @@ record LocalTasks(InlineTasks inline) implements Tasks {
     }
   }
 
-  @Override
-  public boolean mayRepeatHere(long rows) {
-    return true;
-  }
-
   /**
    * The last step of each task. Rows go straight to the run, where they may spill, and not through
    * Spark's driver.

@@ -1,7 +1,6 @@
 package turntable.spark.engine;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -52,7 +51,7 @@ final class Sessions {
               return BoxedUnit.UNIT;
             }),
         scratch,
-        List.of());
+        false);
   }
 
   /** No given setting overrides one that the answers depend on. */
@@ -67,19 +66,21 @@ final class Sessions {
               return BoxedUnit.UNIT;
             }),
         scratch,
-        List.of(new KeepOrder()));
+        true);
   }
 
-  private static SparkSession start(
-      SparkSession.Builder builder, Path scratch, List<Rule<LogicalPlan>> moreRules) {
+  private static SparkSession start(SparkSession.Builder builder, Path scratch, boolean onCluster) {
     SparkSession session =
         builder
             .appName("turntable")
             .config(meaning())
+            // Otherwise a task that reads several partitions starts with those that lie somewhere.
+            .config("spark.shuffle.reduceLocality.enabled", false)
             .config(housing(scratch))
             .config(bounds())
             .withExtensions(hooks -> {
               hooks.injectColumnar(_ -> new BoundedBroadcasts.Hook());
+              hooks.injectColumnar(_ -> new StableSorts.Hook());
               hooks.injectResolutionRule(_ -> new DropNullLimits());
               hooks.injectOptimizerRule(_ -> new DateBounds());
               hooks.injectPreCBORule(_ -> new InferHarmlessFilters());
@@ -87,9 +88,11 @@ final class Sessions {
             })
             .create();
     List<Rule<LogicalPlan>> rules =
-        new ArrayList<>(
-            List.of(new SinglePartitions(session.sparkContext()), new CopyKeptStrings()));
-    rules.addAll(moreRules);
+        List.of(
+            new UnequalCopies(onCluster),
+            new SinglePartitions(session.sparkContext()),
+            new KeepOrder(onCluster),
+            new CopyKeptStrings());
     session.experimental().extraOptimizations_$eq(SparkValues.seq(rules));
     SparkPack.install(session, () -> SparkRun.current().tasks().surroundings(SparkRun.current()));
     return session;

@@ -1,8 +1,6 @@
 package turntable.spark.engine;
 
 import org.apache.spark.SparkContext;
-import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.aggregate.V2Aggregator;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.HintInfo;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
@@ -13,10 +11,10 @@ import org.apache.spark.sql.catalyst.plans.logical.SHUFFLE_MERGE$;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
-import org.apache.spark.sql.types.DoubleType;
-import org.apache.spark.sql.types.FloatType;
 import scala.Option;
+import turntable.spark.PackScalar;
 import turntable.spark.Shortcut;
+import turntable.spark.SparkPack;
 
 /**
  * Tells the planner which scans are one partition, which a DataSource V2 cannot, and not to
@@ -37,7 +35,7 @@ final class SinglePartitions extends Rule<LogicalPlan> {
 
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    return mark(plan, !plan.deterministic());
+    return mark(plan, plan.exists(SinglePartitions::draws));
   }
 
   private LogicalPlan mark(LogicalPlan plan, boolean draws) {
@@ -63,20 +61,16 @@ final class SinglePartitions extends Rule<LogicalPlan> {
   }
 
   private static boolean takesFloats(Aggregate aggregate) {
-    return aggregate
-        .aggregateExpressions()
-        .exists(column ->
-            ((Expression) column)
-                .exists(node ->
-                    node instanceof V2Aggregator<?, ?>
-                        && node.children().exists(SinglePartitions::isFloat)));
+    return aggregate.expressions().exists(column -> column.exists(SparkPack::addsFloats));
   }
 
-  private static boolean isFloat(Expression value) {
-    return value.dataType() instanceof DoubleType || value.dataType() instanceof FloatType;
+  private static boolean draws(LogicalPlan node) {
+    return node.expressions()
+        .exists(
+            value -> value.exists(part -> part instanceof PackScalar call && call.isVolatile()));
   }
 
-  private static boolean hasPartitionedScan(LogicalPlan plan) {
+  static boolean hasPartitionedScan(LogicalPlan plan) {
     return plan.exists(node ->
         node instanceof DataSourceV2ScanRelation read
             && read.scan() instanceof SlotScan scan

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
 import turntable.dialectb.DialectB;
+import turntable.engine.batch.BatchLimits;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.QueryEngine;
@@ -25,6 +26,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Source;
+import turntable.sql.plan.Ties;
 import turntable.sql.type.SqlType;
 
 /** Apache Spark behind the engine interface. */
@@ -75,7 +77,9 @@ public final class SparkEngine implements QueryEngine {
     if (!(text instanceof StatementText.Spark(Rewritten statement))) {
       throw new IllegalStateException("Spark was sent another dialect");
     }
-    Inexact.refuse(statement);
+    List<Plan> plans = DialectB.compile(statement).queries();
+    Ties ties = new Ties(statement.sources());
+    Inexact.refuse(plans, ties);
     StandInB standIn = new StandInB(driver.resources());
     Iterator<Integer> places = IntStream.range(0, statement.outputs().size()).iterator();
     return new Compiled(
@@ -89,6 +93,7 @@ public final class SparkEngine implements QueryEngine {
                   statement.sources(),
                   statement.parameters(),
                   statement.outputs().get(place),
+                  BatchLimits.mayCopyVaryingRows(plans.get(place), ties),
                   new ErrorCheck(() -> standIn.compile(hash, text).program().queries().get(place)));
             }),
         statement.sources());

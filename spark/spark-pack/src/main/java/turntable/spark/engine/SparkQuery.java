@@ -32,6 +32,7 @@ import org.apache.spark.sql.execution.SparkPlan;
 import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 import turntable.engine.run.PlannedQuery;
+import turntable.engineapi.witness.Answer;
 import turntable.kernel.DataSource;
 import turntable.kernel.vector.BatchStream;
 import turntable.spark.Shortcut;
@@ -55,6 +56,7 @@ public final class SparkQuery implements PlannedQuery {
   private final List<SqlType> types;
   private final LogicalPlan parsed;
   private final Set<Integer> slotsRead = new TreeSet<>();
+  private final boolean outerRowsVary;
   private final ErrorCheck errors;
   private boolean joins;
   private boolean mayStopEarly;
@@ -65,7 +67,9 @@ public final class SparkQuery implements PlannedQuery {
       List<Source> sources,
       List<SqlType> parameterTypes,
       List<SqlType> types,
+      boolean outerRowsVary,
       ErrorCheck errors) {
+    this.outerRowsVary = outerRowsVary;
     this.errors = errors;
     this.driver = driver;
     this.sources = sources;
@@ -178,8 +182,7 @@ public final class SparkQuery implements PlannedQuery {
         throw own;
       }
       if (failure instanceof SqlException error
-          && (SparkErrors.isDataError(error.state().code()) || PutOffError.textOf(error) != null)
-          && run.tasks().mayRepeatHere(run.rowsInSlots())) {
+          && (!Answer.isFault(error) || PutOffError.textOf(error) != null)) {
         throw errors.verdict(error, run::rowsIn, parameters, environment, run.drawn());
       }
       throw failure;
@@ -192,8 +195,9 @@ public final class SparkQuery implements PlannedQuery {
     Function<LogicalPlan, QueryExecution> planner =
         query -> session.sessionState().executePlan(query, CommandExecutionMode.SKIP());
     QueryExecution asWritten = planner.apply(bound(parameters));
-    SparkPlan plan =
-        run.tasks().rearrange(asWritten.analyzed()).map(planner).orElse(asWritten).executedPlan();
+    QueryExecution arranged =
+        run.tasks().rearrange(asWritten.analyzed()).map(planner).orElse(asWritten);
+    SparkPlan plan = UnequalCopies.refusedIn(arranged::executedPlan, outerRowsVary);
     RDD<InternalRow> rows = plan.execute();
     run.requireWanted();
     run.tasks().run(run, rows, plan.schema());

@@ -113,10 +113,6 @@ public final class SparkRun {
     return tasks;
   }
 
-  long rowsInSlots() {
-    return slots.values().stream().mapToLong(DataSource::estimatedRows).sum();
-  }
-
   /** Runs the action once no task is wanted any more. */
   public void onEnd(Runnable action) {
     var _ = ended.thenRun(action);

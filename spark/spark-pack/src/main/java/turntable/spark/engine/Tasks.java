@@ -45,7 +45,4 @@ public interface Tasks {
 
   /** Returns once the run has its rows. */
   void run(SparkRun run, RDD<InternalRow> rows, StructType schema);
-
-  /** Whether this node may run a query over so many rows itself, to confirm an error. */
-  boolean mayRepeatHere(long rows);
 }

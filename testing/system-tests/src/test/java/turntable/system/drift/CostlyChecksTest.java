@@ -84,6 +84,47 @@ class CostlyChecksTest {
     }
   }
 
+  /** In a sample each draw is the same, and picks the missing id. */
+  @Test
+  void anEndlessSampleIsStopped() throws Exception {
+    try (Sql sql = onB("tickets")) {
+      sql.run(
+          "INSERT INTO tickets SELECT generate_series(2, 1000); DELETE FROM tickets WHERE id = 1");
+      Deadline patience = Deadline.after(Duration.ofMillis(2 * PATIENCE_MILLIS));
+      // Other samples take moments, so one that is seen ten times running is this one.
+      for (int seen = 0; seen < 10; seen = isSampling() ? seen + 1 : 0) {
+        assertThat(patience.passed()).as("no sample began").isFalse();
+        assertThat(
+                sql.answer(
+                    "WITH RECURSIVE tries(id) AS (SELECT ceil(random() * 1000)::int UNION ALL SELECT ceil(random() * 1000)::int FROM tries"
+                        + " WHERE NOT EXISTS (SELECT FROM tickets t WHERE t.id = tries.id)) SELECT count(*) FROM tries JOIN tickets USING (id)"))
+            .isEqualTo("1");
+        Thread.sleep(100);
+      }
+      while (isSampling()) {
+        assertThat(patience.passed()).as("the sample goes on").isFalse();
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO @ (id, a) VALUES (2, crypt('secret', gen_salt('bf', 13)))",
+        "UPDATE @ SET a = crypt(b, gen_salt('bf', 13))"
+      })
+  void aPasswordIsSavedAtTheFirstTry(String write) throws SQLException {
+    String table = "users" + write.length();
+    try (Sql sql = onB(table)) {
+      sql.run("CREATE EXTENSION IF NOT EXISTS pgcrypto");
+      assertThat(sql.answer(write.replace("@", table))).isEqualTo("1");
+      assertThat(
+              sql.answer("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'"))
+          .isEqualTo("b");
+    }
+  }
+
   private static boolean isSampling() {
     return Thread.getAllStackTraces().values().stream()
         .flatMap(Arrays::stream)

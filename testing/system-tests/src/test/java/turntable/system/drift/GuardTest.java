@@ -337,6 +337,19 @@ class GuardTest {
     assertThat(answer("SELECT max(cents) FROM @_unlike")).isEqualTo("7");
   }
 
+  @Test
+  void aQuarantineCoversAnotherSpellingInABuildThatAlsoRewritesItAnew() throws Exception {
+    verify();
+    ENGINE_B.plant("max\\(", "min(", true);
+    assertThat(answer("SELECT max(cents) FROM @")).isEqualTo("200");
+    answer("CALL turntable.verify_table('public', '@', false)");
+    restateAsAnotherBuild(true);
+    // This makes the shape new to the proxy, as it would be after an upgrade.
+    answer("ALTER TABLE @ ADD note text");
+    answer("SET turntable.engine = b");
+    assertThat(answer("select MAX(f.cents) from @ f")).isEqualTo("error 0A000");
+  }
+
   /** Gives the open report a key and a rule that this build does not have. */
   private static void restateAsAnotherBuild(boolean rewrittenAnew) throws Exception {
     boolean committed =

@@ -29,15 +29,16 @@ import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.ProcessCluster;
 import turntable.system.Server;
+import turntable.system.ToleratesPauses;
 
 /**
- * The generated statements, with real Spark as engine B. It runs with -Pspark and {@code
- * -Dturntable.spark.statements}; {@code .seed} and {@code .threads} are optional. With {@code
- * .workers}, the queries run on a Spark cluster.
+ * The generated statements, with real Spark as engine B. It runs with -Pspark. Scale it with {@code
+ * -Dturntable.spark.statements}, {@code .seed} and {@code .threads}.
  */
-@EnabledIfSystemProperty(named = "turntable.spark.statements", matches = "[0-9]+")
+@EnabledIfSystemProperty(named = "turntable.engines", matches = ".+")
+@ToleratesPauses
 class GeneratedOnSparkTest {
-  private static final int STATEMENTS = Integer.getInteger("turntable.spark.statements", 0);
+  private static final int STATEMENTS = Integer.getInteger("turntable.spark.statements", 16);
   private static final int THREADS = Integer.getInteger("turntable.spark.threads", 2);
   private static final int WORKERS = Integer.getInteger("turntable.spark.workers", 0);
   private static final long SEED = Long.getLong("turntable.spark.seed", 1);
@@ -57,19 +58,37 @@ class GeneratedOnSparkTest {
   private final Map<Outcome, LongAdder> counts = new ConcurrentSkipListMap<>();
   private final LongAdder shapes = new LongAdder();
   private final LongAdder shapesWithPack = new LongAdder();
-  private final Queue<Integer> toExplain = new ConcurrentLinkedQueue<>();
+  private final Queue<String> failures = new ConcurrentLinkedQueue<>();
   private final AtomicInteger next = new AtomicInteger();
+
+  /** With {@code -Dturntable.spark.workers}, the queries run on a Spark cluster. */
+  @Test
+  void smallTables(@TempDir Path root) throws Exception {
+    sparkGivesNoWrongAnswer(root, WORKERS, false);
+  }
+
+  @Test
+  void largeTablesInANode(@TempDir Path root) throws Exception {
+    sparkGivesNoWrongAnswer(root, 0, true);
+  }
+
+  @Test
+  void largeTablesOnACluster(@TempDir Path root) throws Exception {
+    sparkGivesNoWrongAnswer(root, 2, true);
+  }
 
   /**
    * Spark may refuse a statement, or meet a data error that another order of evaluation avoids. It
    * must give no other answer.
    */
-  @Test
-  void sparkGivesNoWrongAnswer(@TempDir Path root) throws Exception {
+  private void sparkGivesNoWrongAnswer(Path root, int workers, boolean large) throws Exception {
     Grammar grammar = new Grammar();
+    grammar.add("large-grammar.txt");
+    Queue<String> written =
+        new ConcurrentLinkedQueue<>(large ? ThreeWays.lines("large-statements.sql") : List.of());
     try (Postgres postgres = new Postgres();
         Server cluster =
-            WORKERS == 0
+            workers == 0
                 ? new EmbeddedCluster(root, (_, network) -> new WithoutWitnesses(network), "spark")
                 : new ProcessCluster(
                     root,
@@ -78,43 +97,63 @@ class GeneratedOnSparkTest {
                     "--engines-b=1",
                     "--catalogs=1",
                     "--blobs=1",
-                    "--spark-workers=" + WORKERS);
+                    "--spark-workers=" + workers);
         Node _ = cluster instanceof ProcessCluster processes ? proxyHere(processes, root) : null) {
-      sideBySide(
-          postgres,
-          cluster,
+      Sessions.Task task =
           ways -> {
+            ways.load("edge-values.sql");
+            if (large) {
+              // Parallel workers would take an order away in PostgreSQL too.
+              ThreeWays.require(ways.postgres(), "SET max_parallel_workers_per_gather = 0");
+              ways.load("large-tables.sql");
+              ThreeWays.require(ways.postgres(), "ANALYZE big, lines, t, u");
+            }
+            for (String sql = written.poll(); sql != null; sql = written.poll()) {
+              checkWritten(ways, sql);
+            }
             for (int i = next.getAndIncrement(); i < STATEMENTS; i = next.getAndIncrement()) {
-              Grammar.Node statement = GeneratedStatement.in(ways, grammar, SEED, i).node();
-              ThreeWays.Result result = ways.attempt(statement.text());
-              Outcome outcome = judge(ways, statement, result);
-              counts.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
-              if (outcome != Outcome.SAME && outcome != Outcome.OTHER_LEGAL_ORDER) {
-                System.out.println(outcome + " " + i + " as first seen: " + result.report());
-                toExplain.add(i);
-              }
+              checkGenerated(
+                  ways,
+                  grammar,
+                  GeneratedStatement.in(ways, grammar, large ? "large" : "statement", SEED, i)
+                      .node(),
+                  i);
             }
-          });
-      System.out.printf(
-          "on Spark: %s; %s of %s shapes use the pack%n", counts, shapesWithPack, shapes);
-      sideBySide(
-          postgres,
-          cluster,
-          ways -> {
-            for (Integer i = toExplain.poll(); i != null; i = toExplain.poll()) {
-              Grammar.Node statement = GeneratedStatement.in(ways, grammar, SEED, i).node();
-              Outcome outcome = judge(ways, statement);
-              if (outcome == Outcome.SAME) {
-                System.out.println(i + " agreed when it was run again");
-                continue;
-              }
-              Grammar.Node small =
-                  grammar.shrink(statement, variant -> judge(ways, variant) == outcome);
-              System.out.println(outcome + " " + i + ": " + ways.attempt(small.text()).report());
-            }
-          });
+          };
+      Sessions.run(Collections.nCopies(THREADS, task), THREADS, postgres, cluster);
     }
-    assertThat(counts).doesNotContainKeys(Outcome.WRONG, Outcome.UNANSWERED);
+    System.out.printf(
+        "on Spark: %s; %s of %s shapes use the pack%n", counts, shapesWithPack, shapes);
+    assertThat(String.join("\n", failures)).isEmpty();
+  }
+
+  private void checkWritten(ThreeWays ways, String sql) {
+    ThreeWays.Result result = ways.attempt(sql);
+    boolean excused =
+        result.verdict() == ThreeWays.Verdict.REFUSED && sql.endsWith("/* or refused */");
+    if (result.expected().failed() || (result.verdict() != ThreeWays.Verdict.SAME && !excused)) {
+      failures.add(result.report());
+    }
+  }
+
+  private void checkGenerated(ThreeWays ways, Grammar grammar, Grammar.Node statement, int index) {
+    ThreeWays.Result result = ways.attempt(statement.text());
+    Outcome outcome = judge(ways, statement, result);
+    counts.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
+    String report = outcome + " " + index + ": " + result.report();
+    if (outcome != Outcome.SAME && outcome != Outcome.OTHER_LEGAL_ORDER) {
+      System.out.println(report);
+    }
+    if (outcome == Outcome.WRONG || outcome == Outcome.UNANSWERED) {
+      failures.add(report);
+    }
+    if (outcome == Outcome.WRONG) {
+      Grammar.Node small = grammar.shrink(statement, variant -> judge(ways, variant) == outcome);
+      System.out.println(index + " made smaller: " + ways.attempt(small.text()).report());
+    }
+    if (index % 100 == 99) {
+      System.out.println("so far: " + counts);
+    }
   }
 
   /** Moves the proxy into this process, and sends every query to the Spark cluster. */
@@ -147,16 +186,6 @@ class GeneratedOnSparkTest {
             : Outcome.UNPROVEN_ORDER;
       }
     };
-  }
-
-  private static void sideBySide(Server postgres, Server cluster, Sessions.Task task)
-      throws Exception {
-    Sessions.Task loaded =
-        ways -> {
-          ways.load("edge-values.sql");
-          task.run(ways);
-        };
-    Sessions.run(Collections.nCopies(THREADS, loaded), THREADS, postgres, cluster);
   }
 
   /**

@@ -14,16 +14,18 @@ record GeneratedStatement(Grammar.Node node, String zone, boolean single) {
 
   /** Makes the statement, and sets the sessions to its time zone. */
   static GeneratedStatement in(ThreeWays ways, Grammar grammar, long seed, int index) {
+    return in(ways, grammar, "statement", seed, index);
+  }
+
+  static GeneratedStatement in(
+      ThreeWays ways, Grammar grammar, String symbol, long seed, int index) {
     Random random = new Random(new SplittableRandom(seed << 32 | index).nextLong());
     String zone = ZONES.get(index / PER_ZONE % ZONES.size());
     ways.setZone(ZoneId.of(zone));
-    boolean single = random.nextInt(4) == 0;
+    boolean single = random.nextInt(4) == 0 && symbol.equals("statement");
     Grammar.Node statement =
         grammar.generate(
-            single ? "single" : "statement",
-            single ? 1 : 1 + random.nextInt(MAX_DEPTH),
-            "a",
-            random);
+            single ? "single" : symbol, single ? 1 : 1 + random.nextInt(MAX_DEPTH), "a", random);
     return new GeneratedStatement(statement, zone, single);
   }
 }

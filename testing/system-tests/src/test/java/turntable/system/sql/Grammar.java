@@ -80,6 +80,10 @@ final class Grammar {
   }
 
   Grammar(String file) throws IOException {
+    add(file);
+  }
+
+  void add(String file) throws IOException {
     for (String line : ThreeWays.lines(file)) {
       String[] sides = line.split(" :=", 2);
       Stream.of(sides[1].split("¦", -1))

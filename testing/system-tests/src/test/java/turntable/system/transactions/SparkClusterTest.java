@@ -2,20 +2,24 @@ package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -176,7 +179,6 @@ class SparkClusterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "spark-draws-twice", withExceptions = AssertionError.class)
   void underAutoASubquerySeesTheValueThatItsRowDrew() {
     underAuto(
         "CREATE TABLE tiers AS SELECT 1::float8 AS upto, 'a' AS tier",
@@ -186,7 +188,6 @@ class SparkClusterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "spark-loses-order", withExceptions = AssertionError.class)
   void underAutoListsKeepTheOrderOfASortedSubquery() {
     underAuto(
         "SELECT count(DISTINCT list) FROM (SELECT string_agg((id % 4)::text, '') AS list"
@@ -194,9 +195,93 @@ class SparkClusterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "spark-refuses-writes", withExceptions = AssertionError.class)
   void underAutoALargeTableCanBeGivenAKey() {
     underAuto("ALTER TABLE t DROP CONSTRAINT t_pkey", "ALTER TABLE t ADD PRIMARY KEY (id)");
+  }
+
+  /** The first stages read only the source, and each executor keeps the token that it got then. */
+  @Test
+  void aLargeInsertGoesAmongAnotherTablesKeys() {
+    both(
+        "CREATE TABLE ledger (id int PRIMARY KEY, v numeric(12,2), s text)",
+        "INSERT INTO ledger SELECT 2 * i + 1, 0, '' FROM generate_series(1, " + ROWS + ") i");
+    batch.must("ALTER TABLE ledger SET ENGINE b");
+    both("INSERT INTO ledger SELECT 2 * id, v, s FROM t");
+    requireSameRows("ledger");
+  }
+
+  /**
+   * Spark runs the subquery for every row. It fails only for 1000, which no witness table shows.
+   */
+  @Test
+  void anErrorThatOnlySparkMeetsIsNoAnswerAtAnySize() {
+    String sql =
+        "SELECT count(*) FROM huge WHERE CASE WHEN id <> 1000 THEN 1 = (SELECT"
+            + " max(1 / (left(md5(s), 8) <> 'a9b7ba70')::int) FROM t WHERE t.id = huge.id) END";
+    batch.must(
+        "CREATE TABLE huge AS SELECT least(i, 1000) AS id FROM generate_series(1, 10000001) i",
+        "ALTER TABLE huge SET ENGINE b");
+    oracle.must("CREATE TABLE huge AS SELECT generate_series(1, 1000) AS id");
+    underAuto(sql);
+  }
+
+  /** One job is compared, and a second gives the client's answer. */
+  @Test
+  void aVerifiedTableIsComparedOnTheClusterItself() {
+    String sql = "SELECT count(*) FROM t WHERE " + SLOWLY;
+    rehearse("SELECT count(*) FROM t");
+    String verify = "CALL turntable.verify_table('" + schema + "', 't', %s)";
+    other.must(verify.formatted(true));
+    CompletableFuture<String> count = startLong(sql);
+    int jobs = 0;
+    for (long last = Long.MAX_VALUE;
+        !count.isDone();
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos())) {
+      String elapsed = other.must("SELECT elapsed_ms FROM turntable.batch_jobs ORDER BY 1 LIMIT 1");
+      if (!elapsed.isEmpty()) {
+        jobs += Long.parseLong(elapsed) < last ? 1 : 0;
+        last = Long.parseLong(elapsed);
+      }
+    }
+    assertThat(count.join()).isEqualTo(String.valueOf(ROWS));
+    assertThat(jobs).isGreaterThanOrEqualTo(2);
+    both(
+        "UPDATE t SET s = gen_random_uuid() WHERE id % 400 = 0", "UPDATE t SET v = 1 WHERE id = 1");
+    assertThat(other.must("SELECT count(*) FROM turntable.drift")).isEqualTo("0");
+    other.must(verify.formatted(false));
+  }
+
+  @Test
+  void aWorkersFailingDiskIsNeitherDriftNorABlocker() throws IOException {
+    rehearse("SELECT count(*) FROM t");
+    String sql = "SELECT min(n) FROM (SELECT count(*) n FROM t GROUP BY v) g";
+    List<Path> folders = new ArrayList<>();
+    for (String worker : List.of("spark-worker-1", "spark-worker-2")) {
+      try (Stream<Path> all =
+          Files.find(
+              Path.of(cluster.node(worker).get("data_dir").asText()),
+              5,
+              (path, _) -> path.getFileName().toString().startsWith("blockmgr-"))) {
+        all.forEach(folders::add);
+      }
+    }
+    assertThat(folders).isNotEmpty();
+    for (Path folder : folders) {
+      Files.move(folder, Path.of(folder + ".away"));
+      Files.createFile(folder);
+    }
+    try {
+      assertThat(batch.run(sql)).isEqualTo("error 40001");
+      underAuto(sql);
+    } finally {
+      for (Path folder : folders) {
+        Files.delete(folder);
+        Files.move(Path.of(folder + ".away"), folder);
+      }
+    }
+    batch.must("SET turntable.batch = on");
+    both(sql);
+    assertThat(other.must("SELECT count(*) FROM turntable.drift")).isEqualTo("0");
   }
 
   /** What the cluster cannot run then stays on its engine node. */

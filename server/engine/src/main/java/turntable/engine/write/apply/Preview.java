@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.batch.BatchRouting;
 import turntable.engine.run.Execution;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.rows.Layout;
@@ -45,7 +46,8 @@ public final class Preview {
     execution.loadTables();
     Preview preview = new Preview(execution);
     switch (execution.statement().program()) {
-      case Program.Read<PlannedQuery>(var query) -> preview.run(query, () -> execution.open(query));
+      case Program.Read<PlannedQuery>(var query) ->
+          preview.run(query, () -> BatchRouting.open(execution, query));
       case Program.Write<PlannedQuery> write -> preview.write(write);
     }
     return preview.answers;
@@ -94,7 +96,8 @@ public final class Preview {
    * sorted by their text: two engines may rightly join in different orders.
    */
   private List<@Nullable Object[]> changes(Program.Write<PlannedQuery> write) {
-    List<@Nullable Object[]> rows = run(write.changes(), () -> execution.open(write.changes()));
+    List<@Nullable Object[]> rows =
+        run(write.changes(), () -> BatchRouting.open(execution, write.changes()));
     if (write.recheck() == null || !answers.getLast().hasRows()) {
       return rows;
     }

@@ -29,7 +29,12 @@ public final class Cancellation {
 
   /** Runs a further statement of this one's on engine nodes, whatever turntable.batch says. */
   public long withoutBatch(LongSupplier inner) {
-    return under(terms.withBatchRows(Terms.NEVER_BATCH), inner::getAsLong);
+    return offTheCluster(inner::getAsLong);
+  }
+
+  /** Runs the work on engine nodes. */
+  public <T> T offTheCluster(Supplier<T> inner) {
+    return under(terms.withBatchRows(Terms.NEVER_BATCH), inner);
   }
 
   /** Has the engines keep the plans that run meanwhile under this id. */
