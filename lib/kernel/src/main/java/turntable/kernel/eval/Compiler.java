@@ -21,6 +21,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Once;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.type.SqlArrays;
@@ -33,6 +34,9 @@ public final class Compiler {
    * deepest scope that it reads.
    */
   private static final int ROW = Integer.MAX_VALUE;
+
+  /** No plan has a column with an id this low. */
+  private static final int OPERAND_IDS = Integer.MIN_VALUE / 2;
 
   private final List<Column> layout;
   private final Scope scope;
@@ -81,7 +85,34 @@ public final class Compiler {
         : new Invariant(evaluator, scope.newSlot(), false);
   }
 
+  /** The operand becomes a column after the others. */
+  private Evaluator once(Expr.Call call) {
+    Expr written = call.arguments().getFirst();
+    Evaluator operand = compile(written);
+    Column column =
+        new Column(
+            layout.stream().mapToInt(Column::id).reduce(OPERAND_IDS, Math::min) - 1,
+            "operand",
+            written.type());
+    Expr reference = new Expr.Reference(column);
+    if (operand instanceof Invariant) {
+      invariants.put(reference, operand);
+      return compile(Once.bodyOver(call, reference));
+    }
+    List<Column> read = new ArrayList<>(Exprs.freeColumns(call.arguments().getLast()));
+    read.removeIf(each -> Scope.indexOf(layout, each) < 0);
+    List<Evaluator> columns = compile(Exprs.references(read));
+    read.add(column);
+    columns.add(operand);
+    Evaluator body = new Compiler(read, scope, subqueries).compile(Once.bodyOver(call, reference));
+    return (rows, run) ->
+        body.evaluate(new Rows(Evaluator.evaluateAll(columns, rows, run), rows.size()), run);
+  }
+
   private Evaluator compileAnew(Expr expr) {
+    if (expr instanceof Expr.Call call && Once.is(call)) {
+      return once(call);
+    }
     List<Evaluator> operands = compile(Exprs.children(expr));
     int level = isVolatile(expr) ? ROW : levelOf(operands);
     return switch (expr) {
@@ -250,7 +281,10 @@ public final class Compiler {
     int depth = scope.depthOf(plan);
     if (outer.isEmpty()) {
       Operator query = subqueries.apply(plan, scope.at(depth));
-      Slot slot = scope.at(depth).newSlot();
+      Slot slot =
+          Plans.anyExpression(plan, Compiler::isVolatile)
+              ? scope.at(depth).slotOf(expr)
+              : scope.at(depth).newSlot();
       return at(
           Math.max(depth, levelOf(compared)),
           (rows, run) ->

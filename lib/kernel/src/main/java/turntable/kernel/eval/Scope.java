@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.Operator;
 import turntable.kernel.runtime.Slot;
 import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 
@@ -27,6 +28,7 @@ public final class Scope {
   private final int depth;
   private final List<Column> bound;
   private final Map<Integer, Shared> shared = new HashMap<>();
+  private final Map<Expr, Slot> subqueries = new HashMap<>(0);
   private int slots;
 
   public Scope() {
@@ -59,6 +61,11 @@ public final class Scope {
 
   public Slot newSlot() {
     return new Slot(depth, slots++);
+  }
+
+  /** Equal subqueries are copies of one, since each that is bound has columns of its own. */
+  Slot slotOf(Expr subquery) {
+    return subqueries.computeIfAbsent(subquery, _ -> newSlot());
   }
 
   /** Where an outer column's value is bound, or null if it is not an outer column. */

@@ -429,7 +429,12 @@ final class Binding {
   }
 
   BoundStatement write(Program.Write<Plan> write) {
-    return finish(write, write.returning() == null ? FromBinder.ONE_ROW : write.returning());
+    BoundStatement statement =
+        finish(write, write.returning() == null ? FromBinder.ONE_ROW : write.returning());
+    if (stepsWith == null) {
+      LockingSubquery.requireWriterCanPick(statement);
+    }
+    return statement;
   }
 
   private BoundStatement finish(Program<Plan> program, Plan answer) {

@@ -125,6 +125,7 @@ final class CallBinder {
     if (name.equals("pg_typeof")
         && arguments.size() == 1
         && (arguments.getFirst().type().named() != null
+            || arguments.getFirst().type().equals(SqlType.REFCURSOR)
             || (arguments.getFirst() instanceof Expr.Constant literal
                 && Coercions.isUntyped(literal)))) {
       return namedTypeOf(arguments.getFirst(), binding);

@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -23,6 +24,7 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Once;
 import turntable.sql.plan.Plan;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.Between;
@@ -186,16 +188,31 @@ final class ComparisonBinder {
         binding.requireRoomFor(left.size());
         Expr rest = same.apply(left.size() - 1);
         for (int i = left.size() - 2; i >= 0; i--) {
-          // The first pair that is not equal decides, even when it holds a NULL.
-          rest =
-              new Expr.Case(
-                  List.of(new Expr.When(at.apply(Comparison.EQUAL, i), rest)),
-                  at.apply(strict, i),
-                  SqlType.BOOL);
+          rest = unlessEqual(strict, left.get(i), right.get(i), rest, binding);
         }
         yield rest;
       }
     };
+  }
+
+  /** The first pair that is not equal decides, even when it holds a NULL. */
+  private static Expr unlessEqual(
+      Comparison strict, Supplier<Expr> left, Supplier<Expr> right, Expr rest, Binding binding) {
+    Expr first = left.get();
+    Expr second = right.get();
+    Expr one = Once.suits(first) ? Once.standIn(first, 0) : first;
+    Expr other = Once.suits(second) ? Once.standIn(second, 1) : second;
+    Expr order =
+        new Expr.Case(
+            List.of(new Expr.When(compare(binding, Comparison.EQUAL, one, other), rest)),
+            compare(
+                binding,
+                strict,
+                Once.isStandIn(one) ? one : left.get(),
+                Once.isStandIn(other) ? other : right.get()),
+            SqlType.BOOL);
+    order = Once.isStandIn(other) ? Once.of(second, 1, order) : order;
+    return Once.isStandIn(one) ? Once.of(first, 0, order) : order;
   }
 
   static Expr or(List<Expr> terms) {
@@ -283,13 +300,44 @@ final class ComparisonBinder {
             compare(Comparison.LESS_OR_EQUAL, value, high, scope)));
   }
 
+  /**
+   * PostgreSQL computes the value once for all the candidates that read no row, if they are
+   * several, and once more for each of the others. Null if that makes no difference.
+   */
+  private static @Nullable Expr inGroups(In in, Expr value, List<Expr> candidates, Scope scope) {
+    List<Expr> fixed = candidates.stream().filter(each -> !scope.readsRow(each)).toList();
+    if (fixed.size() == candidates.size() || !Once.suits(value)) {
+      return null;
+    }
+    Expr together = fixed.size() > 1 ? list(value, fixed, scope) : null;
+    List<Expr> tests = new ArrayList<>(Stream.ofNullable(together).toList());
+    for (Expr candidate : candidates) {
+      if (together == null || scope.readsRow(candidate)) {
+        tests.add(
+            compare(
+                scope.binding(),
+                Comparison.EQUAL,
+                tests.isEmpty() ? value : scope.bind(in.value()),
+                candidate));
+      }
+    }
+    return or(tests);
+  }
+
+  private static @Nullable Expr valueList(In in, Scope scope) {
+    Expr value = scope.bind(in.value());
+    List<Expr> candidates = scope.bind(in.candidates());
+    Expr grouped = scope.binding().mayReadSession() ? inGroups(in, value, candidates, scope) : null;
+    return grouped != null ? grouped : list(value, candidates, scope);
+  }
+
   static Expr in(In in, Scope scope) {
     Expr list =
         in.candidates().size() == 1
             ? null
             : in.value() instanceof RowOf row
                 ? rowList(row, in.candidates(), scope)
-                : list(scope.bind(in.value()), scope.bind(in.candidates()), scope);
+                : valueList(in, scope);
     if (list != null) {
       return negatedIf(in.negated(), list);
     }

@@ -12,6 +12,7 @@ import turntable.sql.function.Casts;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.FoldedModifiers;
+import turntable.sql.plan.Once;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.Branch;
 import turntable.sql.syntax.Expression.CaseWhen;
@@ -28,12 +29,20 @@ final class ConditionalBinder {
     Expression operand = choice.operand();
     List<Expr> conditions = new ArrayList<>();
     List<Expr> results = new ArrayList<>();
+    Expr written = operand == null ? null : scope.typed(operand);
+    Expr shared =
+        written != null && choice.branches().size() > 1 && Once.suits(written) ? written : null;
     for (Branch branch : choice.branches()) {
       conditions.add(
           operand == null
               ? scope.argument(branch.when(), SqlType.BOOL, "CASE/WHEN")
               : ComparisonBinder.compare(
-                  binding, Expr.Comparison.EQUAL, scope.typed(operand), scope.bind(branch.when())));
+                  binding,
+                  Expr.Comparison.EQUAL,
+                  shared != null
+                      ? Once.standIn(shared, 0)
+                      : conditions.isEmpty() ? requireNonNull(written) : scope.typed(operand),
+                  scope.bind(branch.when())));
       results.add(scope.bind(branch.then()));
     }
     // ELSE comes first when PostgreSQL picks the type.
@@ -51,12 +60,14 @@ final class ConditionalBinder {
         && binding.isVolatile(first.left())) {
       return lookUp(first.left(), conditions, unified, otherwise, binding);
     }
-    return new Expr.Case(
-        IntStream.range(0, conditions.size())
-            .mapToObj(i -> new Expr.When(conditions.get(i), unified.get(i)))
-            .toList(),
-        otherwise,
-        otherwise.type());
+    Expr chosen =
+        new Expr.Case(
+            IntStream.range(0, conditions.size())
+                .mapToObj(i -> new Expr.When(conditions.get(i), unified.get(i)))
+                .toList(),
+            otherwise,
+            otherwise.type());
+    return shared == null ? chosen : Once.of(shared, 0, chosen);
   }
 
   /**
@@ -133,18 +144,23 @@ final class ConditionalBinder {
    */
   private static Expr nullIf(SpecialForm form, Scope scope) {
     Repeated operand = new Repeated(form.arguments().getFirst(), scope, "NULLIF");
-    Expr left = operand.copy();
+    Expr written = operand.copy();
+    boolean shared = Once.suits(written);
+    Expr left = shared ? Once.standIn(written, 0) : written;
     Expr right = scope.bind(form.arguments().getLast());
     SqlType meeting =
         ComparisonBinder.meetingType(
             scope.binding(), Expr.Comparison.EQUAL, left.type(), right.type());
     Expr equal = ComparisonBinder.compare(scope.binding(), Expr.Comparison.EQUAL, left, right);
+    Expr again = shared ? left : operand.copy();
     Expr value =
         family(left.type().kind()) == family(meeting.kind())
-            ? withoutDomain(operand.copy(), scope.binding())
-            : Coercions.exact(scope.binding(), operand.copy(), meeting);
-    return new Expr.Case(
-        List.of(new Expr.When(equal, Coercions.nullOf(value.type()))), value, value.type());
+            ? withoutDomain(again, scope.binding())
+            : Coercions.exact(scope.binding(), again, meeting);
+    Expr chosen =
+        new Expr.Case(
+            List.of(new Expr.When(equal, Coercions.nullOf(value.type()))), value, value.type());
+    return shared ? Once.of(written, 0, chosen) : chosen;
   }
 
   private static Expr withoutDomain(Expr value, Binding binding) {

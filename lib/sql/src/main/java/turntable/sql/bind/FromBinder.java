@@ -255,7 +255,7 @@ final class FromBinder {
       }
     }
     return Range.ofRelation(relation, alias, Field.of(columns))
-        .with(new Range.WholeRow(witness, false, false, relation));
+        .with(new Range.WholeRow(witness, false, false, relation, false));
   }
 
   /** {@code own} are the keys of the table or partition that is read. */

@@ -6,10 +6,12 @@ import java.util.Set;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
+import turntable.sql.function.JsonRecordFunctions;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -74,11 +76,15 @@ final class JsonRecords {
     if (json && type.array()) {
       throw SqlException.unsupported("an array of JSON in a column definition list");
     }
+    boolean rows = type.named() instanceof NamedType.Row;
     Expr text =
         CallBinder.scalar(
             binding,
-            json ? "pg_field_json" : type.array() ? "pg_field_array" : "pg_field_text",
+            json || rows ? "pg_field_json" : type.array() ? "pg_field_array" : "pg_field_text",
             List.of(object, new Expr.Constant(name, SqlType.TEXT)));
+    if (rows) {
+      text = binding.call(JsonRecordFunctions.asRows(type), List.of(text));
+    }
     return Coercions.assign(
         binding,
         Coercions.convert(

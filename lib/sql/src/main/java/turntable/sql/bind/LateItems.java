@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Once;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
@@ -104,7 +105,8 @@ final class LateItems {
     if (!Exprs.any(value, node -> Exprs.subquery(node) != null)) {
       return value;
     }
-    if (Exprs.subquery(value) == null && binding.isVolatile(value)) {
+    if (Exprs.subquery(value) == null
+        && (binding.isVolatile(value) || Exprs.any(value, Once::isStandIn))) {
       return Exprs.mapChildren(value, child -> withoutSubqueries(child, early));
     }
     early.add(binding.assignment("early", value));

@@ -9,12 +9,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Access;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.*;
@@ -133,6 +135,19 @@ final class LockingSubquery {
 
   static SqlException unsupported() {
     return SqlException.unsupported("FOR UPDATE inside this kind of statement");
+  }
+
+  /**
+   * The writer that picks the rows also computes their changes. In a statement that runs as {@link
+   * Pieces}, it lacks the session's values, and cannot share its own with the proxy.
+   */
+  static void requireWriterCanPick(BoundStatement statement) {
+    if (statement.program() instanceof Program.Write<Plan> write
+        && write.subqueryLock() != null
+        && Pieces.areNeeded(statement)
+        && Plans.anyExpression(write.changes(), SessionValues::isSessionCall)) {
+      throw unsupported();
+    }
   }
 
   /** Whether binding failed because a locking query needs a step of its own. */

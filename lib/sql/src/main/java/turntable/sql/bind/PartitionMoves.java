@@ -3,6 +3,7 @@ package turntable.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -76,6 +77,24 @@ public final class PartitionMoves {
     Expr test = stays.isEmpty() ? Exprs.TRUE : new Expr.Case(stays, Exprs.TRUE, SqlType.BOOL);
     return binding.project(
         new Plan.Filter(both, binding.call(REQUIRE, List.of(test))), Field.of(changed));
+  }
+
+  /** Whether one of these columns has a say in which partition a row is in. */
+  static boolean dependOnAny(Set<Integer> columnIds, WriteTarget target) {
+    // Apart, so that the statement's own columns keep their numbers.
+    Binding scratch = new Binding(target.binding().slots().namespace(), List.of());
+    List<Column> row = scratch.columns(target.columns());
+    List<Column> set =
+        IntStream.range(0, row.size())
+            .filter(i ->
+                columnIds.contains(target.columns().get(i).id())
+                    && mayDivide(target.columns().get(i), target.table()))
+            .mapToObj(row::get)
+            .toList();
+    return !set.isEmpty()
+        && leaves(target.relation(), target.binding()).stream()
+            .flatMap(leaf -> new ViewRows(leaf, scratch).over(row).conditions().stream())
+            .anyMatch(condition -> !Collections.disjoint(Exprs.freeColumns(condition), set));
   }
 
   /** Every unique key has all the columns of every partition key. */

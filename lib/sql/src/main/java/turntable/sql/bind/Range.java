@@ -37,19 +37,27 @@ record Range(
     int number) {
   private static final int UNNUMBERED = Integer.MIN_VALUE;
 
+  /** PostgreSQL's catalog tables have lower ids, and its views over them this or higher ones. */
+  private static final long FIRST_SYSTEM_VIEW = 12_000;
+
   /**
    * How to tell a row from the NULL that an outer join puts in its place.
    *
    * @param witness a column that is never NULL in a real row
    * @param scalar whether the range is a function's single value, and no row at all
    * @param relation the table or view whose row type it has
+   * @param ofFunction whether the rows only have that type, and come from a function
    */
   record WholeRow(
-      @Nullable Expr witness, boolean optional, boolean scalar, @Nullable Relation relation) {
-    static final WholeRow PLAIN = new WholeRow(null, false, false, null);
+      @Nullable Expr witness,
+      boolean optional,
+      boolean scalar,
+      @Nullable Relation relation,
+      boolean ofFunction) {
+    static final WholeRow PLAIN = new WholeRow(null, false, false, null, false);
 
     WholeRow withWitness(@Nullable Expr column) {
-      return new WholeRow(column, optional, scalar, relation);
+      return new WholeRow(column, optional, scalar, relation, ofFunction);
     }
   }
 
@@ -76,7 +84,7 @@ record Range(
         fields,
         List.of(),
         true,
-        new WholeRow(null, false, false, relation),
+        new WholeRow(null, false, false, relation, false),
         () -> {},
         UNNUMBERED);
   }
@@ -140,14 +148,25 @@ record Range(
   }
 
   Range optional() {
-    return with(new WholeRow(wholeRow.witness(), true, wholeRow.scalar(), wholeRow.relation()));
+    return with(
+        new WholeRow(
+            wholeRow.witness(),
+            true,
+            wholeRow.scalar(),
+            wholeRow.relation(),
+            wholeRow.ofFunction()));
   }
 
-  /** In PostgreSQL, where every relation but a view has them. */
+  /** In PostgreSQL, where every relation but a view has them. A function's rows have none. */
   boolean hasSystemColumns() {
     Relation relation = wholeRow.relation();
     return relation != null
-        && !(relation.definition() instanceof Definition.View view && view.partition() == null);
+        && !wholeRow.ofFunction()
+        && switch (relation.definition()) {
+          case Definition.View view -> view.partition() != null;
+          case Definition.SystemView _ -> relation.oid() < FIRST_SYSTEM_VIEW;
+          default -> true;
+        };
   }
 
   List<Field> readAll() {

@@ -18,6 +18,7 @@ import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.Expression.NamedArgument;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /**
  * The stored routine that a call means.
@@ -93,7 +94,7 @@ record RoutineChoice(Relation entry, List<Integer> places, boolean spread) {
     boolean rivalled =
         !procedure
             && call.name().schema() == null
-            && Functions.kind(builtIn) != null
+            && (Functions.kind(builtIn) != null || (types.size() == 1 && Types.exists(builtIn)))
             && (fitting.isEmpty() || names.stream().allMatch(String::isEmpty));
     int ahead =
         (int)

@@ -191,7 +191,7 @@ final class SetFunctions {
         plan,
         List.of(
             Range.aliased(alias, fields)
-                .with(new Range.WholeRow(null, false, fields.size() == 1 && !records, null))),
+                .with(new Range.WholeRow(null, false, fields.size() == 1 && !records, null, true))),
         true);
   }
 
@@ -241,7 +241,7 @@ final class SetFunctions {
             ? range
             : range
                 .withOwn(Field.of(plan.output()))
-                .with(new Range.WholeRow(null, false, false, table)),
+                .with(new Range.WholeRow(null, false, false, table, true)),
         true,
         scope);
   }

@@ -235,7 +235,9 @@ public final class VariableUses {
     if (found == null
         || (found.variables.conflict() == Variables.Conflict.USE_COLUMN && scope.has(name))
         || found.find(name.parts()) == null
-        || (scope.has(name) && !found.beatsColumn(name.parts()))) {
+        || (found.variables.conflict() != Variables.Conflict.USE_VARIABLE
+            && scope.has(name)
+            && !found.beatsColumn(name.parts()))) {
       return scope.column(name);
     }
     found.uses.put(name.position(), name.parts());

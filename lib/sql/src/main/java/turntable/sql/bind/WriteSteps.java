@@ -174,6 +174,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
                     part.touches(),
                     part.width()))
             .toList();
+    steps.forEach(step -> LockingSubquery.requireWriterCanPick(step.statement()));
     requireOneSnapshot(steps);
     if (steps.stream().anyMatch(step -> RowSteps.areNeeded(step.statement()))) {
       throw SqlException.unsupported(

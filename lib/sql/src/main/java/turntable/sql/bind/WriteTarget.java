@@ -537,12 +537,22 @@ final class WriteTarget {
             .filter(needed::contains)
             .map(each -> Trigger.Event.valueOf(each.name()))
             .toList();
-    if (Collections.disjoint(events, relation.triggered()) && !binding.firesTriggers()) {
+    if (!mayMoveRows()
+        && Collections.disjoint(events, relation.triggered())
+        && !binding.firesTriggers()) {
       return null;
     }
     binding.noteTriggers();
     ViewRows partition = through == null ? null : through.partition();
     return new Program.Fires(
         (partition == null ? relation : partition.view()).id(), events, List.copyOf(setColumnIds));
+  }
+
+  /** A row that goes to another partition fires the triggers of a delete and an insert. */
+  private boolean mayMoveRows() {
+    return !setColumnIds.isEmpty()
+        && binding.slots().sources().stream().noneMatch(it -> it.role() == Source.Role.CONFLICTS)
+        && table.isPartitioned()
+        && PartitionMoves.dependOnAny(setColumnIds, this);
   }
 }

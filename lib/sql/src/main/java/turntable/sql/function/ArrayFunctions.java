@@ -265,6 +265,12 @@ final class ArrayFunctions {
         throw SqlArrays.unusualLowerBound();
       }
     }
+    // It counts a pointer for each element.
+    Texts.requireRoomInPostgres(
+        (long)
+            lengths.stream()
+                .mapToDouble(each -> (Long) each < 0 ? Long.MAX_VALUE : (Long) each)
+                .reduce(Long.BYTES, (bytes, length) -> bytes * length));
     Object filled = a.nullable(0);
     long size = 1;
     for (Object dimension : lengths.reversed()) {

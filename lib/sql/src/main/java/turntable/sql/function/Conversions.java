@@ -80,7 +80,9 @@ final class Conversions {
     }
     if (Casts.isTextual(from.kind()) || to.kind() == TypeKind.JSON || to.kind() == TypeKind.JSONB) {
       TypeCodec codec = Types.codec(to);
-      return (value, environment) -> codec.fromText((String) value, environment);
+      boolean literal = from.kind() == TypeKind.UNKNOWN;
+      return (value, environment) ->
+          codec.fromText((String) value, literal ? environment.forLiterals() : environment);
     }
     if (from.kind() == TypeKind.JSONB) {
       Conversion rest = between(to.kind() == TypeKind.BOOL ? to : SqlType.NUMERIC, to, truncate);

@@ -4,18 +4,25 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.Environment;
 import turntable.sql.type.Json;
 import turntable.sql.type.Json.Fields;
 import turntable.sql.type.Json.Items;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.RowShape;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /**
  * What the binder makes {@code json_to_record} and its kin from: the objects that are rows, and a
  * field as the text that its column's type reads.
  */
-final class JsonRecordFunctions {
+public final class JsonRecordFunctions {
   private JsonRecordFunctions() {}
 
   static void register(Registry r) {
@@ -42,12 +49,49 @@ final class JsonRecordFunctions {
       r.add("pg_field_text(" + type + ", text): text", a -> field(a, JsonFunctions::unquoted));
       r.add(
           "pg_field_array(" + type + ", text): text",
-          a ->
-              field(
-                  a,
-                  json ->
-                      json instanceof Json.Text literal ? literal.value() : arrayLiteral(json)));
+          a -> field(a, json -> literal(json, SqlType.TEXT.asArray(), a.environment())));
     }
+  }
+
+  /**
+   * Makes a field's JSON the text of a row, or of an array of rows. Only a proxy knows their
+   * fields.
+   */
+  public static ScalarFunction asRows(SqlType type) {
+    return new ScalarFunction(
+        "JSON as " + Types.oid(type),
+        List.of(SqlType.TEXT),
+        SqlType.TEXT,
+        ScalarFunction.Volatility.SESSION,
+        true,
+        ScalarFunction.Intrinsic.NONE,
+        (values, environment) ->
+            literal(
+                JsonFunctions.json(
+                    new Arguments(values, List.of(SqlType.of(TypeKind.JSON)), environment), 0),
+                type,
+                environment));
+  }
+
+  private static @Nullable String literal(
+      @Nullable Json json, SqlType type, Environment environment) {
+    if (json == null || json.equals(Json.Literal.NULL)) {
+      return null;
+    }
+    if (type.array() && !(json instanceof Json.Text)) {
+      return arrayLiteral(json, item -> literal(item, type.element(), environment));
+    }
+    if (json instanceof Fields object && type.named() instanceof NamedType.Row row) {
+      RowShape shape = RowShape.of(row, environment);
+      return IntStream.range(0, shape.size())
+          .<@Nullable String>mapToObj(
+              i -> literal(object.get(shape.names().get(i)), shape.types().get(i), environment))
+          .map(text -> text == null ? "" : element(text))
+          .collect(Collectors.joining(",", "(", ")"));
+    }
+    return !type.array() && (type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB)
+        ? json.text()
+        : JsonFunctions.unquoted(json);
   }
 
   private static String object(Json json) {
@@ -62,13 +106,13 @@ final class JsonRecordFunctions {
     return value == null || value.equals(Json.Literal.NULL) ? null : text.apply(value);
   }
 
-  private static String arrayLiteral(Json json) {
+  private static String arrayLiteral(Json json, Function<Json, @Nullable String> text) {
     if (!(json instanceof Items array)) {
       throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "expected JSON array");
     }
     boolean nested = !array.items().isEmpty() && array.items().getFirst() instanceof Items;
     return array.items().stream()
-        .map(item -> nested ? arrayLiteral(item) : element(JsonFunctions.unquoted(item)))
+        .map(item -> nested ? arrayLiteral(item, text) : element(text.apply(item)))
         .collect(Collectors.joining(",", "{", "}"));
   }
 

@@ -2,6 +2,7 @@ package turntable.sql.function;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /** Chooses among stored routines, and the built-in functions of the same name. */
 public final class RoutineOverloads {
@@ -64,14 +66,49 @@ public final class RoutineOverloads {
     Signature exact =
         visible.get(
             arguments.stream()
-                .<Signature.Slot>map(type -> new Signature.Fixed(type.ownUnmodified()))
+                .<Signature.Slot>map(type ->
+                    new Signature.Fixed(
+                        type.equals(SqlType.REFCURSOR) ? type : type.ownUnmodified()))
                 .toList());
     List<Signature> best =
-        exact != null ? List.of(exact) : Overloads.choose(visible.values(), arguments, false);
+        exact != null
+            ? List.of(exact)
+            : Overloads.choose(byCursors(visible.values(), arguments), arguments, false);
     if (best.size() > 1 || (best.isEmpty() && builtIn == null)) {
       throw Functions.unresolvedFunction(name, arguments, !best.isEmpty());
     }
     return best.isEmpty() ? BUILT_IN : stored.indexOf(best.getFirst());
+  }
+
+  /**
+   * A refcursor is kept as a text, and either passes for the other. So this leaves out the
+   * signatures that mix them up, if any other fits. A literal is rather a text.
+   */
+  private static Collection<Signature> byCursors(
+      Collection<Signature> all, List<SqlType> arguments) {
+    Signature.Slot cursor = new Signature.Fixed(SqlType.REFCURSOR);
+    Signature.Slot text = new Signature.Fixed(SqlType.TEXT);
+    Collection<Signature> kept = all;
+    for (boolean literals : List.of(false, true)) {
+      for (int i = 0; i < arguments.size(); i++) {
+        int place = i;
+        SqlType type = arguments.get(i);
+        if ((type.kind() == TypeKind.UNKNOWN) != literals
+            || (literals && kept.stream().noneMatch(each -> each.parameter(place).equals(text)))) {
+          continue;
+        }
+        List<Signature> fitting =
+            kept.stream()
+                .filter(each ->
+                    type.equals(SqlType.REFCURSOR)
+                        ? each.parameter(place).equals(cursor)
+                            || each.parameter(place) instanceof Signature.Polymorphic
+                        : !each.parameter(place).equals(cursor))
+                .toList();
+        kept = fitting.stream().anyMatch(each -> each.accepts(arguments)) ? fitting : kept;
+      }
+    }
+    return kept;
   }
 
   public static SqlException ambiguous(String name, List<SqlType> arguments) {

@@ -178,6 +178,10 @@ final class TextFunctions {
 
   private static String padding(Arguments a) {
     String fill = a.textOr(2, " ");
+    if (!fill.isEmpty()) {
+      // It reserves the longest form of each character.
+      Texts.requireRoomInPostgres(4 * a.int8(1));
+    }
     long missing = a.int8(1) - Texts.length(a.text(0));
     return missing <= 0 || fill.isEmpty()
         ? ""

@@ -199,6 +199,10 @@ public final class Folding {
 
   private Folded call(Expr.Call call) {
     ScalarFunction function = call.function();
+    if (environment != null && Once.is(call)) {
+      Expr operand = call.arguments().getFirst();
+      return fold(Once.bodyOver(call, new Expr.Constant(fold(operand).value(), operand.type())));
+    }
     if (environment == null && !PlanningTime.computes(function)) {
       List<Folded> arguments = foldAll(call.arguments());
       return function.strict() && isNull(arguments)

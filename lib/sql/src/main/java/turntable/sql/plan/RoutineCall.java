@@ -78,14 +78,15 @@ public record RoutineCall(
     if (together.stream().noneMatch(RoutineCall::anyVolatileIn)) {
       return UnaryOperator.identity();
     }
-    return expr ->
-        Exprs.rewrite(
-            expr,
-            node ->
-                node instanceof Expr.Call call && is(node, Routine.Volatility.STABLE)
-                    ? new Expr.Call(
-                        ((RoutineCall) call.function().body()).function(true), call.arguments())
-                    : node);
+    return RoutineCall::inTurn;
+  }
+
+  /** A subquery's expressions are computed apart, and only as far as they are read. */
+  private static Expr inTurn(Expr written) {
+    Expr node = Exprs.mapChildren(written, RoutineCall::inTurn);
+    return node instanceof Expr.Call call && is(node, Routine.Volatility.STABLE)
+        ? new Expr.Call(((RoutineCall) call.function().body()).function(true), call.arguments())
+        : node;
   }
 
   public List<SqlType> inputTypes() {

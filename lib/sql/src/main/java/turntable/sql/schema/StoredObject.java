@@ -229,23 +229,17 @@ public sealed interface StoredObject {
       if (triggers.isEmpty() && partitioning == null) {
         return List.of();
       }
-      List<Trigger.Event> events =
-          Stream.of(Trigger.Event.INSERT, Trigger.Event.DELETE, Trigger.Event.UPDATE)
-              .filter(event ->
-                  (definition instanceof Definition.Table
-                          && options.contains(firesBelow(event, replica)))
-                      || triggers.stream()
-                          .anyMatch(each ->
-                              each.events().contains(event)
-                                  && (definition instanceof Definition.Table
-                                      ? each.mode().firesIn(replica)
-                                      : each.timing() == Trigger.Timing.INSTEAD_OF)))
-              .toList();
-      // An update that moves a row to another partition fires the triggers of a delete and an
-      // insert.
-      return partitioning != null && definition instanceof Definition.Table && !events.isEmpty()
-          ? Stream.concat(events.stream(), Stream.of(Trigger.Event.UPDATE)).distinct().toList()
-          : events;
+      return Stream.of(Trigger.Event.INSERT, Trigger.Event.DELETE, Trigger.Event.UPDATE)
+          .filter(event ->
+              (definition instanceof Definition.Table
+                      && options.contains(firesBelow(event, replica)))
+                  || triggers.stream()
+                      .anyMatch(each ->
+                          each.events().contains(event)
+                              && (definition instanceof Definition.Table
+                                  ? each.mode().firesIn(replica)
+                                  : each.timing() == Trigger.Timing.INSTEAD_OF)))
+          .toList();
     }
 
     /** The mark of a table with a partition whose triggers fire at this event, in such sessions. */

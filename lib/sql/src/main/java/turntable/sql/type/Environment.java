@@ -15,6 +15,11 @@ public interface Environment {
     return IntervalStyle.POSTGRES;
   }
 
+  /** The one in which a statement's literals are read, whatever it has set since it began. */
+  default Environment forLiterals() {
+    return this;
+  }
+
   /** Microseconds since 1970 at the start of the transaction. */
   long transactionTime();
 

@@ -19,6 +19,9 @@ final class JsonParser {
   /** Far above real documents, and safe for the stack. */
   private static final int MAX_DEPTH = 500;
 
+  /** About what its default stack has room for. */
+  private static final int MAX_DEPTH_IN_POSTGRES = 19_000;
+
   /** A node of the tree with its key, and its part of the text that is made from the tree. */
   private static final int NODE_BYTES = 160;
 
@@ -56,8 +59,7 @@ final class JsonParser {
 
   private Json value(int depth) {
     if (depth > MAX_DEPTH) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX, "JSON is nested more than " + MAX_DEPTH + " levels deep");
+      throw tooDeep(depth);
     }
     skipSpaces();
     int start = at;
@@ -84,6 +86,26 @@ final class JsonParser {
     String number = Numerics.toText(Numerics.parse(literal.group()));
     grown += number.length();
     return new Json.Literal(number);
+  }
+
+  /** Reads on by the brackets alone, to tell whether PostgreSQL would refuse the text too. */
+  private SqlException tooDeep(int reached) {
+    SqlException error =
+        new SqlException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "JSON is nested more than " + MAX_DEPTH + " levels deep");
+    for (int depth = reached; depth > 0; effort.add(1)) {
+      switch (next()) {
+        case '[', '{' -> depth++;
+        case ']', '}' -> depth--;
+        case '"' -> string();
+        default -> {}
+      }
+      if (depth > MAX_DEPTH_IN_POSTGRES) {
+        return error.from(SqlException.Origin.POSTGRES);
+      }
+    }
+    return error;
   }
 
   private Map.Entry<String, Json> field(int depth) {

@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -12,7 +13,22 @@ import turntable.sql.SqlState;
 /**
  * Records, compared field by field with NULL last. Only those of a named type can be read as text.
  */
-record RecordCodec(NamedType.@Nullable Row named) implements TypeCodec {
+record RecordCodec(NamedType.@Nullable Row named, Map<Integer, SqlType> declared)
+    implements TypeCodec {
+  RecordCodec(NamedType.@Nullable Row named) {
+    this(named, Map.of());
+  }
+
+  /** One that also reads, by their ids, the binary fields of these types. */
+  static TypeCodec knowing(Map<Integer, SqlType> declared, SqlType type) {
+    if (type.kind() != TypeKind.RECORD && !type.array()) {
+      return Types.codec(type);
+    }
+    return type.array()
+        ? new ArrayCodec(type, knowing(declared, type.element()), Types.oid(type.element()))
+        : new RecordCodec(null, declared);
+  }
+
   @Override
   public int compare(Object left, Object right) {
     RowValue a = (RowValue) left;
@@ -111,10 +127,10 @@ record RecordCodec(NamedType.@Nullable Row named) implements TypeCodec {
 
   @Override
   public Object fromBinary(byte[] bytes) {
-    return Wire.decode(bytes, RecordCodec::read);
+    return Wire.decode(bytes, this::read);
   }
 
-  private static Object read(ByteBuffer in) {
+  private Object read(ByteBuffer in) {
     int count = in.getInt();
     if (count < 0 || count > in.remaining()) {
       throw Wire.badBinary();
@@ -122,12 +138,14 @@ record RecordCodec(NamedType.@Nullable Row named) implements TypeCodec {
     List<SqlType> types = new ArrayList<>();
     @Nullable Object[] values = new Object[count];
     for (int i = 0; i < count; i++) {
-      SqlType type = Types.ofOid(in.getInt());
+      int id = in.getInt();
+      SqlType own = declared.get(id);
+      SqlType type = own != null ? own : Types.ofOid(id);
       if (type == null) {
         throw Wire.badBinary();
       }
-      types.add(type);
-      values[i] = Wire.readElement(in, Types.codec(type));
+      types.add(type.plain());
+      values[i] = Wire.readElement(in, own != null ? knowing(declared, own) : Types.codec(type));
     }
     return new RowValue(RowValue.defaultNames(count), types, values);
   }

@@ -1,6 +1,8 @@
 package turntable.sql.type;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.schema.Definition;
 
@@ -48,6 +50,22 @@ public record RowShape(List<String> names, List<SqlType> types) {
       fields[i] = withNames(record.get(i), shape.types().get(i), environment);
     }
     return new RowValue(shape.names(), record.types(), fields);
+  }
+
+  /** Reads a row, or an array of rows, whose fields may be of types that are not built in. */
+  public static Object fromBinary(byte[] bytes, SqlType type, Environment environment) {
+    Map<Integer, SqlType> declared = new HashMap<>();
+    gather(type, environment, declared);
+    return RecordCodec.knowing(declared, type).fromBinary(bytes);
+  }
+
+  private static void gather(
+      SqlType type, Environment environment, Map<Integer, SqlType> declared) {
+    if (type.named() != null
+        && declared.put(Types.oid(type), type) == null
+        && type.named() instanceof NamedType.Row row) {
+      of(row, environment).types().forEach(field -> gather(field, environment, declared));
+    }
   }
 
   public int size() {

@@ -17,6 +17,9 @@ public final class Texts {
   /** The most characters in one computed value; enough for any document, and safe for the heap. */
   public static final int MAX_LENGTH = 256 << 20;
 
+  /** With its four bytes of length, a value there must be under a gigabyte. */
+  private static final int MAX_BYTES_IN_POSTGRES = (1 << 30) - 5;
+
   private static final int COMPARISONS_BETWEEN_PAUSES = 1 << 22;
 
   private Texts() {}
@@ -119,11 +122,23 @@ public final class Texts {
 
   /** Call it before making a value of this length. It may wait for memory. */
   public static int checkLength(long length) {
+    requireRoomInPostgres(length);
     if (length > MAX_LENGTH) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
+      throw tooLarge();
     }
     WorkMemory.expectValue(length);
     return (int) length;
+  }
+
+  /** Fails as PostgreSQL does if it would need so many bytes for one value. */
+  public static void requireRoomInPostgres(long bytes) {
+    if (bytes > MAX_BYTES_IN_POSTGRES) {
+      throw tooLarge().from(SqlException.Origin.POSTGRES);
+    }
+  }
+
+  private static SqlException tooLarge() {
+    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
   }
 
   /** As {@link Collectors#joining}, but checks the length as the parts come. */

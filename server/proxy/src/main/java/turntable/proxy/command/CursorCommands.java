@@ -8,6 +8,7 @@ import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.Executor;
+import turntable.proxy.execution.ZoneChanges;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Prepared;
@@ -83,7 +84,10 @@ public final class CursorCommands {
       throw SqlException.unsupported("a locking subquery in a cursor");
     }
     Planned query =
-        planning.planToRun(declare.query().text(), declare.query().tree(), written.parameters());
+        planning.toKeep(
+            planning.planToRun(
+                declare.query().text(), declare.query().tree(), written.parameters()),
+            written.parameters());
     Portal portal =
         new Portal(
             query,
@@ -96,7 +100,7 @@ public final class CursorCommands {
     }
     portal.start(() ->
         new Cursor(
-            executor.run(query, portal.call(Place.FOLLOWED).taking(0)),
+            executor.run(query, portal.call(Place.FOLLOWED).taking(0).on(call.snapshot())),
             scrolling(declare),
             declare.hold(),
             session));
@@ -160,10 +164,14 @@ public final class CursorCommands {
         Call.inFormats(
             asText(stored),
             call.formats() == null ? List.of(portal.declaredBinary()) : call.formats());
-    return new Answer(
-        wanted,
-        wanted.equals(stored) ? rows : converted(rows, stored, wanted, session),
-        sent -> "FETCH " + sent);
+    boolean values = cursor.leavesRecords();
+    if (!wanted.equals(stored)) {
+      rows =
+          values
+              ? converted(rows, ZoneChanges.carrying(stored), ZoneChanges.carrying(wanted), session)
+              : converted(rows, stored, wanted, session);
+    }
+    return new Answer(wanted, rows, sent -> "FETCH " + sent, values);
   }
 
   public static List<Field> asText(List<Field> fields) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.CallerSnapshot;
+import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.session.StatementContext;
@@ -40,10 +41,12 @@ record RoutineCommands(CommandContext context) {
       transaction.view().pinNow();
       transaction.view().confirmedEntries();
     }
-    return routines.asStatement(mayCommit -> {
-      routines.runBlock(block.body(), mayCommit);
-      return Answer.done("DO");
-    });
+    return routines.asStatement(
+        Place.LAST,
+        mayCommit -> {
+          routines.runBlock(block.body(), mayCommit);
+          return Answer.done("DO");
+        });
   }
 
   Planned plan(Statement.CallProcedure call, List<SqlType> declared) {
@@ -71,20 +74,21 @@ record RoutineCommands(CommandContext context) {
 
   Answer run(Statement.CallProcedure written, List<SqlType> types, Call call) {
     Planned statement = plan(written, types);
-    Expr.Call procedure =
-        RoutineRunner.procedureIn(context.executor().authorize(statement, Place.FOLLOWED).plan());
-    @Nullable Object[] arguments;
-    try (CallerSnapshot snapshot = new CallerSnapshot(context.session().transaction())) {
-      arguments =
-          RoutineRunner.argumentsOf(
-              procedure,
-              statement.arguments(call.parameters()),
-              new CallerSnapshot.Around(new StatementContext(context.session()), snapshot));
-    }
+    CachedPlan plan = context.executor().authorize(statement, Place.FOLLOWED).plan();
+    Expr.Call procedure = RoutineRunner.procedureIn(plan);
+    @Nullable Object[] arguments =
+        CallerSnapshot.around(
+            List.of(plan.bound()),
+            context.session(),
+            null,
+            environment ->
+                RoutineRunner.argumentsOf(
+                    procedure, statement.arguments(call.parameters()), environment));
     RowValue outputs =
         context
             .routines()
             .asStatement(
+                call.place(),
                 mayCommit -> context.routines().callProcedure(procedure, arguments, mayCommit));
     List<Field> fields = fieldsOf(procedure);
     return fields == null

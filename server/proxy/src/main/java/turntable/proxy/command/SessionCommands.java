@@ -1,10 +1,11 @@
 package turntable.proxy.command;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
+import turntable.proxy.execution.CallerSnapshot;
 import turntable.proxy.execution.Executor;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
@@ -16,6 +17,7 @@ import turntable.proxy.transaction.Place;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
 
@@ -97,7 +99,12 @@ final class SessionCommands {
   Call callOf(Statement.Execute execute, Planned planned, Call call) {
     List<@Nullable Object> arguments = arguments(execute, planned);
     return new Call(
-        arguments, call.formats(), session.transaction().placeOfNext(call.place().isLast()));
+        arguments,
+        call.formats(),
+        session.transaction().placeOfNext(call.place().isLast()),
+        Long.MAX_VALUE,
+        call.asValues(),
+        null);
   }
 
   private List<@Nullable Object> arguments(Statement.Execute execute, Planned planned) {
@@ -118,12 +125,19 @@ final class SessionCommands {
                   + ".");
     }
     StatementContext environment = new StatementContext(session);
-    List<@Nullable Object> values = new ArrayList<>();
-    for (int i = 0; i < types.size(); i++) {
-      values.add(
-          environment.evaluate(execute.arguments().get(i).tree(), "$" + (i + 1), types.get(i)));
-    }
-    return values;
+    List<BoundStatement> arguments =
+        IntStream.range(0, types.size())
+            .mapToObj(i ->
+                environment.bind(execute.arguments().get(i).tree(), "$" + (i + 1), types.get(i)))
+            .toList();
+    return CallerSnapshot.around(
+        arguments,
+        session,
+        null,
+        shared ->
+            arguments.stream()
+                .<@Nullable Object>map(each -> environment.evaluate(each, shared))
+                .toList());
   }
 
   /** Plans are shared and never stale, so they need no discarding. */

@@ -536,7 +536,13 @@ final class KeyEnforcer implements AfterWrites.Queue {
     Runnable work =
         () -> count[0] = session.cancellation().withoutBatch(() -> executor.count(execution));
     // PostgreSQL runs it in a trigger.
-    session.nesting().atTriggerDepth(session.nesting().triggerDepth() + 1, work);
+    try {
+      session.nesting().atTriggerDepth(session.nesting().triggerDepth() + 1, work);
+    } catch (SqlException error) {
+      throw error.state() == SqlState.SERIALIZATION_FAILURE && source.visitsMoreRows()
+          ? error.from(SqlException.Origin.TURNTABLE)
+          : error;
+    }
     return count[0];
   }
 }

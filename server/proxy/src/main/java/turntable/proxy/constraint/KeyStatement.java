@@ -71,6 +71,14 @@ final class KeyStatement implements PlanSource {
     return new Authority.OwnerOf(Link.holder(link(keyId, entries).item(), entries));
   }
 
+  /**
+   * Whether it may meet rows that PostgreSQL would not. An action goes by the snapshot's children,
+   * and a partition's key also locks the parents that the other partitions match.
+   */
+  boolean visitsMoreRows() {
+    return changesRows || link.key().partitionId() != null;
+  }
+
   private static Link link(long keyId, Entries entries) {
     Item key = entries.byId(keyId);
     if (key == null) {

@@ -75,6 +75,10 @@ public final class Cursor {
     return answer;
   }
 
+  public boolean leavesRecords() {
+    return zones.leavesRecords();
+  }
+
   public boolean mayShowLabels() {
     return zones.mayShowLabels();
   }

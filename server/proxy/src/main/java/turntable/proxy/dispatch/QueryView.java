@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,12 +25,13 @@ public final class QueryView implements Runner, AutoCloseable {
   private final Links links;
   private final StagedTransaction transaction;
   private final Scope scope;
+  private final int writesBefore;
   private final long id;
   private final @Nullable PickedRows picked;
   private final Set<Long> overtaken = new HashSet<>(0);
 
-  QueryView(Links links, StagedTransaction transaction, Scope scope) {
-    this(links, transaction, scope, links.newId(), null);
+  QueryView(Links links, StagedTransaction transaction, Scope scope, int writesBefore) {
+    this(links, transaction, scope, writesBefore, links.newId(), null);
     links.open().open(id, scope.snapshot().position());
   }
 
@@ -37,18 +39,20 @@ public final class QueryView implements Runner, AutoCloseable {
       Links links,
       StagedTransaction transaction,
       Scope scope,
+      int writesBefore,
       long id,
       @Nullable PickedRows picked) {
     this.links = links;
     this.transaction = transaction;
     this.scope = scope;
+    this.writesBefore = writesBefore;
     this.id = id;
     this.picked = picked;
   }
 
   /** The same view, to be closed apart. */
   public QueryView copy() {
-    return new QueryView(links, transaction, scope);
+    return new QueryView(links, transaction, scope, writesBefore);
   }
 
   /** Says that a routine which the view's statement called may have changed rows of a table. */
@@ -60,13 +64,19 @@ public final class QueryView implements Runner, AutoCloseable {
     return overtaken.contains(tableId);
   }
 
+  /** Those of the rows that the transaction has written since, as of now and in order. */
+  public LongList laterStamps() {
+    return transaction.stampsAfter(writesBefore);
+  }
+
   public long position() {
     return scope.snapshot().position();
   }
 
   /** Runs a locking read on these of the view's rows, in place of those that it would find. */
   public Runner locking(List<@Nullable Object[]> rows, Request.Page page) {
-    return new QueryView(links, transaction, scope, id, new PickedRows(rows, page, scope));
+    return new QueryView(
+        links, transaction, scope, writesBefore, id, new PickedRows(rows, page, scope));
   }
 
   @Override

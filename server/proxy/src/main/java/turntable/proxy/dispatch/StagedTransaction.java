@@ -2,6 +2,8 @@ package turntable.proxy.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -65,7 +67,14 @@ import turntable.sql.syntax.Statement.Savepoint;
 public final class StagedTransaction implements Transaction {
   private final Links links;
   private final Readers readers;
+  private boolean isolated;
+
+  /** Whether the present statement keeps to the first snapshot. */
   private boolean repeatable;
+
+  /** Those of the rows that it has written: one for each write, in order. */
+  private final LongArrayList stamps = new LongArrayList(0);
+
   private final LockOwner owner;
   private final StagedWork work = new StagedWork();
   private @Nullable ReadPoint pinned;
@@ -106,6 +115,11 @@ public final class StagedTransaction implements Transaction {
     return work.watchesLocks();
   }
 
+  @Override
+  public boolean isOpen() {
+    return !over;
+  }
+
   private Scope scopeAt(ReadPoint point) {
     if (over) {
       throw new IllegalStateException("the transaction is over");
@@ -119,10 +133,25 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public QueryView viewFor(Statement query, ReadPoint point) {
+    return view(query, point);
+  }
+
+  @Override
+  public QueryView viewOfPresent() {
+    return view(null, readPoint(new long[0]));
+  }
+
+  private QueryView view(@Nullable Statement query, ReadPoint point) {
     return new QueryView(
         links,
         this,
-        scopeAt(point).fixedFor(query, hidden == null ? owner.step() : hidden.afterStep()));
+        scopeAt(point).fixedFor(query, hidden == null ? owner.step() : hidden.afterStep()),
+        stamps.size());
+  }
+
+  /** The stamps of its writes but the first so many. The list holds until its next write. */
+  LongList stampsAfter(int writes) {
+    return stamps.subList(writes, stamps.size());
   }
 
   @Override
@@ -145,10 +174,9 @@ public final class StagedTransaction implements Transaction {
         lock(new Lockable(target, definedAt), LockMode.EXCLUSIVE, false, invocation.cancellation());
       }
       Request.Mode shared = repeatable ? Request.Mode.REPEATABLE_READ : Request.Mode.READ_COMMITTED;
+      Scope scope = picked == null ? scopeAt(point) : scopeAt(point).locking(picked, target.id());
       Request.Mode mode =
-          work.hasAlone(target.id()) && !scopeAt(point).rechecks(target.id())
-              ? Request.Mode.ALONE
-              : shared;
+          work.hasAlone(target.id()) && !scope.rechecks(target.id()) ? Request.Mode.ALONE : shared;
       result =
           write(
               statement,
@@ -249,6 +277,7 @@ public final class StagedTransaction implements Transaction {
           hidden.requireApart(statement.bound(), done.staged());
         }
         budget.forgiveWork();
+        stamps.add(done.staged().id());
         stage(done.target(), done.definition(), done.staged(), done.writer())
             .sealedAhead(done.sealed());
       }
@@ -460,9 +489,9 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public <T extends @Nullable Object> T pastSnapshot(Supplier<T> statements) {
+  public <T extends @Nullable Object> T pastSnapshot(boolean past, Supplier<T> statements) {
     boolean was = repeatable;
-    repeatable = false;
+    repeatable = isolated && !past;
     try {
       return statements.get();
     } finally {
@@ -534,7 +563,8 @@ public final class StagedTransaction implements Transaction {
 
   @Override
   public void setIsolation(Isolation isolation) {
-    repeatable = isolation != Isolation.READ_COMMITTED;
+    isolated = isolation != Isolation.READ_COMMITTED;
+    repeatable = isolated;
     work.keepReads(isolation == Isolation.SERIALIZABLE);
   }
 

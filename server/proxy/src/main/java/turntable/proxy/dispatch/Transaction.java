@@ -114,8 +114,14 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   /** Only before its first snapshot. */
   void setIsolation(Isolation isolation);
 
-  /** Runs statements as under READ COMMITTED, whatever the isolation. */
-  <T extends @Nullable Object> T pastSnapshot(Supplier<T> statements);
+  /** Runs statements as under READ COMMITTED if {@code past}, and otherwise under its isolation. */
+  <T extends @Nullable Object> T pastSnapshot(boolean past, Supplier<T> statements);
+
+  /** False once it has committed or rolled back. */
+  boolean isOpen();
+
+  /** What a statement that began now would see. */
+  QueryView viewOfPresent();
 
   /** Whether a table that it has locked surely has no rows that are newer than its snapshot. */
   boolean isAsAtSnapshot(long tableId);

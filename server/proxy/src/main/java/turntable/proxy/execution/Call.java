@@ -13,23 +13,29 @@ import turntable.proxy.wire.Replies.Field;
  * @param formats as in a Bind message, true for binary; null in a simple query, which states none
  * @param firstRows how many rows the client asks for at first
  * @param asValues whether the rows are for a routine, and are to come as values
+ * @param snapshot that of the stable function which runs it, or null for one of its own
  */
 public record Call(
     List<@Nullable Object> parameters,
     @Nullable List<Boolean> formats,
     Place place,
     long firstRows,
-    boolean asValues) {
+    boolean asValues,
+    @Nullable CallerSnapshot snapshot) {
   public Call(List<@Nullable Object> parameters, @Nullable List<Boolean> formats, Place place) {
-    this(parameters, formats, place, Long.MAX_VALUE, false);
+    this(parameters, formats, place, Long.MAX_VALUE, false, null);
   }
 
   public Call at(Place other) {
-    return new Call(parameters, formats, other, firstRows, asValues);
+    return new Call(parameters, formats, other, firstRows, asValues, snapshot);
   }
 
   public Call taking(long rows) {
-    return new Call(parameters, formats, place, rows, asValues);
+    return new Call(parameters, formats, place, rows, asValues, snapshot);
+  }
+
+  public Call on(@Nullable CallerSnapshot given) {
+    return new Call(parameters, formats, place, firstRows, asValues, given);
   }
 
   /** The statement's columns in the formats that are wanted. Null if it returns no rows. */

@@ -2,14 +2,25 @@ package turntable.proxy.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.planning.Planning.Confirmed;
+import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.Conflicts;
 import turntable.proxy.transaction.TransactionState;
+import turntable.sql.function.AdvisoryFunctions;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.type.Environment;
 
 /**
@@ -19,7 +30,12 @@ import turntable.sql.type.Environment;
 public final class CallerSnapshot implements AutoCloseable {
   /** The environment of the statement's expressions. */
   public record Around(Environment base, CallerSnapshot snapshot)
-      implements Environment.Forwarding {}
+      implements Environment.Forwarding {
+    @Override
+    public Environment forLiterals() {
+      return base.forLiterals();
+    }
+  }
 
   private final TransactionState transaction;
   private final @Nullable Supplier<QueryView> given;
@@ -34,6 +50,49 @@ public final class CallerSnapshot implements AutoCloseable {
   public CallerSnapshot(TransactionState transaction, @Nullable Supplier<QueryView> given) {
     this.transaction = transaction;
     this.given = given;
+  }
+
+  /**
+   * Computes queries that name no table, and so have no read point. Their stable functions share
+   * one snapshot. It is taken at once if anything could write or wait before the first of them
+   * reads.
+   *
+   * @param outer that of the stable function which the queries are in, if any
+   */
+  public static <T extends @Nullable Object> T around(
+      List<BoundStatement> queries,
+      Session session,
+      @Nullable CallerSnapshot outer,
+      Function<Environment, T> work) {
+    try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
+      CallerSnapshot snapshot = outer != null ? outer : own;
+      if (!snapshot.isTaken()
+          && anyCall(queries, CallerSnapshot::writesOrWaits)
+          && (outer != null || anyCall(queries, CallerSnapshot::isStable))) {
+        session.nesting().beforeStatementOn(_ -> true);
+        snapshot.view = session.transaction().work().viewOfPresent();
+      }
+      return work.apply(
+          new Around(new PresentSettings(new StatementContext(session), session), snapshot));
+    }
+  }
+
+  private static boolean anyCall(List<BoundStatement> queries, Predicate<ScalarFunction> test) {
+    return queries.stream()
+        .flatMap(each -> each.program().queries().stream())
+        .anyMatch(query ->
+            Plans.anyExpression(
+                query, node -> node instanceof Expr.Call call && test.test(call.function())));
+  }
+
+  private static boolean writesOrWaits(ScalarFunction function) {
+    return function.body() instanceof RoutineCall call
+        ? call.routine().isVolatile()
+        : AdvisoryFunctions.includes(function.name()) || function.name().startsWith("pg_sleep");
+  }
+
+  private static boolean isStable(ScalarFunction function) {
+    return function.body() instanceof RoutineCall call && !call.routine().isVolatile();
   }
 
   /** A view of the statement's own snapshot, or of the one that it was given. */

@@ -61,18 +61,22 @@ public final class Executor {
   }
 
   public Outcome run(Execution execution) {
+    CallerSnapshot given = execution.call().snapshot();
+    if (given != null) {
+      return run(execution, given);
+    }
 
     if (execution.kind() instanceof Execution.Inner || session.nesting().isInside()) {
       transaction.showOwnWrites();
     }
     return switch (execution.snapshot()) {
       case OF_TRANSACTION -> runByKind(execution);
-      case NEWEST -> transaction.work().pastSnapshot(() -> runByKind(execution));
+      case NEWEST -> transaction.view().pastSnapshot(() -> runByKind(execution));
     };
   }
 
   /** Runs a query of a stable function. */
-  Outcome run(Execution query, CallerSnapshot snapshot) {
+  private Outcome run(Execution query, CallerSnapshot snapshot) {
     return repeat(
         query,
         null,
@@ -257,7 +261,7 @@ public final class Executor {
         reruns.allow(cause);
       } catch (SqlException error) {
         if (!mayFollowRename(error, source)) {
-          throw error;
+          throw confirmed == null ? error : transaction.view().withOrigin(error, confirmed.plan());
         }
         reruns.allow(new StalePlanException());
       } finally {

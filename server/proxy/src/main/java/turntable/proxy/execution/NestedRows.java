@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
 import turntable.proxy.dispatch.result.Result.Chunk;
@@ -17,13 +17,11 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Replies.Field;
-import turntable.sql.bind.RowSteps;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowShape;
-import turntable.sql.type.TypeKind;
 
 /**
  * The whole result of a statement inside a routine.
@@ -54,18 +52,21 @@ public record NestedRows(
             && statement.isQuery()
             && (plan.writes()
                 ? !plan.statement().isKeyedWrite()
-                : plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE)
-            && plan.fields().stream().noneMatch(field -> field.type().kind() == TypeKind.RECORD);
-    boolean asValues = !stops && plan.steps().isEmpty() && !RowSteps.areNeeded(plan.bound());
+                : plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE);
     Call call =
-        new Call(arguments, List.of(true), Place.FOLLOWED, stops ? most : Long.MAX_VALUE, asValues);
+        new Call(
+            arguments,
+            List.of(true),
+            Place.FOLLOWED,
+            stops ? most : Long.MAX_VALUE,
+            true,
+            snapshot);
     // It belongs to the transaction of the statement around it.
     session.transaction().work();
     Execution execution = Execution.of(statement, call, new Execution.Whole()).as(authority);
-    Outcome outcome =
-        snapshot == null ? executor.run(execution) : executor.run(execution, snapshot);
+    Outcome outcome = executor.run(execution);
     try (Answer answer = outcome.answer()) {
-      NestedRows rows = of(answer, asValues, most, session);
+      NestedRows rows = of(answer, true, most, session);
       return outcome instanceof Outcome.Changed write
           ? new NestedRows(rows.shape, rows.rows, write.result().count(), rows.bytes)
           : rows;
@@ -85,7 +86,7 @@ public record NestedRows(
         new Confirmed(plan, session.transaction().work(), null, session.transaction().entries());
     try (ValueRows rows =
         new LocalQuery(session, executor.engines(), confirmed).values(arguments, environment)) {
-      return first(most, plan.fields(), rows.lots());
+      return first(most, plan.fields(), _ -> rows.lots().get());
     }
   }
 
@@ -97,21 +98,24 @@ public record NestedRows(
     return first(
         most,
         fields,
-        () -> {
-          Chunk chunk = answer.rows().read(asValues ? Long.MAX_VALUE : most);
+        wanted -> {
+          Chunk chunk = asValues ? answer.rows().readUncut(wanted) : answer.rows().read(wanted);
           return chunk == null
               ? null
               : asValues
                   ? Values.decodeRows(chunk.dataRows())
-                  : new RowFormat(fields, new StatementContext(session)).decode(chunk);
+                  : answer.hasRecordsAsValues()
+                      ? ZoneChanges.decode(chunk, fields, session)
+                      : new RowFormat(fields, new StatementContext(session)).decode(chunk);
         });
   }
 
   private static NestedRows first(
-      long most, List<Field> fields, Supplier<@Nullable List<@Nullable Object[]>> lots) {
+      long most, List<Field> fields, LongFunction<@Nullable List<@Nullable Object[]>> lots) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     long bytes = 0;
-    for (List<@Nullable Object[]> lot; rows.size() < most && (lot = lots.get()) != null; ) {
+    for (List<@Nullable Object[]> lot;
+        rows.size() < most && (lot = lots.apply(most - rows.size())) != null; ) {
       for (@Nullable Object[] row :
           lot.subList(0, (int) Math.min(lot.size(), most - rows.size()))) {
         rows.add(row);

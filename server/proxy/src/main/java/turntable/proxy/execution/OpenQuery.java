@@ -50,17 +50,18 @@ final class OpenQuery implements AutoCloseable {
             : new Confirmed(confirmed.plan(), view, confirmed.point(), confirmed.entries());
   }
 
-  /** The whole answer. Unless it starts {@code now}, it does when its first row is asked for. */
-  RowSource rows(List<Field> fields, List<Boolean> binary, boolean now) {
+  /** The whole answer. That of a cursor starts when its first row is asked for. */
+  RowSource rows(List<Field> fields, Call call) {
     CachedPlan plan = confirmed.plan();
     RowSource rows =
         RowSource.whenNeeded(
             () ->
                 engines.runsHere(plan)
-                    ? new LocalQuery(session, engines, confirmed).open(arguments(plan, own), fields)
-                    : RowSource.of(dispatch(confirmed, invocation(arguments(plan, own), binary))),
+                    ? new LocalQuery(session, engines, confirmed)
+                        .open(arguments(plan, own), call.asValues() ? null : fields)
+                    : RowSource.of(dispatch(confirmed, invocation(arguments(plan, own), call))),
             this::close);
-    return now ? RowSource.started(rows, Long.MAX_VALUE) : rows;
+    return call.firstRows() > 0 ? RowSource.started(rows, Long.MAX_VALUE) : rows;
   }
 
   /** Runs one of its {@link RowSteps} in the proxy, or on an engine if it reads tables. */
@@ -115,6 +116,11 @@ final class OpenQuery implements AutoCloseable {
 
   private List<@Nullable Object> arguments(CachedPlan plan, List<@Nullable Object> given) {
     return engines.withSessionValues(plan, confirmed.entries(), given);
+  }
+
+  private Invocation invocation(List<@Nullable Object> arguments, Call call) {
+    Invocation invocation = invocation(arguments, call.binary());
+    return call.asValues() ? invocation.forValues() : invocation;
   }
 
   private Invocation invocation(List<@Nullable Object> arguments, List<Boolean> binary) {

@@ -2,6 +2,7 @@ package turntable.proxy.execution;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.metadata.Entries;
@@ -11,8 +12,10 @@ import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.SteppedPlan;
 import turntable.proxy.planning.Planning.Confirmed;
+import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
+import turntable.proxy.session.StatementContext;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.bind.RowSteps;
 import turntable.sql.function.ScalarFunction.Volatility;
@@ -37,24 +40,26 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
     CachedPlan plan = confirmed.plan();
     boolean inParts = call.firstRows() != Long.MAX_VALUE;
     if (inParts && showsSteps(plan, own, call)) {
-      SteppedRows rows = stepped(confirmed, own, fields, true);
+      SteppedRows rows = stepped(confirmed, own, encoding(fields, call, true));
       return new Outcome.Rows(
-          fields, call.firstRows() == 0 ? rows : RowSource.started(rows, call.firstRows()), true);
+          fields,
+          call.firstRows() == 0 ? rows : RowSource.started(rows, call.firstRows()),
+          !call.asValues());
     }
     if (RowSteps.areNeeded(plan.bound())) {
       return new Outcome.Rows(
           fields,
           RowSource.of(
               writes.inTransaction(
-                  call.place(), true, _ -> held(stepped(confirmed, own, fields, false)))));
+                  call.place(),
+                  true,
+                  _ -> held(stepped(confirmed, own, encoding(fields, call, false))))));
     }
     // The proxy opens a table only as rows are taken, maybe after the transaction's next write.
     boolean opensLate = engines.runsHere(plan) && plan.statement().tableIds().length > 0;
     return inParts && !plan.writes() && (call.firstRows() == 0 || opensLate)
         ? new Outcome.Rows(
-            fields,
-            new OpenQuery(session, engines, confirmed, own)
-                .rows(fields, call.binary(), call.firstRows() > 0))
+            fields, new OpenQuery(session, engines, confirmed, own).rows(fields, call))
         : null;
   }
 
@@ -72,8 +77,21 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
                 || RowSteps.mostRows(plan.bound(), own) <= call.firstRows()));
   }
 
+  /** With {@code forCursor}, records are left for {@link ZoneChanges} to show. */
+  private Function<List<@Nullable Object[]>, Chunk> encoding(
+      List<Field> fields, Call call, boolean forCursor) {
+    return lot ->
+        call.asValues()
+            ? ValueRows.encode(lot, null)
+            : forCursor
+                ? ZoneChanges.encode(lot, fields, new StatementContext(session))
+                : new RowFormat(fields, new StatementContext(session)).encode(lot);
+  }
+
   private SteppedRows stepped(
-      Confirmed confirmed, List<@Nullable Object> own, List<Field> fields, boolean forCursor) {
+      Confirmed confirmed,
+      List<@Nullable Object> own,
+      Function<List<@Nullable Object[]>, Chunk> encoding) {
     SteppedPlan steps = stepsOf(confirmed.plan(), session, confirmed.entries());
     steps.locks().forEach(writes::requireWritable);
     OpenQuery query = new OpenQuery(session, engines, confirmed, own);
@@ -83,7 +101,7 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
       query.close();
       throw failure;
     }
-    return new SteppedRows(session, query, steps, fields, forCursor);
+    return new SteppedRows(session, query, steps, encoding);
   }
 
   /** As with a write, an error in any row comes before the first is sent. */

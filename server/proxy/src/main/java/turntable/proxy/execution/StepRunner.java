@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Values;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
@@ -78,7 +79,7 @@ public final class StepRunner {
   }
 
   /** The keys are checked once all steps have run, as at the end of any statement. */
-  public Result run(AfterWrites.Queue queue, List<Boolean> binary) {
+  public Result run(AfterWrites.Queue queue, Call call) {
     if (confirmed.plan().steps().stream().anyMatch(step -> step.plan().readsSystemView())) {
       throw SqlException.unsupported("reading a system view in a write");
     }
@@ -96,22 +97,22 @@ public final class StepRunner {
               || confirmed.plan().steps().stream().anyMatch(step -> step.plan().callsRoutines());
       Runner before = (calls ? snapshot.applyTo(whole) : whole).runner();
       queue.events().beginWrite(before instanceof QueryView view ? view : null);
-      return runSteps(before, queue, binary);
+      return runSteps(before, queue, call);
     }
   }
 
   /**
    * Queries and stable functions read through {@code before}, so that they see no step's changes.
    */
-  private Result runSteps(Runner before, AfterWrites.Queue queue, List<Boolean> binary) {
+  private Result runSteps(Runner before, AfterWrites.Queue queue, Call call) {
     List<CachedPlan.Step> steps = confirmed.plan().steps();
     for (int i = 0; i < steps.size(); i++) {
       CachedPlan.Step step = steps.get(i);
       if (step.plan().callsRoutines()) {
         runUnseenBy(
-            steps.subList(i + 1, steps.size()), before, () -> runStep(step, before, queue, binary));
+            steps.subList(i + 1, steps.size()), before, () -> runStep(step, before, queue, call));
       } else {
-        runStep(step, before, queue, binary);
+        runStep(step, before, queue, call);
       }
     }
     return requireNonNull(answer);
@@ -161,25 +162,27 @@ public final class StepRunner {
         : Stream.empty();
   }
 
-  private void runStep(
-      CachedPlan.Step step, Runner before, AfterWrites.Queue queue, List<Boolean> binary) {
+  private void runStep(CachedPlan.Step step, Runner before, AfterWrites.Queue queue, Call call) {
     boolean main = step.step().feeds() < 0;
     boolean asItIs = main && step.step().touches() < 0;
-    try (Result result = dispatch(step.plan(), before, queue, asItIs ? binary : List.of(true))) {
+    List<Boolean> binary =
+        !main ? List.of(true) : asItIs && !call.asValues() ? call.binary() : null;
+    try (Result result = dispatch(step.plan(), before, queue, binary)) {
       List<Result.Chunk> chunks = new ArrayList<>();
       for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
         charge(chunk);
         chunks.add(chunk);
       }
       if (!asItIs) {
-        chunks = pass(step, chunks, binary);
+        chunks = pass(step, chunks, call);
       }
       answer = main ? new HeldResult(chunks, result.count(), result.engine()) : answer;
     }
   }
 
+  /** Without formats, the rows come as values. */
   private Result dispatch(
-      CachedPlan plan, Runner before, AfterWrites.Queue queue, List<Boolean> binary) {
+      CachedPlan plan, Runner before, AfterWrites.Queue queue, @Nullable List<Boolean> binary) {
     Confirmed step =
         new Confirmed(
             plan,
@@ -191,7 +194,10 @@ public final class StepRunner {
             ? new ArrayList<>(parameters)
             : new StatementContext(session, confirmed.entries())
                 .withSessionValues(parameters, plan.sessionValues(), drawnBetweenRowsOf(plan));
-    Invocation invocation = engines.invocation(arguments, binary, null);
+    Invocation invocation =
+        binary == null
+            ? engines.invocation(arguments, List.of(), null).forValues()
+            : engines.invocation(arguments, binary, null);
     if (!plan.writes()) {
       return engines.dispatch(step, plan.statement(), invocation);
     }
@@ -228,12 +234,17 @@ public final class StepRunner {
   }
 
   /** Hands a step's rows to the later ones. Returns the client's rows, if they are these. */
-  private List<Result.Chunk> pass(
-      CachedPlan.Step step, List<Result.Chunk> chunks, List<Boolean> binary) {
+  private List<Result.Chunk> pass(CachedPlan.Step step, List<Result.Chunk> chunks, Call call) {
     List<Field> fields = step.plan().fields();
     RowFormat format = new RowFormat(Call.inFormats(fields, List.of(true)), environment);
     List<@Nullable Object[]> rows =
-        chunks.stream().flatMap(chunk -> format.decode(chunk).stream()).toList();
+        chunks.stream()
+            .flatMap(chunk ->
+                (step.step().feeds() < 0
+                        ? Values.decodeRows(chunk.dataRows())
+                        : format.decode(chunk))
+                    .stream())
+            .toList();
     int width = step.step().width();
     if (step.step().touches() >= 0) {
       append(step.step().touches(), rows, fields, width, fields.size());
@@ -245,8 +256,12 @@ public final class StepRunner {
     return width == 0 || rows.isEmpty()
         ? List.of()
         : List.of(
-            new RowFormat(Call.inFormats(fields.subList(0, width), binary), environment)
-                .encode(rows));
+            ValueRows.encode(
+                rows,
+                call.asValues()
+                    ? null
+                    : new RowFormat(
+                        Call.inFormats(fields.subList(0, width), call.binary()), environment)));
   }
 
   private void append(

@@ -4,15 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.plan.SteppedPlan;
-import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
-import turntable.proxy.session.StatementContext;
-import turntable.proxy.wire.Replies.Field;
 import turntable.sql.bind.RowSteps;
 import turntable.sql.pack.RowCount;
 import turntable.sql.type.Types;
@@ -24,8 +22,7 @@ final class SteppedRows implements RowSource {
   private final Session session;
   private final OpenQuery query;
   private final SteppedPlan plan;
-  private final List<Field> fields;
-  private final boolean forCursor;
+  private final Function<List<@Nullable Object[]>, Chunk> encoding;
   private final RowLocking locking;
 
   /** Null until the first row is asked for. */
@@ -40,14 +37,15 @@ final class SteppedRows implements RowSource {
   /** Under WITH TIES, the last row so far, until one has differed from it. */
   private @Nullable Object @Nullable [] last;
 
-  /** With {@code forCursor}, records are left for {@link ZoneChanges} to show. */
   SteppedRows(
-      Session session, OpenQuery query, SteppedPlan plan, List<Field> fields, boolean forCursor) {
+      Session session,
+      OpenQuery query,
+      SteppedPlan plan,
+      Function<List<@Nullable Object[]>, Chunk> encoding) {
     this.session = session;
     this.query = query;
     this.plan = plan;
-    this.fields = fields;
-    this.forCursor = forCursor;
+    this.encoding = encoding;
     this.locking = new RowLocking(query, plan);
   }
 
@@ -87,9 +85,7 @@ final class SteppedRows implements RowSource {
       toGive = Math.max(0, toGive - (rows.size() - skipped));
       answer = query.read(plan.answer(), skipped, plan.rows().records(rows));
     }
-    return forCursor
-        ? ZoneChanges.encode(lot, fields, new StatementContext(session))
-        : new RowFormat(fields, new StatementContext(session)).encode(lot);
+    return encoding.apply(lot);
   }
 
   private List<@Nullable Object[]> within(FoundRows rows, long wanted) {

@@ -63,9 +63,7 @@ final class Writes {
       return inTransaction(
           call.place(),
           true,
-          queue ->
-              new StepRunner(session, engines, this, confirmed, arguments)
-                  .run(queue, call.binary()));
+          queue -> new StepRunner(session, engines, this, confirmed, arguments).run(queue, call));
     } catch (RerunException rerun) {
       undo.run();
       throw rerun;

@@ -56,9 +56,29 @@ public final class ZoneChanges {
   /** A record's text does not say which of its fields are instants, so it stays a value. */
   static Chunk encode(List<@Nullable Object[]> rows, List<Field> fields, Environment environment) {
     convertRecords(rows, fields, value -> Values.encode(List.of(value)));
-    return new RowFormat(
-            fields.stream().map(field -> isRecord(field) ? AS_IT_IS : field).toList(), environment)
-        .encode(rows);
+    return new RowFormat(carrying(fields), environment).encode(rows);
+  }
+
+  /** The fields by which the rows of {@link #encode} are read. */
+  public static List<Field> carrying(List<Field> fields) {
+    return fields.stream().map(field -> isRecord(field) ? AS_IT_IS : field).toList();
+  }
+
+  static List<@Nullable Object[]> decode(Chunk chunk, List<Field> fields, Session session) {
+    NewestLabels labels = labels(session);
+    List<@Nullable Object[]> rows = new RowFormat(carrying(fields), labels).decode(chunk);
+    restoreRecords(rows, fields, labels);
+    return rows;
+  }
+
+  private static void restoreRecords(
+      List<@Nullable Object[]> rows, List<Field> fields, NewestLabels labels) {
+    convertRecords(rows, fields, bytes -> labels.in(Values.decode((byte[]) bytes).getFirst()));
+  }
+
+  /** Whether {@link #applyTo} now leaves the records as values, which a routine needs whole. */
+  public boolean leavesRecords() {
+    return hasValues && session.nesting().isInside();
   }
 
   private static boolean isRecord(Field field) {
@@ -92,11 +112,11 @@ public final class ZoneChanges {
       return chunk;
     }
     List<@Nullable Object[]> rows = format(fields, false).decode(chunk);
-    if (hasValues) {
-      NewestLabels labels = labels();
-      convertRecords(rows, fields, bytes -> labels.in(Values.decode((byte[]) bytes).getFirst()));
+    boolean showsRecords = hasValues && !leavesRecords();
+    if (showsRecords) {
+      restoreRecords(rows, fields, labels(session));
     }
-    return format(shownFields(), hasValues).encode(rows);
+    return format(shownFields(), showsRecords).encode(rows);
   }
 
   public boolean mayShowLabels() {
@@ -113,11 +133,11 @@ public final class ZoneChanges {
     if (!mayShowLabels()) {
       return fields;
     }
-    NewestLabels labels = labels();
+    NewestLabels labels = labels(session);
     return fields.stream().map(field -> field.withType(labels.of(field.type()))).toList();
   }
 
-  private NewestLabels labels() {
+  private static NewestLabels labels(Session session) {
     return new NewestLabels(new StatementContext(session), session.transaction().entries());
   }
 

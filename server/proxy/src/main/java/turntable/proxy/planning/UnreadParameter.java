@@ -7,6 +7,7 @@ import turntable.proxy.wire.Utf8;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.type.Environment;
 import turntable.sql.type.NamedType;
+import turntable.sql.type.RowShape;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
@@ -33,7 +34,8 @@ public record UnreadParameter(byte[] bytes, boolean binary) {
     TypeCodec codec = Types.codec(type);
     if (binary && type.named() instanceof NamedType.Row) {
       // Only its text is read by the type's own fields.
-      return codec.fromText(codec.toText(codec.fromBinary(bytes), environment), environment);
+      return codec.fromText(
+          codec.toText(RowShape.fromBinary(bytes, type, environment), environment), environment);
     }
     return binary
         ? codec.fromBinary(bytes)

@@ -4,6 +4,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.retry.Effect;
 import turntable.proxy.session.Session;
+import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.TransactionModes;
 import turntable.proxy.transaction.TransactionState;
 
@@ -27,14 +28,19 @@ final class Commits {
     this.commands = commands;
   }
 
-  /** Once a statement has saved anything, it also commits the rest before it answers. */
-  <T extends @Nullable Object> T around(Supplier<T> statement) {
+  /**
+   * Once a statement has saved anything, it also commits the rest before it answers. If more may
+   * follow, the rest shares their transaction, whose failure must not say that nothing was saved.
+   */
+  <T extends @Nullable Object> T around(Place place, Supplier<T> statement) {
     saved = false;
     try {
       T result = statement.get();
-      if (saved) {
+      if (saved && place.isLast()) {
         end(true, false);
         Effect.noteMade();
+      } else if (saved) {
+        Effect.keepPartWhile(transaction.work()::isOpen);
       }
       return result;
     } finally {

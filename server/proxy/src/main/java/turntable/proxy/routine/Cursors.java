@@ -26,29 +26,39 @@ record Cursors(RoutineRunner routines, Frame frame, SqlRunner sql) {
           SqlState.DATATYPE_MISMATCH,
           "variable \"" + variable.name + "\" must be of type cursor or refcursor");
     }
-    SqlRunner.Ready query = queryOf(open);
+    open(variable, open.scroll(), queryOf(open));
+  }
+
+  void open(Variable variable, String scroll, SqlRunner.Ready query) {
     if (!(query.tree() instanceof Query)) {
       throw query.plan() != null && !query.plan().fields().isEmpty()
           ? SqlException.unsupported("a cursor over a write")
           : new SqlException(
               SqlState.INVALID_CURSOR_DEFINITION, "cannot open this statement as cursor");
     }
+    if (query.plan() != null && query.plan().writes()) {
+      sql.requireVolatile("SELECT FOR UPDATE");
+    }
     String name = variable.value instanceof String given ? given : routines.newCursorName();
     run(
-        "DECLARE " + Identifiers.quote(name) + " " + open.scroll() + " CURSOR FOR " + query.text(),
+        "DECLARE " + Identifiers.quote(name) + " " + scroll + " CURSOR FOR " + query.text(),
         query.types(),
         query.arguments());
     variable.value = name;
   }
 
+  SqlRunner.Ready queryOf(Procedural.Source source) {
+    List<Supplier<SqlRunner.Ready>> statements = sql.prepare(source);
+    if (statements.size() != 1) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_DEFINITION, "cannot open multi-query plan as cursor");
+    }
+    return statements.getFirst().get();
+  }
+
   SqlRunner.Ready queryOf(Procedural.Open open) {
     if (open.query() != null) {
-      List<Supplier<SqlRunner.Ready>> statements = sql.prepare(open.query());
-      if (statements.size() != 1) {
-        throw new SqlException(
-            SqlState.INVALID_CURSOR_DEFINITION, "cannot open multi-query plan as cursor");
-      }
-      return statements.getFirst().get();
+      return queryOf(open.query());
     }
     Variable variable = frame.variable(open.cursor());
     Procedural.Cursor cursor = requireNonNull(variable.cursor);
@@ -89,6 +99,10 @@ record Cursors(RoutineRunner routines, Frame frame, SqlRunner sql) {
           rows.rows().isEmpty() ? null : rows.rows().getFirst());
     }
     return rows.count();
+  }
+
+  NestedRows next(List<String> cursor, int rows) {
+    return run("FETCH " + rows + " FROM " + nameOf(cursor), List.of(), List.of());
   }
 
   void close(List<String> cursor) {

@@ -66,7 +66,12 @@ final class Interpreter {
   }
 
   @Nullable Object run(Procedural.Body body) {
-    var _ = run(List.of(body.block()));
+    routines.interpreters.push(this);
+    try {
+      var _ = run(List.of(body.block()));
+    } finally {
+      routines.interpreters.pop();
+    }
     if (!call.routine().returnsSet() && results.isEmpty()) {
       if (!frame.outputs().isEmpty()) {
         results.addOutputs();
@@ -240,7 +245,11 @@ final class Interpreter {
   private Value diagnostic(String item) {
     return switch (item) {
       case "row_count" -> new Value(rowCount, SqlType.INT8);
-      case "pg_context" -> Value.of(place(requireNonNull(current)));
+      case "pg_context" ->
+          Value.of(
+              routines.interpreters.stream()
+                  .map(each -> each.place(requireNonNull(each.current)))
+                  .collect(Collectors.joining("\n")));
       default -> Value.of(Raising.diagnostic(handled("GET STACKED DIAGNOSTICS"), item));
     };
   }
@@ -273,7 +282,7 @@ final class Interpreter {
   }
 
   private @Nullable Leap loop(Procedural.Loop loop) {
-    Loops.Turn turn = new Loops(frame, sql, cursors).start(loop.turns());
+    Loops.Turn turn = new Loops(frame, sql, cursors, mayCommit).start(loop);
     boolean any = false;
     Leap leap = null;
     while (leap == null && turn.next()) {
@@ -289,6 +298,7 @@ final class Interpreter {
         }
       }
     }
+    turn.end();
     if (!(loop.turns() instanceof Procedural.While)) {
       found.value = any;
     }

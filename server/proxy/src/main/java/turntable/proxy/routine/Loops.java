@@ -7,36 +7,125 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.proxy.execution.NestedRows;
+import turntable.proxy.plan.CachedPlan;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.ValueSizes;
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.Modification;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Statement;
 import turntable.sql.type.RowShape;
 import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /** What PL/pgSQL's loops go round for. */
-record Loops(Frame frame, SqlRunner sql, Cursors cursors) {
+record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
+  /** No variable can have this name. */
+  private static final String CURSOR = "the cursor of the loop";
+
+  /** How many rows PostgreSQL fetches for a loop over a query, at first and from then on. */
+  private static final int FIRST_ROWS = 10;
+
+  private static final int LATER_ROWS = 50;
+
   /** Sets the loop's variables for its next turn, if there is one. */
   interface Turn {
     boolean next();
+
+    /** For a loop that has ended without an error. */
+    default void end() {}
   }
 
   /** Call it inside the loop's own block. */
-  Turn start(Procedural.Turns turns) {
-    return switch (turns) {
+  Turn start(Procedural.Loop loop) {
+    return switch (loop.turns()) {
       case Procedural.While(var condition) -> () -> condition == null || sql.holds(condition);
       case Procedural.Count count -> count(count);
-      case Procedural.EachRow each ->
-          overRows(each.targets(), sql.run(each.query(), SqlRunner.ALL));
-      case Procedural.EachFetched each -> {
-        NestedRows rows = sql.run(cursors.queryOf(each.cursor()), SqlRunner.ALL);
-        frame.declare(each.variable(), Value.RECORD, false);
-        yield overRows(List.of(List.of(each.variable())), rows);
-      }
+      case Procedural.EachRow each -> overQuery(each, loop);
+      case Procedural.EachFetched each -> overCursor(each, loop);
       case Procedural.EachElement each -> overElements(each);
+    };
+  }
+
+  private Turn overQuery(Procedural.EachRow each, Procedural.Loop loop) {
+    SqlRunner.Ready query = cursors.queryOf(each.query());
+    if (!goesByFetches(query, loop, false)) {
+      return overRows(each.targets(), sql.run(query, SqlRunner.ALL));
+    }
+    cursors.open(frame.declare(CURSOR, SqlType.REFCURSOR, false), "NO SCROLL", query);
+    return fetching(each.targets(), !mayCommit);
+  }
+
+  private Turn overCursor(Procedural.EachFetched each, Procedural.Loop loop) {
+    SqlRunner.Ready query = cursors.queryOf(each.cursor());
+    Variable cursor = frame.variable(each.cursor().cursor());
+    List<List<String>> targets = List.of(List.of(each.variable()));
+    frame.declare(each.variable(), Value.RECORD, false);
+    if (!goesByFetches(query, loop, has(loop, Procedural.Fetch.class))) {
+      return overRows(targets, sql.run(query, SqlRunner.ALL));
+    }
+    Variable own = frame.declare(CURSOR, SqlType.REFCURSOR, false);
+    own.value = cursor.value;
+    cursors.open(own, each.cursor().scroll(), query);
+    return fetching(targets, false);
+  }
+
+  /**
+   * Whether anyone could tell if all the rows were read first, and a cursor would last through the
+   * loop.
+   */
+  private boolean goesByFetches(SqlRunner.Ready query, Procedural.Loop loop, boolean shared) {
+    CachedPlan plan = query.plan();
+    return plan != null
+        && (shared || plan.writes() || plan.hasEffects())
+        && plan.steps().isEmpty()
+        && query.tree() instanceof Query
+        && !has(query.tree(), Modification.class)
+        && !(mayCommit
+            && (has(loop, Procedural.EndTransaction.class)
+                || Nodes.all(Procedural.Run.class, loop).anyMatch(Loops::mayEndTransaction)));
+  }
+
+  private static boolean mayEndTransaction(Procedural.Run run) {
+    Statement statement =
+        run.source().dynamic() ? null : Parser.parseStatement(run.source().sql().text());
+    return statement instanceof Statement.CallProcedure || statement instanceof Statement.Do;
+  }
+
+  private static boolean has(Object tree, Class<?> kind) {
+    return Nodes.all(kind, tree).findAny().isPresent();
+  }
+
+  private Turn fetching(List<List<String>> targets, boolean ahead) {
+    return new Turn() {
+      private @Nullable NestedRows rows;
+      private int taken;
+
+      @Override
+      public boolean next() {
+        boolean first = rows == null;
+        if (rows == null || taken == rows.rows().size()) {
+          rows = cursors.next(List.of(CURSOR), !ahead ? 1 : first ? FIRST_ROWS : LATER_ROWS);
+          taken = 0;
+        }
+        boolean more = !rows.rows().isEmpty();
+        if (more || first) {
+          frame.assign(
+              targets, requireNonNull(rows.shape()), more ? rows.rows().get(taken++) : null);
+        }
+        return more;
+      }
+
+      @Override
+      public void end() {
+        cursors.close(List.of(CURSOR));
+      }
     };
   }
 

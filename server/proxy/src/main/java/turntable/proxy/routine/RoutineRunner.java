@@ -25,6 +25,8 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.SessionSettings;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.transaction.Conflicts;
+import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.TransactionView.Sight;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -45,8 +47,11 @@ import turntable.sql.type.TypeKind;
  * Runs one session's calls: each with its role, its settings and its snapshot, to a limited depth.
  */
 public final class RoutineRunner implements Nesting.Routines {
-  /** More than PostgreSQL's default stack has room for, in PL/pgSQL. */
-  private static final int MAX_DEPTH = 1_000;
+  /** More calls in SQL than PostgreSQL's default stack has room for. */
+  private static final int MAX_DEPTH = 3_700;
+
+  /** A call in PL/pgSQL takes at least as much of that stack as so many in SQL. */
+  private static final int PROCEDURAL_DEPTH = 4;
 
   /** The stack is tested at every so many levels, for several times what those can take. */
   private static final int LEVELS_PER_TEST = 8;
@@ -59,6 +64,10 @@ public final class RoutineRunner implements Nesting.Routines {
   final Executor executor;
   final Commands commands;
   final Commits commits;
+
+  /** The calls in PL/pgSQL that are under way, innermost first. */
+  final Deque<Interpreter> interpreters = new ArrayDeque<>(0);
+
   private final Deque<Frame> frames = new ArrayDeque<>(0);
 
   public RoutineRunner(Session session, Planning planning, Executor executor, Commands commands) {
@@ -91,7 +100,10 @@ public final class RoutineRunner implements Nesting.Routines {
           call,
           code,
           arguments,
-          caller instanceof CallerSnapshot.Around around ? around.snapshot() : own,
+          caller instanceof CallerSnapshot.Around around
+                  && session.transaction().view().sight() == Sight.ISOLATED
+              ? around.snapshot()
+              : own,
           false);
     }
   }
@@ -122,10 +134,10 @@ public final class RoutineRunner implements Nesting.Routines {
   }
 
   /** Runs a CALL or a DO. It is told whether it may end transactions, as a client's own may. */
-  public <T extends @Nullable Object> T asStatement(Function<Boolean, T> statement) {
+  public <T extends @Nullable Object> T asStatement(Place place, Function<Boolean, T> statement) {
     return isInside() || session.transaction().inAnyBlock()
         ? statement.apply(false)
-        : commits.around(() -> statement.apply(true));
+        : commits.around(place, () -> statement.apply(true));
   }
 
   public void runBlock(String body, boolean mayCommit) {
@@ -204,12 +216,15 @@ public final class RoutineRunner implements Nesting.Routines {
             body == null
                 ? runStatements(call, code, frame, sql)
                 : new Interpreter(this, call, frame, sql, mayCommit && plain).run(body);
+    Supplier<@Nullable Object> asDeclared =
+        plain ? work : () -> asDefiner(call, () -> withSettings(session, routine.settings(), work));
     frames.push(frame);
     try {
-      return WorkMemory.<@Nullable Object>nested(
-          plain
-              ? work
-              : () -> asDefiner(call, () -> withSettings(session, routine.settings(), work)));
+      return session
+          .transaction()
+          .view()
+          .<@Nullable Object>seeing(
+              Sight.ISOLATED, () -> WorkMemory.<@Nullable Object>nested(asDeclared));
     } catch (RerunException rerun) {
       // No statement around it can start again.
       throw RetryBudget.refusal("could not serialize access: " + rerun.getMessage());
@@ -289,16 +304,21 @@ public final class RoutineRunner implements Nesting.Routines {
    * An overflow amid a statement could leave its transaction half changed, so it is met here first.
    */
   private void requireStack() {
+    if (frames.size() + (PROCEDURAL_DEPTH - 1) * interpreters.size() >= MAX_DEPTH) {
+      throw tooDeep().from(SqlException.Origin.POSTGRES);
+    }
     try {
-      if (frames.size() < MAX_DEPTH
-          && (frames.size() % LEVELS_PER_TEST != LEVELS_PER_TEST - 1
-              || descend(SPARE_FRAMES) > 0)) {
+      if (frames.size() % LEVELS_PER_TEST != LEVELS_PER_TEST - 1 || descend(SPARE_FRAMES) > 0) {
         return;
       }
     } catch (StackOverflowError _) {
       // Reported below.
     }
-    throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+    throw tooDeep();
+  }
+
+  private static SqlException tooDeep() {
+    return new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
   }
 
   private static int descend(int frames) {

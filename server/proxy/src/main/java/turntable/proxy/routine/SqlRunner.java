@@ -27,6 +27,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.VariableUses;
 import turntable.sql.bind.Variables;
+import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
@@ -272,11 +273,13 @@ final class SqlRunner {
     }
     RetryBudget.current().goOnToNext();
     session.nesting().beforeStatementOn(_ -> true);
+    boolean asValues = statement.tree() instanceof Statement.Execute;
     try (Answer answer =
         routines.commands.run(
             new Prepared.Utility(statement.text(), statement.tree(), statement.types()),
-            new Call(statement.arguments(), List.of(true), Place.FOLLOWED))) {
-      NestedRows rows = NestedRows.of(answer, false, most, session);
+            new Call(
+                statement.arguments(), List.of(true), Place.FOLLOWED, ALL, asValues, snapshot))) {
+      NestedRows rows = NestedRows.of(answer, asValues, most, session);
       String tag = answer.tag(rows.count());
       String last = tag.substring(tag.lastIndexOf(' ') + 1);
       return new NestedRows(
@@ -312,20 +315,18 @@ final class SqlRunner {
     if (!plan.bound().uses().isEmpty()) {
       authority().require(plan.bound().uses(), session.transaction().entries(), session);
     }
-    if (!plan.callsRoutines()) {
-      return work.apply(frame.environment());
-    }
-    try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
-      return work.apply(
-          new CallerSnapshot.Around(frame.environment(), snapshot != null ? snapshot : own));
-    }
+    return plan.callsRoutines()
+            || plan.hasEffects()
+            || (snapshot != null && plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE)
+        ? CallerSnapshot.<T>around(List.of(plan.bound()), session, snapshot, work)
+        : work.apply(frame.environment());
   }
 
   private Authority authority() {
     return meanings.code().isParsed() ? new Authority.ParsedBody() : new Authority.CurrentRole();
   }
 
-  private void requireVolatile(String command) {
+  void requireVolatile(String command) {
     if (snapshot != null) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, command + " is not allowed in a non-volatile function");

@@ -20,6 +20,11 @@ public final class RowReader implements RowSource {
     return read(Long.MAX_VALUE);
   }
 
+  /** For rows that come as values, which cannot be cut. It may give more than are wanted. */
+  public @Nullable Chunk readUncut(long wanted) {
+    return source.next(wanted);
+  }
+
   /** Between one and {@code max} rows, or null at the end. */
   public @Nullable Chunk read(long max) {
     while (rowsLeft == 0) {

@@ -140,13 +140,21 @@ public final class StatementContext implements Environment, RowShape.Finder {
 
   /** An expression's value, converted as if assigned to a column. */
   public @Nullable Object evaluate(Expression expression, String name, SqlType type) {
-    return evaluate(Binder.bindDefault(expression, name, type, view.namespace()));
+    return evaluate(bind(expression, name, type));
+  }
+
+  public BoundStatement bind(Expression expression, String name, SqlType type) {
+    return Binder.bindDefault(expression, name, type, view.namespace());
   }
 
   /** The one value of a query that reads no relation. */
   public @Nullable Object evaluate(BoundStatement query) {
+    return evaluate(query, this);
+  }
+
+  public @Nullable Object evaluate(BoundStatement query, Environment environment) {
     CurrentRights.require(query.uses(), session.transaction().entries(), session);
-    return firstRow(((Program.Read<Plan>) query.program()).query(), List.of())[0];
+    return firstRow(((Program.Read<Plan>) query.program()).query(), List.of(), environment)[0];
   }
 
   /** The given arguments, then the session's values that a plan takes as its last parameters. */
@@ -163,11 +171,12 @@ public final class StatementContext implements Environment, RowShape.Finder {
             ? List.of()
             : Stream.concat(values.drawnFrom().stream(), meanwhile.stream()).toList();
     List<@Nullable Object> all = new ArrayList<>(arguments);
-    all.addAll(values.compute(row -> firstRow(row, arguments)));
+    all.addAll(values.compute(row -> firstRow(row, arguments, this)));
     return all;
   }
 
-  private @Nullable Object[] firstRow(Plan plan, List<@Nullable Object> arguments) {
+  private @Nullable Object[] firstRow(
+      Plan plan, List<@Nullable Object> arguments, Environment environment) {
     try (BatchStream rows =
         Planner.prepare(plan, List.of(), _ -> 0, session.services().kernel())
             .open(
@@ -175,7 +184,7 @@ public final class StatementContext implements Environment, RowShape.Finder {
                   throw new IllegalArgumentException("slot " + slot);
                 },
                 arguments,
-                this)) {
+                environment)) {
       return Batches.row(requireNonNull(rows.next()), 0);
     }
   }

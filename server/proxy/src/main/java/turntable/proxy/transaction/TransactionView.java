@@ -30,7 +30,7 @@ public final class TransactionView {
   /** The tables whose rows its schema changes checked or rewrote in a state after its snapshot. */
   private final List<Long> pastSnapshot = new ArrayList<>();
 
-  private boolean onNewestRows;
+  private Sight sight = Sight.ISOLATED;
   private long filling;
 
   /** Under REPEATABLE READ, once a statement has taken the snapshot. */
@@ -140,7 +140,7 @@ public final class TransactionView {
 
   /** Refuses a plan that is right for the newest entries, but not for what this has seen. */
   public void requireSuitable(CachedPlan plan) {
-    if (onNewestRows || transaction.past().isEntered()) {
+    if (sight == Sight.OF_SCHEMA_CHANGE || transaction.past().isEntered()) {
       return;
     }
     if (!readsSuit(plan)) {
@@ -155,6 +155,20 @@ public final class TransactionView {
               SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
           .with('H', "Lock the table before the transaction's first query.");
     }
+  }
+
+  /**
+   * PostgreSQL has no conflict over a row that TRUNCATE or a rewrite has taken since the snapshot.
+   */
+  public SqlException withOrigin(SqlException error, CachedPlan plan) {
+    SnapshotDefinitions taken = snapshot;
+    return taken != null
+            && error.state() == SqlState.SERIALIZATION_FAILURE
+            && LongStream.of(plan.statement().tableIds())
+                .anyMatch(id ->
+                    ExclusiveCommits.anyAfter(taken.position(), id, cluster.mirror().current()))
+        ? error.from(SqlException.Origin.TURNTABLE)
+        : error;
   }
 
   public boolean readsSuit(CachedPlan plan) {
@@ -190,11 +204,37 @@ public final class TransactionView {
         pastSnapshot.add(table.id());
       }
     }
-    onNewestRows = true;
+    return seeing(Sight.OF_SCHEMA_CHANGE, statements);
+  }
+
+  /** Which rows a statement sees. */
+  public enum Sight {
+    /** Those that the isolation level shows. */
+    ISOLATED,
+    NEWEST,
+    /** The newest, under the newest definitions too. */
+    OF_SCHEMA_CHANGE
+  }
+
+  public Sight sight() {
+    return sight;
+  }
+
+  /** Runs statements as under READ COMMITTED, whatever the isolation. */
+  public <T extends @Nullable Object> T pastSnapshot(Supplier<T> statements) {
+    return seeing(sight == Sight.ISOLATED ? Sight.NEWEST : sight, statements);
+  }
+
+  public <T extends @Nullable Object> T seeing(Sight wanted, Supplier<T> statements) {
+    Sight outer = sight;
+    if (wanted == outer) {
+      return statements.get();
+    }
+    sight = wanted;
     try {
-      return transaction.work().pastSnapshot(statements);
+      return transaction.work().pastSnapshot(wanted != Sight.ISOLATED, statements);
     } finally {
-      onNewestRows = false;
+      sight = outer;
     }
   }
 

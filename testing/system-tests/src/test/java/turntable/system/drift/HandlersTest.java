@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import turntable.system.EmbeddedCluster;
 import turntable.system.ToleratesPauses;
@@ -37,6 +39,37 @@ class HandlersTest {
       sql.run("ALTER TABLE audit ADD CHECK (payment > 0)");
       assertThat(payer.answer("SELECT caught('INSERT INTO audit VALUES (1)')"))
           .isEqualTo("error 40001");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          gone    | DELETE FROM children WHERE id = 1 | DELETE FROM parents WHERE id = 1
+          sibling | DELETE FROM parents WHERE id = 2  | INSERT INTO parts VALUES (2, 2)
+          emptied | TRUNCATE children                 | DELETE FROM children WHERE id = 1
+          """)
+  void aConflictThatPostgresLacksReachesTheClient(String schema, String other, String own)
+      throws SQLException {
+    try (Sql first = new Sql(cluster.connect());
+        Sql second = new Sql(cluster.connect())) {
+      first.run("CREATE SCHEMA " + schema + "; SET search_path = " + schema);
+      first.run(
+          """
+          CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1), (2);
+          CREATE TABLE children (id int PRIMARY KEY, parent int REFERENCES parents ON DELETE CASCADE);
+          INSERT INTO children VALUES (1, 1), (2, 1);
+          CREATE TABLE parts (kind int, parent int) PARTITION BY LIST (kind);
+          CREATE TABLE bound PARTITION OF parts FOR VALUES IN (1);
+          CREATE TABLE free PARTITION OF parts FOR VALUES IN (2);
+          ALTER TABLE bound ADD FOREIGN KEY (parent) REFERENCES parents
+          """);
+      second.run(
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; SET search_path = " + schema + "; SELECT 1");
+      first.run(other);
+      assertThat(second.answer("SELECT public.caught('" + own + "')")).isEqualTo("error 40001");
     }
   }
 

@@ -42,8 +42,8 @@ public record Scope(
   }
 
   /** For reading a statement's tables, or any others, later on as they were at a step. */
-  public Scope fixedFor(Statement statement, int step) {
-    List<Call.Table> tables = tables(statement, null, null);
+  public Scope fixedFor(@Nullable Statement statement, int step) {
+    List<Call.Table> tables = statement == null ? new ArrayList<>() : tables(statement, null, null);
     for (StagedTable staged : work == null ? List.<StagedTable>of() : work.written()) {
       tables.removeIf(table -> table.id() == staged.id() && !staged.partsAfter(step).isEmpty());
       if (tables.stream().noneMatch(table -> table.id() == staged.id())) {
@@ -52,6 +52,19 @@ public record Scope(
       }
     }
     return new Scope(point, snapshot, pinned, work, tables);
+  }
+
+  /**
+   * For locking rows at the snapshot that they were found in. A lock on their table that came later
+   * does not hide what became of them before it.
+   */
+  public Scope locking(PickedRows picked, long tableId) {
+    ReadPoint origin = picked.origin().snapshot();
+    return new Scope(
+        point,
+        origin,
+        pinned || (work != null && work.isOnlyLockedAfter(tableId, origin.position())),
+        work);
   }
 
   /** The same rows, by the routes of a later read point. */

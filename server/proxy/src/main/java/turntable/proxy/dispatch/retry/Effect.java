@@ -1,7 +1,9 @@
 package turntable.proxy.dispatch.retry;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -27,6 +29,7 @@ public final class Effect {
   }
 
   private State state = State.NONE;
+  private @Nullable BooleanSupplier restIsOpen;
 
   /** Makes this hear of the commits of each statement that the work runs on this thread. */
   public void during(Runnable work) {
@@ -66,6 +69,13 @@ public final class Effect {
     }
   }
 
+  /** For a procedure that has answered, while the transaction with its last part goes on. */
+  public static void keepPartWhile(BooleanSupplier open) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().restIsOpen = open;
+    }
+  }
+
   /** Makes the statement's own commit, whose outcome may remain unknown. */
   public static <T> T committing(Supplier<T> commit) {
     try {
@@ -93,7 +103,10 @@ public final class Effect {
 
   /** For when the client has been given the last statement's answer. */
   public void forget() {
-    state = State.NONE;
+    if (restIsOpen != null && !restIsOpen.getAsBoolean()) {
+      restIsOpen = null;
+    }
+    state = restIsOpen == null ? State.NONE : State.PARTIAL;
   }
 
   /** What the client may be told of a failure. */

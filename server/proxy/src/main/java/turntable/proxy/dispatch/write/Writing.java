@@ -98,7 +98,7 @@ public final class Writing {
 
   /** Has it lock these rows, at their snapshot, in place of any that it would find. */
   public Done lock(PickedRows picked, Request.Mode mode) {
-    scope = new Scope(scope.point(), picked.origin().snapshot(), scope.pinned(), scope.work());
+    scope = scope.locking(picked, table.id());
     return run(new SnapshotWriting(this, mode, picked.draftFor(table.id()))::attempt);
   }
 
