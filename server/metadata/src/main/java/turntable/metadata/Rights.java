@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -83,7 +84,7 @@ public record Rights(Entries entries, long roleId) {
     requireNames(uses);
     for (BoundStatement.Use use : uses) {
       Item object = administrator && use.viaViewId() == 0 ? null : entries.byId(use.relationId());
-      if (object == null || namesOnlyType(use, object)) {
+      if (object == null || namesOnlyType(use, object) || isOfCheck(use)) {
         continue;
       }
       Item view = entries.byId(use.viaViewId());
@@ -123,13 +124,25 @@ public record Rights(Entries entries, long roleId) {
   /** Checks only a statement's calls: of stored functions, and of nextval. */
   public void requireCalls(List<BoundStatement.Use> uses) {
     for (BoundStatement.Use use : uses) {
-      Item object = entries.byId(use.relationId());
+      Item object = isOfCheck(use) ? null : entries.byId(use.relationId());
       if (object != null && object.kind() == Entry.Kind.ROUTINE) {
         require(object, use.privilege());
       } else if (object != null && object.kind() == Entry.Kind.SEQUENCE && isDraw(use)) {
         requireDraw(object);
       }
     }
+  }
+
+  /** What the other methods leave until a write has its first row. */
+  public void requireForChecks(List<BoundStatement.Use> uses) {
+    uses.stream()
+        .filter(Rights::isOfCheck)
+        .flatMap(use -> Stream.ofNullable(entries.byId(use.relationId())))
+        .forEach(routine -> require(routine, Privilege.EXECUTE));
+  }
+
+  private static boolean isOfCheck(BoundStatement.Use use) {
+    return use.viaViewId() == BoundStatement.Use.OF_CHECK;
   }
 
   private static boolean namesOnlyType(BoundStatement.Use use, Item object) {

@@ -133,7 +133,11 @@ final class ChangedRows {
                             .thenComparing(Definition.Check::name, Texts::compare))
                     .map(check ->
                         new Expr.When(
-                            new Expr.Not(scope.condition(check.expression().expression())),
+                            new Expr.Not(
+                                binding
+                                    .slots()
+                                    .asCheck(
+                                        () -> scope.condition(check.expression().expression()))),
                             new Expr.Constant(check.name(), SqlType.TEXT))))
             .toList();
     Plan named =

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
@@ -48,6 +50,7 @@ final class Slots {
   private @Nullable Resolution resolution;
 
   private boolean inDefault;
+  private boolean inCheck;
 
   Slots(Namespace namespace) {
     this.namespace = namespace;
@@ -147,11 +150,33 @@ final class Slots {
     long own = inDefault || namespace.isAlias(relation) ? Use.UNNAMED : 0;
     uses.add(
         new Use(relation.id(), openViews.isEmpty() ? own : openViews.getLast().id(), privilege));
+    if (privilege == Privilege.INSERT) {
+      needIndexedCalls(relation, _ -> true);
+    }
   }
 
   /** It is the caller who needs the right, even inside a view. */
   void needToCall(Relation routine, boolean named) {
-    uses.add(new Use(routine.id(), named ? 0 : Use.UNNAMED, Privilege.EXECUTE));
+    uses.add(
+        new Use(routine.id(), named ? 0 : inCheck ? Use.OF_CHECK : Use.UNNAMED, Privilege.EXECUTE));
+  }
+
+  /** An index holds only a copy of a function's body, but its writers need the right to call it. */
+  void needIndexedCalls(Relation written, Predicate<StoredTree> computed) {
+    if (written.definition() instanceof Definition.Table table) {
+      table.indexedCalls().stream()
+          .filter(computed)
+          .flatMap(StoredTree::routines)
+          .forEach(id -> uses.add(new Use(id, Use.UNNAMED, Privilege.EXECUTE)));
+    }
+  }
+
+  /** Binds one of the checks of a write's table. */
+  Expr asCheck(Supplier<Expr> condition) {
+    inCheck = true;
+    Expr bound = condition.get();
+    inCheck = false;
+    return bound;
   }
 
   /** Binds a column's stored default. */

@@ -102,6 +102,9 @@ public record BoundStatement(
      */
     public static final long UNNAMED = -1;
 
+    /** The same for the function of a check, which is needed only once there is a row to test. */
+    public static final long OF_CHECK = -2;
+
     /** For a text that was printed from a stored tree, whose names were looked up long ago. */
     public static List<Use> unnamed(List<Use> uses) {
       return uses.stream()

@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.net.codec.Since;
 import turntable.sql.type.NamedType;
@@ -43,6 +45,27 @@ public sealed interface Definition {
 
     public Table withIndexes(List<Index> others) {
       return new Table(columns, primaryKey, uniqueKeys, checks, nextColumnId, others);
+    }
+
+    /** The parts of its indexes that hold a copy of a stored function. */
+    public List<StoredTree> indexedCalls() {
+      return Stream.concat(indexes.stream(), uniqueKeys.stream().map(Key::index))
+          .flatMap(index ->
+              Stream.concat(
+                  Stream.ofNullable(index.where()),
+                  index.parts().stream().flatMap(part -> Stream.ofNullable(part.expression()))))
+          .filter(tree -> tree.olderText() == null && tree.routines().findAny().isPresent())
+          .toList();
+    }
+
+    public Table keeping(Predicate<Check> kept) {
+      return new Table(
+          columns,
+          primaryKey,
+          uniqueKeys,
+          checks.stream().filter(kept).toList(),
+          nextColumnId,
+          indexes);
     }
 
     /** Only errors show the names of its keys. */

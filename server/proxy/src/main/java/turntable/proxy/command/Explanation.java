@@ -70,7 +70,7 @@ final class Explanation {
       statement = commands.prepared(execute);
       inner = commands.callOf(execute, statement, call);
     } else if (explain.statement().tree() instanceof Statement.Plannable tree) {
-      statement = planning.plan(explain.statement().text(), tree, types);
+      statement = planning.planToRun(explain.statement().text(), tree, types);
     } else {
       throw SqlException.unsupported("EXPLAIN of a statement that is not a query or a write");
     }

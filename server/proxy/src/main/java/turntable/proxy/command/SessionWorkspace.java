@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,6 @@ import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.drift.Naming;
 import turntable.proxy.execution.Answer;
-import turntable.proxy.execution.Authority;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.Execution;
 import turntable.proxy.execution.Executor;
@@ -438,7 +438,11 @@ public final class SessionWorkspace implements Workspace {
     DeferredChecks waiting = transaction.checks();
     onNewestRows(
         Stream.concat(from.stream(), Stream.of(table)).toList(),
-        () -> moveRows(table, query, List.of(), false));
+        () ->
+            load(
+                insertOfStoredRows(table, query, List.of(), Set.of()),
+                List.of(),
+                new Execution.Load(null, false)));
     transaction.setChecks(waiting);
   }
 
@@ -478,12 +482,12 @@ public final class SessionWorkspace implements Workspace {
 
   @Override
   public long rewrite(Item table, String query, Relation before) {
-    Planned insert =
-        planning.plan(
-            new Recipe(
-                new StatementText.InsertInto(entries.asRelation(table), query),
-                List.of(),
-                List.of(before)));
+    return rewrite(table, query, before, Set.of());
+  }
+
+  @Override
+  public long rewrite(Item table, String query, Relation before, Set<String> retested) {
+    Planned insert = insertOfStoredRows(table, query, List.of(before), retested);
     Supplier<Long> write = () -> load(insert, List.of(), new Execution.Load(null, true));
     // A refresh reads other tables, and does so at the transaction's snapshot.
     return before.definition() instanceof Definition.View
@@ -491,28 +495,17 @@ public final class SessionWorkspace implements Workspace {
         : onNewestRows(List.of(table), write);
   }
 
-  @Override
-  public void reorder(Item table, String query, Relation before) {
-    onNewestRows(List.of(table), () -> moveRows(table, query, List.of(before), true));
-  }
-
-  /** PostgreSQL moves no rows for this, so the checks that they meet must not run as the caller. */
-  private long moveRows(Item table, String query, List<Relation> aliases, boolean replacing) {
-    Planned insert =
-        planning.plan(
-            new Recipe(
-                new StatementText.InsertInto(entries.asRelation(table), query),
-                List.of(),
-                aliases));
-    Execution move =
-        Execution.of(
-            insert, new Call(List.of(), null, Place.FOLLOWED), new Execution.Load(null, replacing));
-    return insert.callsRoutines()
-        ? session
-            .roles()
-            .confinedToOwnerOf(
-                table, entries, () -> executor.count(move.as(new Authority.OwnerOf(table))))
-        : executor.count(move);
+  /**
+   * The rows have passed the table's checks before. To run one again would call its functions with
+   * this session's rights, where PostgreSQL calls none.
+   */
+  private Planned insertOfStoredRows(
+      Item table, String query, List<Relation> aliases, Set<String> retested) {
+    Definition.Table tested =
+        table.table().keeping(check -> !check.isConstraint() || retested.contains(check.name()));
+    Relation target = new Relation(table.id(), entries.schemaName(table), table.name(), tested);
+    return planning.plan(
+        new Recipe(new StatementText.InsertInto(target, query), List.of(), aliases));
   }
 
   /** No engine can run the query, so its rows are sent to one as in a COPY. */

@@ -441,7 +441,7 @@ public final class Statements {
           default -> null;
         };
     if (inner != null && inner.tree() instanceof Statement.Plannable plannable) {
-      return planning.plan(inner.text(), plannable, declared).parameters();
+      return planning.planToRun(inner.text(), plannable, declared).parameters();
     }
     if (tree instanceof Statement.CallProcedure call && RoutineCommands.isStored(call)) {
       return new RoutineCommands(context).plan(call, declared).parameters();

@@ -9,7 +9,7 @@ import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.read.EarlyRead;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.plan.CachedPlan;
-import turntable.proxy.plan.ResultCache;
+import turntable.proxy.plan.Shortcut;
 import turntable.proxy.session.Session;
 import turntable.proxy.settings.Values;
 import turntable.sql.SqlException;
@@ -25,10 +25,7 @@ public final class EarlyReads {
 
   /** Whether running it has no effect, and its answer depends on neither clock nor session. */
   public static boolean suit(CachedPlan plan) {
-    return ResultCache.suits(plan)
-        && !plan.needsProxy()
-        && plan.statement().tableIds().length > 0
-        && plan.sessionValues().calls().isEmpty();
+    return Shortcut.EARLY_READ.suits(plan) && plan.statement().tableIds().length > 0;
   }
 
   /** Returns the read if it has started. Its read point should then be asked for through it. */

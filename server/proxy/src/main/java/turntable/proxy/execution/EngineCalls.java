@@ -21,7 +21,7 @@ import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.plan.CachedPlan;
-import turntable.proxy.plan.ResultCache;
+import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Planning.Confirmed;
@@ -147,7 +147,7 @@ public final class EngineCalls {
             && invocation.cancellation().terms().profile() == 0
             && !(confirmed.runner() instanceof Transaction
                 || confirmed.runner() instanceof QueryView)
-            && ResultCache.suits(confirmed.plan());
+            && Shortcut.CACHED_RESULT.suits(confirmed.plan());
     return cacheable
         ? session
             .services()

@@ -18,6 +18,7 @@ import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
@@ -40,9 +41,12 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Pieces;
 import turntable.sql.memory.ValueSizes;
+import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowValue;
@@ -61,9 +65,9 @@ final class PiecedWrite {
 
   static final int ROW_ID = 1;
   private static final int STAMP = 2;
-  private static final int KEY = 3;
+  static final int KEY = 3;
 
-  private static final Comparator<@Nullable Object[]> AS_WRITTEN =
+  static final Comparator<@Nullable Object[]> AS_WRITTEN =
       Comparator.<@Nullable Object[]>comparingLong(change -> (Long) requireNonNull(change[STAMP]))
           .thenComparingLong(change -> (Long) requireNonNull(change[ROW_ID]));
 
@@ -84,8 +88,10 @@ final class PiecedWrite {
   private final List<@Nullable Object[]> returned = new ArrayList<>();
   private final LongSet changedRows = new LongOpenHashSet();
   private final long statementsBefore;
+  private final int[] keyPlaces;
 
   private boolean sentAny;
+  private boolean mayCheck;
 
   /** How many other writes of the target have begun inside this statement. */
   private long overtaken;
@@ -105,7 +111,8 @@ final class PiecedWrite {
     this.program = (Program.Write<Plan>) confirmed.plan().bound().program();
     this.target = confirmed.plan().bound().sources().get(program.target());
     this.table = requireNonNull(confirmed.plan().statement().target());
-    this.rowByRow = Pieces.returnsRowByRow(program);
+    this.rowByRow = Pieces.returnsRowByRow(program) || drawsAsItReturns();
+    this.keyPlaces = keyPlaces(table);
     this.statementsBefore = session.nesting().statements();
     if (confirmed.runner() instanceof QueryView view
         && view.isOvertaken(table.id())
@@ -141,6 +148,17 @@ final class PiecedWrite {
     }
   }
 
+  /** A sequence's values then go to each row and to its answer in turn. */
+  private boolean drawsAsItReturns() {
+    Plan returning = here.returning();
+    return returning != null
+        && !program.enclosed()
+        && !program.command().locksOnly()
+        && Plans.anyExpression(
+            returning,
+            expr -> expr instanceof Expr.Call call && call.function().name().equals("nextval"));
+  }
+
   QueryView view() {
     return run.view();
   }
@@ -163,9 +181,13 @@ final class PiecedWrite {
   }
 
   ValueRows changes(@Nullable Supplies supplied) {
-    return run.open(
-        requireNonNull(here.rows()),
-        supplied == null ? Map.of() : Map.of(Source.Role.SUPPLIED, sourceOf(supplied)));
+    ValueRows rows =
+        run.open(
+            requireNonNull(here.rows()),
+            supplied == null ? Map.of() : Map.of(Source.Role.SUPPLIED, sourceOf(supplied)));
+    return program.command() == Program.Command.UPDATE
+        ? KeyShifts.inWorkableOrder(this, rows)
+        : rows;
   }
 
   /**
@@ -179,6 +201,9 @@ final class PiecedWrite {
       if (change[ROW_ID] != null) {
         @Nullable Object[] key =
             Arrays.copyOf(Arrays.copyOf(change, firstColumn()), firstColumn() + width);
+        if (Objects.equals(change[ACTION], (long) Program.Action.UPDATE.ordinal())) {
+          System.arraycopy(foreseen(change), 0, key, firstColumn(), width - 2);
+        }
         key[ACTION] = (long) Program.Action.LOCK.ordinal();
         System.arraycopy(change, ROW_ID, key, key.length - 2, 2);
         keys.add(key);
@@ -196,6 +221,28 @@ final class PiecedWrite {
           .forEach(row -> newest.put(row[width - 2], row));
     }
     return newest;
+  }
+
+  /** The new row as far as it is known, by whose keys the writer chooses the lock. */
+  private @Nullable Object[] foreseen(@Nullable Object[] update) {
+    List<Definition.TableColumn> columns = table.definition().columns();
+    @Nullable Object[] row = new Object[columns.size()];
+    for (int i : keyPlaces) {
+      boolean later = columns.get(i).generated() && program.fires() != null;
+      row[i] = update[firstColumn() + i + (later ? columns.size() : 0)];
+    }
+    return row;
+  }
+
+  private static int[] keyPlaces(Relation relation) {
+    if (!(relation.definition() instanceof Definition.Table table)) {
+      return new int[0];
+    }
+    return Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
+        .flatMap(key -> key.columnIds().stream())
+        .mapToInt(table.columns().stream().map(Definition.TableColumn::id).toList()::indexOf)
+        .filter(place -> place >= 0)
+        .toArray();
   }
 
   /**
@@ -235,7 +282,7 @@ final class PiecedWrite {
         : lot;
   }
 
-  private boolean keepsKey(@Nullable Object[] change) {
+  boolean keepsKey(@Nullable Object[] change) {
     return IntStream.range(0, target.key().size())
         .allMatch(
             i -> Objects.deepEquals(change[KEY + i], change[firstColumn() + target.key().get(i)]));
@@ -294,6 +341,10 @@ final class PiecedWrite {
     if (violations == null
         || (Long) requireNonNull(change[ACTION]) > Program.Action.UPDATE.ordinal()) {
       return;
+    }
+    if (!mayCheck) {
+      session.roles().rights(confirmed.entries()).requireForChecks(confirmed.plan().bound().uses());
+      mayCheck = true;
     }
     for (@Nullable Object[] broken :
         overChanged(violations, Collections.singletonList(rowOf(change)))) {

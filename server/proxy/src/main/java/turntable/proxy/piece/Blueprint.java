@@ -23,6 +23,7 @@ import turntable.proxy.execution.Call;
 import turntable.proxy.execution.EngineCalls;
 import turntable.proxy.execution.StepRunner;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.EarlyPremises;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.routine.BareCall;
@@ -31,7 +32,6 @@ import turntable.proxy.routine.RoutineRunner;
 import turntable.proxy.routine.Unfolding;
 import turntable.proxy.session.Session;
 import turntable.sql.SqlException;
-import turntable.sql.bind.RowSteps;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
@@ -270,23 +270,9 @@ final class Blueprint {
     return true;
   }
 
-  /** Not if it needs the session, or if its answer tells who else holds a lock. */
   private boolean suits(CachedPlan plan) {
-    if (plan.needsProxy()
-        || plan.callsRoutines()
-        || session.services().drift().verifies(plan.statement())) {
-      return false;
-    }
-    return switch (plan.bound().program()) {
-      case Program.Read<Plan> _ -> session.settings().values().forcedEngine() == null;
-      case Program.Write<Plan> write ->
-          waits(write.command())
-              && waits(write.subqueryLock())
-              && !(write.command().locksOnly() && RowSteps.areNeeded(plan.bound()));
-    };
-  }
-
-  private static boolean waits(Program.@Nullable Command command) {
-    return command != Program.Command.LOCK_NOWAIT && command != Program.Command.LOCK_SKIP_LOCKED;
+    return Shortcut.STEP_OF_PIECE.suits(plan)
+        && !session.services().drift().verifies(plan.statement())
+        && (plan.writes() || session.settings().values().forcedEngine() == null);
   }
 }

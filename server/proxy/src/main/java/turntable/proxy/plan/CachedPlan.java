@@ -3,6 +3,7 @@ package turntable.proxy.plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -66,6 +67,7 @@ public final class CachedPlan {
   private volatile Object agreedWith;
 
   private volatile @Nullable Literals literals;
+  private volatile @Nullable Set<Need> needs;
   private volatile boolean fixedLiterals;
   private volatile @Nullable PreparedQuery local;
   private volatile @Nullable SteppedPlan stepped;
@@ -115,6 +117,7 @@ public final class CachedPlan {
     namesEntries = model.namesEntries;
     constantErrors = model.constantErrors;
     literals = model.literals();
+    needs = model.needs();
     sessionValues = new SessionValues(statement.bound(), List.of(), List.of());
     agreedWith = entries.stamp();
     fields = fieldsOf(statement.bound());
@@ -232,9 +235,12 @@ public final class CachedPlan {
     return callsRoutines;
   }
 
-  /** Whether it has neither steps nor pieces, which the proxy would run one by one. */
-  public boolean runsWholeAtAnEngine() {
-    return steps.isEmpty() && !callsRoutines;
+  Set<Need> needs() {
+    Set<Need> found = needs;
+    if (found == null) {
+      needs = found = Need.of(this);
+    }
+    return found;
   }
 
   /** Such a write also {@link #callsRoutines}. */

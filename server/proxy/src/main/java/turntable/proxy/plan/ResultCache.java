@@ -15,7 +15,6 @@ import turntable.controlapi.Quarantine;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.rows.RowSource;
-import turntable.sql.function.ScalarFunction;
 
 /**
  * Small answers to plain reads. An entry holds the versions that a confirmed read point gave, and
@@ -54,18 +53,6 @@ public final class ResultCache {
                     + key.bytes()
                     + entry.chunks().stream().mapToInt(chunk -> chunk.dataRows().length).sum())
             .build();
-  }
-
-  /**
-   * Whether the answer depends on nothing that a key leaves out, provided that nothing is staged. A
-   * routine may read tables and settings, whatever it is declared to be.
-   */
-  public static boolean suits(CachedPlan plan) {
-    ScalarFunction.Volatility volatility = plan.bound().volatility();
-    return !plan.writes()
-        && plan.runsWholeAtAnEngine()
-        && (volatility == ScalarFunction.Volatility.IMMUTABLE
-            || volatility == ScalarFunction.Volatility.ZONED);
   }
 
   /**

@@ -85,6 +85,8 @@ final class Templates {
   void learn(PlanCache.Key statement, CachedPlan plan, Names names) {
     Use use = plan.readsSystemView() || plan.firesTriggers() ? null : use(statement, names);
     if (use == null
+        || !ids(use.tables())
+            .containsAll(map(plan.written().uses(), BoundStatement.Use::relationId))
         || !Set.copyOf(ids(use.tables())).equals(Set.copyOf(ids(plan.written().dependencies())))) {
       return;
     }

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
@@ -21,6 +23,7 @@ import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
+import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned.Recipe;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
@@ -152,11 +155,16 @@ public final class Planning {
    * being added is waited for and not missed.
    */
   public Planned planToRun(String text, Statement.Plannable tree, List<SqlType> declared) {
+    return onceLocked(() -> plan(text, tree, declared), () -> locksWhatItFinds(tree, declared));
+  }
+
+  /** Binds again for as long as {@code tookLocks} says that the names' tables may have changed. */
+  public static <T> T onceLocked(Supplier<T> bind, BooleanSupplier tookLocks) {
     while (true) {
       try {
-        return plan(text, tree, declared);
+        return bind.get();
       } catch (SqlException error) {
-        if (!error.state().code().startsWith("42") || !locksWhatItFinds(tree, declared)) {
+        if (!error.state().code().startsWith("42") || !tookLocks.getAsBoolean()) {
           throw error;
         }
       }
@@ -353,7 +361,7 @@ public final class Planning {
    * there. It may run twice, and only values that the writer draws are kept for the second run.
    */
   private static boolean suitsEarlyWrite(CachedPlan plan) {
-    return plan.runsWholeAtAnEngine() && plan.statement().isKeyedInTransaction();
+    return Shortcut.EARLY_WRITE.suits(plan) && plan.statement().isKeyedInTransaction();
   }
 
   private boolean hasReusable() {

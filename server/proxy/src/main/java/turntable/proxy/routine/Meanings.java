@@ -38,17 +38,33 @@ record Meanings(Session session, Planning planning, RoutineCode code, Variables 
     Meaning meaning;
     Entries entries = session.transaction().entries();
     try {
-      meaning = workOut(sql, entries);
+      meaning = workOut(sql, session.names(entries, List.of()));
     } catch (SqlException error) {
       // This proxy may have yet to hear of a table.
       Entries confirmed = session.transaction().view().confirmedEntries();
       if (confirmed.equals(entries)) {
         throw error;
       }
-      meaning = workOut(sql, confirmed);
+      meaning = workOut(sql, session.names(confirmed, List.of()));
     }
     code.put(sql, scope, meaning);
     return meaning;
+  }
+
+  /** For a statement that is to run. It waits for whoever is changing a table that it names. */
+  Meaning toRun(Procedural.Sql sql) {
+    return Planning.onceLocked(() -> of(sql), () -> locksWhatItFinds(sql));
+  }
+
+  private boolean locksWhatItFinds(Procedural.Sql sql) {
+    Entries entries = session.transaction().entries();
+    Names names = session.names(entries, List.of());
+    try {
+      var _ = workOut(sql, names);
+    } catch (SqlException _) {
+      // The names that it met on its way to the error are what is wanted.
+    }
+    return session.transaction().locks().takeFor(names.lookups(), entries, session.cancellation());
   }
 
   private boolean holds(Meaning meaning, Scope scope) {
@@ -70,8 +86,7 @@ record Meanings(Session session, Planning planning, RoutineCode code, Variables 
   }
 
   /** The tree is that of the text as written only for a CALL, whose plan is that of a query. */
-  private Meaning workOut(Procedural.Sql sql, Entries entries) {
-    Names names = session.names(entries, List.of());
+  private Meaning workOut(Procedural.Sql sql, Names names) {
     String written = code.textOf(sql, names);
     Statement tree = parse(written);
     String text = asQuery(tree, written);

@@ -14,6 +14,7 @@ import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.proxy.statistics.Statistics;
+import turntable.proxy.transaction.PastReading;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Sourced;
@@ -89,7 +90,14 @@ public final class SessionView implements SessionInfo {
     if (entries == null) {
       entries = session.transaction().view().confirmedEntries();
     }
-    return entries;
+    return isPastClosed()
+        ? session.transaction().past().shownTo(session.roles().currentUser().id())
+        : entries;
+  }
+
+  private boolean isPastClosed() {
+    PastReading past = session.transaction().past();
+    return past.isEntered() && past.hidesFrom(session.roles().currentUser().id());
   }
 
   @Override
@@ -97,7 +105,7 @@ public final class SessionView implements SessionInfo {
     if (atSnapshot == null) {
       // These are fixed first, or they could pass the snapshot after it was found to be the newest.
       var _ = entries();
-      Entries older = session.transaction().view().shownEntries();
+      Entries older = isPastClosed() ? null : session.transaction().view().shownEntries();
       atSnapshot = older == null ? this : new SessionView(session, older);
     }
     return atSnapshot;

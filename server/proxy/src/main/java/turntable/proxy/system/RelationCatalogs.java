@@ -264,7 +264,7 @@ final class RelationCatalogs {
         .with(
             "conkey",
             (c, directory) ->
-                c.table().domain() == null && c.kind() != 't'
+                c.table().domain() == null && c.kind() != 't' && !c.columnsUsed(directory).isEmpty()
                     ? longs(c.columnsUsed(directory))
                     : null)
         .with("conbin", (c, directory) -> c.kind() == 'c' ? c.condition(false, directory) : null);

@@ -41,6 +41,11 @@ record DroppedRoles(Entries entries) {
                           .toList());
           case StoredObject other -> other;
         };
+    return showing(item, shown);
+  }
+
+  /** The change, if any is needed, after which an item reads as {@code shown}. */
+  static Stream<EntryChange> showing(Item item, StoredObject shown) {
     Entry entry = item.entry();
     return shown.equals(item.object())
         ? Stream.empty()

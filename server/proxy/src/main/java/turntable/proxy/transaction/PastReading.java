@@ -32,7 +32,7 @@ public final class PastReading {
   /** {@code entries} have the roles of the committed entries whose stamp is {@code today}. */
   private record Moment(@Nullable Instant time, long position, Entries entries, Object today) {}
 
-  private record Shown(Object basis, Entries entries) {}
+  private record Shown(Object basis, long roleId, Entries entries) {}
 
   /** The position that a time stands for, which goes along to another proxy. */
   public record Carried(String time, long position) {}
@@ -190,10 +190,24 @@ public final class PastReading {
     Rights rights = new Rights(today, roleId);
     rights.requireAll(uses);
     for (BoundStatement.Use use : uses) {
-      if (today.byId(use.relationId()) == null && entries().byId(use.relationId()) != null) {
+      Item then = entries().byId(use.relationId());
+      Item now = today.byId(use.relationId());
+      if (then != null && now == null) {
         rights.requireAdministrator("read what has since been dropped");
+      } else if (then != null
+          && now != null
+          && !isImported()
+          && DroppedNames.showInValues(then, now)) {
+        rights.requireOwner(now);
       }
     }
+  }
+
+  /** Whether what has since been dropped is closed to a role. */
+  public boolean hidesFrom(long roleId) {
+    return isEntered()
+        && !isImported()
+        && !new Rights(cluster.mirror().current(), roleId).administrator();
   }
 
   /** Whether a definition's text is closed to a role, since it may have been removed on purpose. */
@@ -223,13 +237,22 @@ public final class PastReading {
     }
   }
 
-  /** The entries as the catalogs show them, which name only roles that exist today. */
-  Entries shown() {
+  /** The entries as the catalogs show them to a role. They name only roles that exist today. */
+  public Entries shownTo(long roleId) {
     Entries then = entries();
-    if (shown == null || !shown.basis().equals(then.stamp())) {
-      shown = new Shown(then.stamp(), DroppedRoles.removedFrom(then));
+    if (shown == null || !shown.basis().equals(then.stamp()) || shown.roleId() != roleId) {
+      Entries open =
+          hidesFrom(roleId)
+              ? DroppedNames.removedFrom(then, new Rights(cluster.mirror().current(), roleId))
+              : then;
+      shown = new Shown(then.stamp(), roleId, DroppedRoles.removedFrom(open));
     }
     return shown.entries().in(transaction.entries().database());
+  }
+
+  /** All of them, as under an imported snapshot. */
+  Entries shown() {
+    return shownTo(Rights.oldestAdministrator(cluster.mirror().current()));
   }
 
   /**

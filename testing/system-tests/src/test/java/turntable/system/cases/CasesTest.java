@@ -10,22 +10,17 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import turntable.system.EmbeddedCluster;
-import turntable.system.Postgres;
 import turntable.system.ReferenceAnswers;
-import turntable.system.RestlessSessions;
 import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 import turntable.system.transactions.Client;
@@ -35,11 +30,8 @@ import turntable.system.transactions.Client;
 class CasesTest {
   private static final Path FILES = Path.of("src/test/resources/cases");
 
-  private static Postgres postgres;
-  private static EmbeddedCluster onA;
-  private static EmbeddedCluster onB;
+  @AutoClose private static Servers servers;
   @AutoClose private static ReferenceAnswers reference;
-  private static RestlessSessions restless;
   private static int databases;
 
   @BeforeAll
@@ -47,21 +39,8 @@ class CasesTest {
     assertThat(Boolean.getBoolean("record") && System.getProperty("cases") != null)
         .as("a recording needs every case")
         .isFalse();
-    postgres = new Postgres();
-    reference = new ReferenceAnswers("cases", postgres);
-    onA = new EmbeddedCluster(directory.resolve("a"));
-    onB = new EmbeddedCluster(directory.resolve("b"));
-    // A case that fails only there may have state that Session.Carried lacks.
-    restless = new RestlessSessions(onB.directory());
-    try (Client admin = new Client(onB.connect())) {
-      admin.must("ALTER SYSTEM SET turntable.default_engine = b");
-    }
-  }
-
-  @AfterAll
-  static void stop() {
-    restless.close();
-    Stream.of(postgres, onA, onB).forEach(Server::close);
+    servers = new Servers(directory);
+    reference = new ReferenceAnswers("cases", servers.postgres);
   }
 
   static List<Case> cases() throws IOException {
@@ -83,9 +62,9 @@ class CasesTest {
     Future<List<String>> seenOnA;
     Future<List<String>> seenOnB;
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      seenOnA = threads.submit(() -> play(onA, database, played));
-      seenOnB = threads.submit(() -> play(onB, database, played));
-      expected = play(postgres, database, played);
+      seenOnA = threads.submit(() -> play(servers.onA, database, played));
+      seenOnB = threads.submit(() -> play(servers.onB, database, played));
+      expected = play(servers.postgres, database, played);
     }
     if (Boolean.getBoolean("show")) {
       System.out.println("== " + played.name() + "\n" + String.join("\n", expected));
@@ -122,17 +101,6 @@ class CasesTest {
   }
 
   private static List<String> play(Server server, String database, Case played) throws Exception {
-    try (Client admin = new Client(server.connect())) {
-      admin.must("CREATE DATABASE " + database);
-      try (Play play =
-          new Play(
-              server,
-              () -> new Client(server.endpoint().connect(Map.of("PGDBNAME", database))),
-              "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")) {
-        return play.run(played.steps());
-      } finally {
-        admin.must("DROP DATABASE " + database + " WITH (FORCE)");
-      }
-    }
+    return Servers.play(server, database, List.of(), Client::new, played.steps());
   }
 }

@@ -106,6 +106,59 @@ class PastRightsTest {
   }
 
   @Test
+  void soAreNamesLabelsAndComments() {
+    now.must(
+        """
+        CREATE SCHEMA secret_schema; CREATE TYPE secret_schema.secret_type AS ENUM ('secret_label'); CREATE TYPE e AS ENUM ('secret');
+        CREATE TABLE secret_schema.secret_table (secret_id serial PRIMARY KEY, s secret_schema.secret_type);
+        CREATE TABLE t (id int PRIMARY KEY, secret_column int UNIQUE CHECK (secret_column > 0) REFERENCES secret_schema.secret_table);
+        CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+        CREATE TRIGGER secret_trigger BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION fire();
+        COMMENT ON TABLE t IS 'secret'; COMMENT ON SCHEMA public IS 'secret'; COMMENT ON TABLE secret_schema.secret_table IS 'secret';
+        CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE own (id int, gone mood UNIQUE, n serial REFERENCES t); ALTER TABLE own OWNER TO past_reader
+        """);
+    String table = now.must("SELECT 'secret_schema.secret_table'::regclass::oid");
+    String time = moment();
+    now.must(
+        """
+        DROP SCHEMA secret_schema CASCADE; ALTER TABLE t DROP secret_column; DROP TRIGGER secret_trigger ON t; DROP TYPE mood CASCADE;
+        ALTER TYPE e RENAME VALUE 'secret' TO 'open'; COMMENT ON TABLE t IS NULL; COMMENT ON SCHEMA public IS 'open'; ALTER TABLE own DROP n
+        """);
+    then.must("SET turntable.as_of = '" + time + "'");
+    for (String query :
+        List.of(
+            "SELECT nspname FROM pg_namespace",
+            "SELECT relname FROM pg_class",
+            "SELECT typname FROM pg_type",
+            "SELECT attname FROM pg_attribute",
+            "SELECT conname FROM pg_constraint",
+            "SELECT tgname FROM pg_trigger",
+            "SELECT enumlabel FROM pg_enum",
+            "SELECT description FROM pg_description",
+            "SELECT obj_description('t'::regclass, 'pg_class')",
+            "SELECT " + table + "::regclass::text")) {
+      assertThat(then.must("RESET ROLE", query)).as(query).contains("secret");
+      assertThat(then.must("SET ROLE past_reader", query)).as(query).doesNotContain("secret");
+    }
+    for (String query : List.of("SELECT enum_range(NULL::e)", "SELECT to_json(ROW(1, 1)::t)")) {
+      assertThat(then.run(query)).as(query).isEqualTo("error 42501");
+    }
+    then.must("TABLE pg_depend", "TABLE pg_indexes", "TABLE information_schema.columns");
+    assertThat(
+            CLUSTER
+                .client(
+                    "env",
+                    "PGOPTIONS=-c turntable.as_of=" + time,
+                    "pg_dump",
+                    "--role=past_reader",
+                    "--schema-only",
+                    "--table=own",
+                    DATABASE)
+                .checked())
+        .contains("gone public.mood", "own_gone_key", "REFERENCES public.t");
+  }
+
+  @Test
   void aRevokedRightStaysRevoked() {
     now.must(
         "CREATE FUNCTION f() RETURNS int RETURN 1; CREATE FUNCTION g() RETURNS int RETURN f(); CREATE PROCEDURE p(int) LANGUAGE sql AS 'SELECT 1'");

@@ -18,10 +18,22 @@ import org.postgresql.util.ServerErrorMessage;
 public final class Client implements AutoCloseable {
   private static final int MAX_WAIT_SECONDS = 60;
 
+  /** Sends a request, and puts its answer in words. */
+  public interface Sender {
+    String send(Connection connection, String sql) throws SQLException;
+  }
+
   private final Connection connection;
+  private final Sender sender;
 
   public Client(Connection connection) {
+    this(connection, Client::execute);
+  }
+
+  /** What {@link #must} succeed is still sent plainly. */
+  public Client(Connection connection, Sender sender) {
     this.connection = connection;
+    this.sender = sender;
   }
 
   /** Works in a schema, which it makes if need be. */
@@ -37,7 +49,7 @@ public final class Client implements AutoCloseable {
 
   private String run(String sql, Function<SQLException, String> more) {
     try {
-      return execute(sql);
+      return sender.send(connection, sql);
     } catch (SQLException error) {
       return "error " + error.getSQLState() + more.apply(error);
     }
@@ -48,7 +60,7 @@ public final class Client implements AutoCloseable {
     String answer = "";
     for (String sql : statements) {
       try {
-        answer = execute(sql);
+        answer = execute(connection, sql);
       } catch (SQLException error) {
         throw new AssertionError(
             error.getSQLState() + " " + error.getMessage() + " in: " + sql, error);
@@ -96,7 +108,7 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  private String execute(String sql) throws SQLException {
+  private static String execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return statement.execute(sql)
           ? textOf(statement.getResultSet())

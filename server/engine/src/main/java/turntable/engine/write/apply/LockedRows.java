@@ -307,6 +307,11 @@ public final class LockedRows {
     return moved;
   }
 
+  /** Since the statement's snapshot. */
+  boolean wasChangedByAnother(long id) {
+    return !lastWritten(Set.of(id)).isEmpty();
+  }
+
   private Collection<Row> lastWritten(Set<Long> ids) {
     Map<Long, Row> last = new HashMap<>();
     if (locking != null && layout.hasPrimaryKey()) {

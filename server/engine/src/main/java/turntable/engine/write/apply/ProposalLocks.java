@@ -3,12 +3,14 @@ package turntable.engine.write.apply;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -143,8 +145,13 @@ final class ProposalLocks {
 
   /** A cursor passes over a row that its transaction has changed since it was opened. */
   private boolean isRewritten(Proposal proposal) {
-    return run.hasWritten(proposal.oldKey())
-        && RowKey.stampOf(proposal.oldKey().findIn(run.view().own())) != proposal.stamp();
+    if (!run.hasWritten(proposal.oldKey())) {
+      return false;
+    }
+    Row own = proposal.oldKey().findIn(run.view().own());
+    // The transaction may only have taken the key that another's change left free.
+    return RowKey.stampOf(own) != proposal.stamp()
+        && (own == null || own.id() == proposal.id() || !rows.wasChangedByAnother(proposal.id()));
   }
 
   private boolean isStale(Proposal proposal) {
@@ -220,11 +227,19 @@ final class ProposalLocks {
 
   private LockMode modeFor(Proposal proposal) {
     return switch (command.locksOnly() ? Program.Action.LOCK : proposal.action()) {
-      case LOCK -> run.strength();
+      case LOCK -> announcesNewKey(proposal) ? LockMode.FOR_UPDATE : run.strength();
       case INSERT, DELETE -> LockMode.CHANGE_KEY;
       case PICK -> command == Program.Command.DELETE ? LockMode.CHANGE_KEY : LockMode.CHANGE;
       case UPDATE -> keepsKeys(proposal) ? LockMode.CHANGE : LockMode.CHANGE_KEY;
     };
+  }
+
+  /** A proxy that computes an update sends the new keys as it locks. An older one sends none. */
+  private boolean announcesNewKey(Proposal lock) {
+    return run.strength() == LockMode.FOR_NO_KEY_UPDATE
+        && run.request().input() instanceof Draft.Picked
+        && Arrays.stream(lock.changed(), 0, layout.columns()).anyMatch(Objects::nonNull)
+        && !keepsKeys(lock);
   }
 
   /** As in PostgreSQL, the row as it was read decides, so no weaker lock is held during a wait. */

@@ -45,7 +45,9 @@ record StepWrite(
       long stamp) {
     Program.Write<PlannedQuery> program =
         (Program.Write<PlannedQuery>) execution.statement().program();
-    if (program.changes().isReadSingly() || program.lateTies() != null) {
+    if (program.changes().isReadSingly()
+        || program.lateTies() != null
+        || !program.saved().isEmpty()) {
       throw AgainException.stepByStep();
     }
     TableWriter writer = table.writer();

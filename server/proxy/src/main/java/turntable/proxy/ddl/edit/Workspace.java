@@ -1,6 +1,7 @@
 package turntable.proxy.ddl.edit;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
@@ -118,9 +119,9 @@ public interface Workspace {
    */
   long rewrite(Item table, String query, Relation before);
 
-  /** As {@link #rewrite}, for a query that changes no value. */
-  default void reorder(Item table, String query, Relation before) {
-    rewrite(table, query, before);
+  /** As {@link #rewrite}, where the rows must pass some of the table's checks again. */
+  default long rewrite(Item table, String query, Relation before, Set<String> retested) {
+    return rewrite(table, query, before);
   }
 
   /** Inserts the rows of a query over locked tables. */

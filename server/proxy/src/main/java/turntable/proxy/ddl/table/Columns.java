@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
@@ -283,7 +284,11 @@ public final class Columns {
       indexes.recheck(affected, draft.save());
       indexes.putComputations(draft, table());
     }
-    constraints.rewrite(before, draft, computed);
+    constraints.rewrite(
+        before,
+        draft,
+        computed,
+        checks.stream().map(Definition.Check::name).collect(Collectors.toSet()));
     new ForeignKeys(editor).recheck(tableId, seen);
   }
 

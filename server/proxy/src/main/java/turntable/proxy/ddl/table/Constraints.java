@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -294,6 +295,10 @@ public final class Constraints {
    * computed} gives expressions by column id.
    */
   void rewrite(Item table, TableDraft draft, Map<Integer, String> computed) {
+    rewrite(table, draft, computed, Set.of());
+  }
+
+  void rewrite(Item table, TableDraft draft, Map<Integer, String> computed, Set<String> retested) {
     Item saved = draft.save();
     List<String> values = new ArrayList<>();
     for (TableColumn column : saved.table().columns()) {
@@ -305,11 +310,7 @@ public final class Constraints {
             + String.join(", ", values)
             + " FROM "
             + Identifiers.quote(before.schema(), before.name());
-    if (computed.isEmpty()) {
-      workspace.reorder(saved, query, before);
-    } else {
-      workspace.rewrite(saved, query, before);
-    }
+    workspace.rewrite(saved, query, before, retested);
   }
 
   /** The checks that read a column. */

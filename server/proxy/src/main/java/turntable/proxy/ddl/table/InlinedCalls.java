@@ -69,8 +69,11 @@ public record InlinedCalls(Editor editor, Item table) {
 
   private Expression body(Expression.FunctionCall call, int depth, AtomicInteger parts) {
     Item function = editor.get(call.name().id());
-    new Rights(editor.entries(), table.access().owner())
-        .require(function, Access.Privilege.EXECUTE);
+    Rights owner = new Rights(editor.entries(), table.access().owner());
+    if (!owner.allows(function, Access.Privilege.EXECUTE)
+        && new Constraints(editor).anyRow(table, "true")) {
+      owner.require(function, Access.Privilege.EXECUTE);
+    }
     editor.relyOn(function);
     Routine routine = function.routine();
     if (depth > MAX_DEPTH

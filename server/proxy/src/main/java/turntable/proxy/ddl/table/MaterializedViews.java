@@ -97,7 +97,7 @@ public final class MaterializedViews {
               .asRelation(editor.table(new QualifiedName(Scope.TEMP, Applying.VIEW_ROWS, 0)));
       editor
           .workspace()
-          .reorder(view, "TABLE " + Identifiers.quote(rows.schema(), rows.name()), rows);
+          .rewrite(view, "TABLE " + Identifiers.quote(rows.schema(), rows.name()), rows);
     } else if (refresh.withData()) {
       fill(view);
     } else {

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.system.Detour;
 import turntable.system.Postgres;
 
 /** Its properties are described in docs/simulation.md. */
@@ -53,6 +54,17 @@ class GeneratedInterleavingsTest {
   @Test
   void aSerializableOneCommitsOnlyWhileItsReadsHold(@TempDir Path root) throws IOException {
     play(root, Integer.getInteger("interleavings.count", 96), scripts(Generator::serializable));
+  }
+
+  @Test
+  void soTheyDoByEveryDetour(@TempDir Path root) throws IOException {
+    List<Detour> detours = Detour.chosen();
+    play(
+        root,
+        Integer.getInteger("interleavings.count", 128),
+        scripts((seed, themes, upsets) ->
+            Generator.script(seed, themes, upsets, false)
+                .by(detours.get((int) (seed % detours.size())))));
   }
 
   private interface Source {

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 import turntable.client.Endpoint;
+import turntable.system.Replay;
 
 /** One connection. */
 final class Link implements AutoCloseable {
@@ -17,6 +19,7 @@ final class Link implements AutoCloseable {
   private static final int ANSWER_SECONDS = 600;
 
   private final BaseConnection connection;
+  private @Nullable Replay replay;
 
   Link(Endpoint endpoint) {
     try {
@@ -37,23 +40,24 @@ final class Link implements AutoCloseable {
     return connection.getTransactionState() != TransactionState.IDLE;
   }
 
+  /** How the script's own statements are sent from now on. */
+  void follow(@Nullable Replay replay) {
+    this.replay = replay;
+  }
+
   CompletableFuture<Answer> start(String sql) {
-    return CompletableFuture.supplyAsync(() -> run(sql), Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(() -> run(sql, replay), Thread::startVirtualThread);
   }
 
   Answer run(String sql) {
-    try (var statement = connection.createStatement()) {
-      StringJoiner text = new StringJoiner("; ");
-      for (boolean rows = statement.execute(sql);
-          rows || statement.getUpdateCount() >= 0;
-          rows = statement.getMoreResults()) {
-        text.add(
-            rows
-                ? rows(
-                    statement.getResultSet(), sql.contains("ORDER BY") || sql.startsWith("FETCH"))
-                : statement.getUpdateCount() + " rows");
-      }
-      return new Answer(text.toString(), connection.getTransactionState(), "");
+    return run(sql, null);
+  }
+
+  private Answer run(String sql, @Nullable Replay by) {
+    Replay.Reader reader = rows -> rows(rows, sql.contains("ORDER BY") || sql.startsWith("FETCH"));
+    try {
+      List<String> results = by == null ? send(sql, reader) : by.send(connection, sql, reader);
+      return new Answer(String.join("; ", results), connection.getTransactionState(), "");
     } catch (SQLException e) {
       return new Answer(
           "error " + e.getSQLState(),
@@ -62,8 +66,29 @@ final class Link implements AutoCloseable {
     }
   }
 
+  private List<String> send(String sql, Replay.Reader reader) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      List<String> results = new ArrayList<>();
+      for (boolean rows = statement.execute(sql);
+          rows || statement.getUpdateCount() >= 0;
+          rows = statement.getMoreResults()) {
+        results.add(
+            rows ? reader.read(statement.getResultSet()) : statement.getUpdateCount() + " rows");
+      }
+      return results;
+    }
+  }
+
+  /** Follows the replay, which may add something to a new table. */
+  void setUp(String sql) {
+    succeeded(sql, run(sql, replay));
+  }
+
   String must(String sql) {
-    Answer answer = run(sql);
+    return succeeded(sql, run(sql));
+  }
+
+  private static String succeeded(String sql, Answer answer) {
     if (answer.isError()) {
       throw new IllegalStateException(sql + ": " + answer);
     }

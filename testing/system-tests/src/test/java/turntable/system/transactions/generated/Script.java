@@ -3,10 +3,13 @@ package turntable.system.transactions.generated;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import turntable.system.Detour;
 
 /**
  * Steps in the order wished for. The steps of a session that is waiting for a lock are put off
@@ -41,7 +44,23 @@ record Script(List<Step> steps) {
   private static final List<String> LOGGED = List.of("t", "s", "plain", "owner", "pet", "behind");
 
   Script withTriggers() {
-    return new Script(Stream.concat(Stream.<Step>of(WITH_TRIGGERS), steps.stream()).toList());
+    return after(WITH_TRIGGERS);
+  }
+
+  Script by(Detour detour) {
+    return after(markOf(detour));
+  }
+
+  Optional<Detour> detour() {
+    return Stream.of(Detour.values()).filter(each -> steps.contains(markOf(each))).findAny();
+  }
+
+  private static Statement markOf(Detour detour) {
+    return new Statement(1, "SELECT 'detour: " + detour.name().toLowerCase(Locale.ROOT) + "'");
+  }
+
+  private Script after(Step first) {
+    return new Script(Stream.concat(Stream.of(first), steps.stream()).toList());
   }
 
   private Stream<String> ifTriggered(Stream<String> lines) {

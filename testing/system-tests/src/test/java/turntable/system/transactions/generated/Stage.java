@@ -5,6 +5,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import turntable.bench.faults.work.Workload;
 import turntable.client.Endpoint;
+import turntable.system.Replay;
 
 /** The connections on which one script after another is played, each in a new schema. */
 final class Stage implements AutoCloseable {
@@ -59,10 +60,19 @@ final class Stage implements AutoCloseable {
 
   private Verdict playOnce(Script script, Tally tally) {
     String schema = "play_" + UUID.randomUUID().toString().substring(24);
-    links(sessions).forEach(link -> link.must("CLOSE ALL; SET search_path = " + schema));
+    Replay replay = script.detour().map(detour -> new Replay(detour, schema)).orElse(null);
+    for (Link link : links(sessions).toList()) {
+      link.must("CLOSE ALL; DEALLOCATE ALL; SET search_path = " + schema);
+      link.follow(replay);
+    }
     for (Link link : links(sessions.subList(0, 1)).toList()) {
       link.must("CREATE SCHEMA " + schema);
-      script.setUp().forEach(link::must);
+      if (replay != null) {
+        replay
+            .definitions(Stream.concat(script.setUp(), script.statements().map(Statement::sent)))
+            .forEach(link::must);
+      }
+      script.setUp().forEach(link::setUp);
     }
     Verdict verdict =
         new Play(script, sessions, table -> waits.count(schema, table), crashes, tally).run();
