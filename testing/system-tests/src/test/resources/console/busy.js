@@ -55,6 +55,10 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await see("it is on engine A", "#needs");
   assert.ok(await page.locator("#needs").evaluate((section) => section.scrollWidth <= section.clientWidth));
   await picture("busy");
+  psql(`SET application_name = ${"W".repeat(24)}`, `CREATE ROLE ${"m".repeat(24)} SUPERUSER`, `SET SESSION AUTHORIZATION ${"m".repeat(24)}`, blocked("t1", "1"));
+  await see("m".repeat(24), "#needs");
+  const rightOf = (locator) => locator.evaluate((element) => element.getBoundingClientRect().right);
+  assert.ok((await rightOf(page.getByRole("button", { name: "Start them on B" }))) <= (await rightOf(page.locator("main"))));
   await page.locator("#needs").getByRole("link", { name: "Next" }).click();
   await see(/^51 to /, "#needs");
   await find("t1");
@@ -64,6 +68,13 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await page.goto(site);
   psql("ALTER ROLE ops NOSUPERUSER");
   await see("ops is not one");
+  psql("ALTER ROLE ops SUPERUSER");
+  await page.goto(`${site}/tables?name=t1`);
+  await signIn("ops", "pw");
+  await see("History");
+  psql("ALTER ROLE ops NOSUPERUSER");
+  await page.reload();
+  assert.doesNotMatch(await page.locator("header").innerText(), /Sign out/);
   psql("ALTER ROLE ops NOLOGIN");
   await signIn("ops", "pw");
   await see("is not permitted to log in");

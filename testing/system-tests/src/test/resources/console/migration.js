@@ -34,7 +34,7 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await page.getByLabel("Tables").fill("mistyped");
   await press("Move");
   await see('no table matches "mistyped"');
-  await page.goto(site);
+  assert.equal(await page.getByLabel("Tables").inputValue({ timeout: 5000 }), "mistyped");
   await page.getByLabel("Tables").fill("other_*");
   await press("Move");
   await see(`${tables} of ${tables} on engine B`);

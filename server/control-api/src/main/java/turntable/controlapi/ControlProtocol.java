@@ -57,6 +57,10 @@ public final class ControlProtocol {
   public static final Method<Nothing, Nothing> REPORT =
       Method.of("proxy.report", Nothing.class, Nothing.class);
 
+  /** Whether one of a proxy's open transactions has made a table on engine A. */
+  public static final Method<Nothing, Boolean> MAKES_TABLES_ON_A =
+      Method.of("proxy.makesTablesOnA", Nothing.class, Boolean.class);
+
   /** The shapes that engine B runs much more slowly, on any table that matches a pattern. */
   public static final Method<String, Slowdowns> SLOWDOWNS =
       Method.of("control.slowdowns", String.class, Slowdowns.class);

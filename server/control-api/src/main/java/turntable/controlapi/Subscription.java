@@ -36,6 +36,9 @@ public record Subscription(
   /** A session with this name logs in by {@link #password}, and not by its role's. */
   public static final String APPLICATION = "turntable subscription";
 
+  /** With its id, names the schema that holds its progress. */
+  public static final String SCHEMA_PREFIX = "turntable_subscription_";
+
   /** Both check the source, and answer with the slot's position. The first makes the slot. */
   public static final Method<Subscription, Answer> CREATE_SLOT = errand("createSlot");
 

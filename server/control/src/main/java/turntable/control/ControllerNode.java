@@ -89,7 +89,7 @@ public final class ControllerNode implements AutoCloseable {
           return shapes.observe(seen, stage.report(seen.rehearsed()));
         });
     transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
-    Findings findings = new Findings(entries, shapes, rollCall, checks);
+    Findings findings = new Findings(entries, shapes, rollCall, checks, records);
     recentNeeds = new Reused<>(findings::needs, System::nanoTime);
     Reused<Progress> recentProgress = new Reused<>(findings::progress, System::nanoTime);
     transport.serveBlocking(ControlProtocol.READINESS, findings::readiness);

@@ -26,7 +26,9 @@ class FormerTablesCheckTest {
       fixture.files().stream()
           .filter(name -> name.endsWith("parquet"))
           .forEach(fixture.blobs::delete);
-      assertThat(check.checkAll().problems()).isNotEmpty();
+      assertThat(check.checkAll().problems())
+          .isNotEmpty()
+          .allMatch(problem -> problem.contains("only past versions"));
     }
   }
 }

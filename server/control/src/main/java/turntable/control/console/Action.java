@@ -32,7 +32,7 @@ enum Action {
     return Stream.of(values()).filter(action -> action.path().equals(path)).findFirst();
   }
 
-  private String path() {
+  String path() {
     return "/" + name().toLowerCase(Locale.ROOT);
   }
 

@@ -3,6 +3,8 @@ package turntable.control.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -53,8 +56,14 @@ public final class Console implements AutoCloseable {
     static final Response HOME = new Response(303, Html.NONE, false);
 
     static Response problem(int status, String text) {
+      return problem(status, text, Html.NONE);
+    }
+
+    static Response problem(int status, String text, Html form) {
+      Html content =
+          Html.of("%s%s<p><a href=\"/\">Back to the front page</a></p>", Html.alarm(text), form);
       return new Response(
-          status, Html.section("problem", "That did not work", true, Html.alarm(text)), false);
+          status, Html.section("problem", "That did not work", true, content), false);
     }
   }
 
@@ -70,6 +79,11 @@ public final class Console implements AutoCloseable {
 
   private final SignIns signIns = new SignIns();
   private final Clicks<Response> clicks = new Clicks<>();
+
+  /** What each user has just dismissed. */
+  private final Cache<SignIn, String> dismissals =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+
   private final Login login;
   private final Supplier<NodeHealth> health;
 
@@ -113,6 +127,7 @@ public final class Console implements AutoCloseable {
       WebRequest request = WebRequest.read(exchange);
       user = signIns.find(request.cookies().getOrDefault(cookie, ""));
       response = respond(request, user, exchange.responseHeaders());
+      user = response.status() == 401 ? Optional.empty() : user;
     } catch (IllegalArgumentException _) {
       response = Response.problem(400, "The request is wrongly encoded.");
     }
@@ -232,7 +247,12 @@ public final class Console implements AutoCloseable {
       }
       signIns.noteProved(user);
       return front || onlyNodes
-          ? frontPage(nodes, Html.NONE, front ? new Overview(views, user).sections() : Html.NONE)
+          ? frontPage(
+              nodes,
+              Html.NONE,
+              front
+                  ? new Overview(views, user, dismissals.getIfPresent(user)).sections()
+                  : Html.NONE)
           : otherPage(request, views, user).orElse(Response.problem(404, "There is no such page."));
     } catch (SQLException e) {
       if (isRefusedLogin(e)) {
@@ -241,7 +261,11 @@ public final class Console implements AutoCloseable {
       return front || onlyNodes
           ? frontPage(nodes, Html.alarm(explain(e)), Html.NONE)
           : Response.problem(
-              String.valueOf(e.getSQLState()).startsWith("08") ? 503 : 409, explain(e));
+              String.valueOf(e.getSQLState()).startsWith("08") ? 503 : 409,
+              explain(e),
+              request.path().equals(Action.MIGRATE.path())
+                  ? Overview.moveForm(user, request.field("tables"), request.field("engine"))
+                  : Html.NONE);
     }
   }
 
@@ -265,6 +289,9 @@ public final class Console implements AutoCloseable {
       Optional<Action> action = Action.at(request.path());
       if (action.isPresent()) {
         action.get().run(views, request.fields());
+      }
+      if (action.equals(Optional.of(Action.DISMISS))) {
+        dismissals.put(user, request.field("what"));
       }
       return action.map(_ -> Response.HOME);
     }

@@ -3,9 +3,10 @@ package turntable.control.console;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The front page's sections that come from SQL. */
-record Overview(Views views, SignIns.SignIn user) {
+record Overview(Views views, SignIns.SignIn user, @Nullable String dismissed) {
   private interface Content {
     Html read() throws SQLException;
   }
@@ -14,6 +15,7 @@ record Overview(Views views, SignIns.SignIn user) {
   Html sections() {
     return Html.join(
         Stream.of(
+            stops(),
             section("tables", "Tables", true, this::progress),
             section("plot", "p99 as the proxies see it", true, () -> LatencyPlot.of(views)),
             section("migrations", "Migrations", true, this::migrations),
@@ -21,6 +23,11 @@ record Overview(Views views, SignIns.SignIn user) {
             section("subscriptions", "Subscriptions", false, this::subscriptions),
             section("drift", "Drift", false, this::drift),
             section("slow", "Slower on engine B", true, this::slow),
+            dismissed == null
+                ? Html.NONE
+                : Html.of(
+                    "<p id=\"dismissed\" class=\"wide\" role=\"status\">You have dismissed %s</p>",
+                    dismissed),
             section("needs", "Can engine A be turned off?", true, this::needs)));
   }
 
@@ -33,6 +40,22 @@ record Overview(Views views, SignIns.SignIn user) {
               ? "no answer came in time. The page keeps trying."
               : Console.explain(e);
       return Html.section(id, title, wide, Html.alarm("This could not be read: " + why));
+    }
+  }
+
+  private Html stops() {
+    try {
+      List<Views.Row> stopped =
+          views.rows(
+              "SELECT 'Subscription ' || name || ' has stopped: ' || error AS why FROM turntable.subscriptions WHERE state = 'stopped'");
+      return stopped.isEmpty()
+          ? Html.NONE
+          : Html.of(
+              "<div id=\"stops\" class=\"wide\">%s</div>",
+              Html.join(stopped.stream().map(each -> Html.alarm(each.get("why")))));
+    } catch (SQLException _) {
+      // The subscriptions' own section says why.
+      return Html.NONE;
     }
   }
 
@@ -72,10 +95,15 @@ record Overview(Views views, SignIns.SignIn user) {
             "SELECT id, "
                 + Views.time("started_at")
                 + " AS \"started, UTC\", requested_by AS \"by\", CASE WHEN undoes IS NULL THEN tables ELSE 'undo of ' || undoes END AS tables, upper(engine) AS \"to\", state, CASE WHEN state = 'running' AND total = 0 THEN 'counting' ELSE moved || ' of ' || total END AS \"in place\", CASE WHEN seconds_left > 0 THEN ceil(seconds_left) || ' s left' ELSE note END AS note, id = max(id) OVER () AS _newest, undoable AS _undoable FROM turntable.migrations ORDER BY id DESC"),
-        Action.MIGRATE.form(
-            user,
-            Html.of(
-                "<label>Tables <input name=\"tables\" required placeholder=\"* or schema.name_*\"></label><label>to engine <select name=\"engine\"><option value=\"b\">B<option value=\"a\">A</select></label>")));
+        moveForm(user, "", "b"));
+  }
+
+  static Html moveForm(SignIns.SignIn user, String tables, String engine) {
+    return Action.MIGRATE.form(
+        user,
+        Html.of(
+            "<label>Tables <input name=\"tables\" value=\"%s\" required placeholder=\"* or schema.name_*\"></label><label>to engine <select name=\"engine\"><option value=\"b\">B<option value=\"a\"%s>A</select></label>",
+            tables, engine.equals("a") ? " selected" : ""));
   }
 
   private Html buttons(Views.Row migration) {
@@ -122,7 +150,7 @@ record Overview(Views views, SignIns.SignIn user) {
     Views.Row traffic =
         views
             .rows(
-                "SELECT samples, round(100 * sample_share::numeric, 1) AS percent FROM turntable.traffic")
+                "SELECT samples, round(100 * (sample_share / (1 + sample_share))::numeric, 1) AS percent FROM turntable.traffic")
             .getFirst();
     return Html.of(
         "%s<p class=\"quiet\">Samples in the last 5 seconds: %s, for %s%% of the engines' time.</p>",
@@ -137,6 +165,11 @@ record Overview(Views views, SignIns.SignIn user) {
         traffic.get("percent"));
   }
 
+  private static String describe(Views.Row need) {
+    return "a statement of role \"%s\" and application \"%s\": %.200s"
+        .formatted(need.get("role"), need.get("application"), need.get("name"));
+  }
+
   private Html needs() throws SQLException {
     String yes = "Yes. No table, known statement or setting needs it.";
     Html needs =
@@ -146,7 +179,11 @@ record Overview(Views views, SignIns.SignIn user) {
             need ->
                 switch (need.get("needed by")) {
                   case "statement" ->
-                      Action.DISMISS.form(user, hidden("shape", need.get("_shape")));
+                      Action.DISMISS.form(
+                          user,
+                          Html.of(
+                              "%s%s",
+                              hidden("shape", need.get("_shape")), hidden("what", describe(need))));
                   case "setting" -> Action.DEFAULT_TO_B.form(user, Html.NONE);
                   default -> Html.NONE;
                 },

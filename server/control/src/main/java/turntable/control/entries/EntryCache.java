@@ -16,6 +16,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.controlapi.Subscription;
 import turntable.controlapi.TableName;
 import turntable.controlapi.TableNames;
 import turntable.controlapi.TablePattern;
@@ -108,16 +109,20 @@ public final class EntryCache {
         .collect(Collectors.toMap(TableHead::id, head -> head.route().engine()));
   }
 
-  /** The table whose keys are the locks of all that is no table. No user counts it as a table. */
-  public synchronized List<Long> lockKeeper() {
+  /**
+   * What no user counts as a table: the one whose keys are the locks of all that is no table, and
+   * each subscription's progress.
+   */
+  public synchronized List<Long> ownTables() {
     return objects.values().stream()
-        .filter(entry -> entry.kind() == Entry.Kind.TABLE && keepsLocks(entry))
+        .filter(entry -> entry.kind() == Entry.Kind.TABLE && isOwn(entry))
         .map(Entry::id)
         .toList();
   }
 
-  private boolean keepsLocks(Entry table) {
-    return schemaOf(table).equals(Relation.ADVISORY_SCHEMA);
+  private boolean isOwn(Entry table) {
+    String schema = schemaOf(table);
+    return schema.equals(Relation.ADVISORY_SCHEMA) || schema.startsWith(Subscription.SCHEMA_PREFIX);
   }
 
   /** The ids of the matching tables, oldest first. */
@@ -125,7 +130,7 @@ public final class EntryCache {
     return objects.values().stream()
         .filter(entry ->
             entry.kind() == Entry.Kind.TABLE
-                && !keepsLocks(entry)
+                && !isOwn(entry)
                 && nameOf(entry.id()).filter(pattern::matches).isPresent())
         .map(Entry::id)
         .sorted()

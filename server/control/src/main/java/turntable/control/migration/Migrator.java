@@ -179,12 +179,14 @@ public final class Migrator {
       }
     }
     if (!haltedForHarm(migration, before, startedAt)) {
-      bringLocks(migration);
+      bringOwnTables(migration);
       String idle =
           elsewhere.isEmpty() && movedBy(migration.id()).findAny().isEmpty()
               ? "No table had to move. "
               : "";
-      String note = (idle + (to == Engine.B ? verdictOnEngineA(held.size()) : "")).strip();
+      String note =
+          (idle + leftByUndo(migration) + (to == Engine.B ? verdictOnEngineA(held.size()) : ""))
+              .strip();
       // Tables may have been dropped, or moved back by a write, since their waves.
       Collection<Engine> now = entries.owners(chosen).values();
       update(
@@ -196,19 +198,34 @@ public final class Migrator {
     }
   }
 
+  /** An undo moves only what its migration did, which may not be all that the pattern names. */
+  private String leftByUndo(Migration migration) {
+    if (migration.undoes() == 0) {
+      return "";
+    }
+    Engine other = migration.to() == Engine.A ? Engine.B : Engine.A;
+    int left =
+        Collections.frequency(
+            entries.owners(entries.tables(new TablePattern(migration.pattern()))).values(), other);
+    return left == 0
+        ? ""
+        : "Engine %s keeps %s of %s that migration %d did not move. "
+            .formatted(other, count(left, "table"), migration.pattern(), migration.undoes());
+  }
+
   private void announceWarmUp(Migration migration, Duration lead) {
     String note = "Engine B is warming up, for at most " + lead.toSeconds() + " s.";
     update(migration, current -> current.in(State.RUNNING, System.currentTimeMillis(), note));
   }
 
-  /** They follow most tables, so that none is lost when the other engine is stopped. */
-  private void bringLocks(Migration migration) {
+  /** They follow most tables, so that no lock is lost when the other engine is stopped. */
+  private void bringOwnTables(Migration migration) {
     Engine to = migration.to();
     Collection<Engine> owners = entries.owners(entries.tables(ALL)).values();
-    long[] keeper = entries.lockKeeper().stream().mapToLong(id -> id).toArray();
-    if (keeper.length > 0 && 2 * Collections.frequency(owners, to) >= owners.size()) {
+    long[] own = entries.ownTables().stream().mapToLong(id -> id).toArray();
+    if (own.length > 0 && 2 * Collections.frequency(owners, to) >= owners.size()) {
       whileRunning(migration, UnaryOperator.identity())
-          .ifPresent(step -> writer.flip(keeper, to, false, step));
+          .ifPresent(step -> writer.flip(own, to, false, step));
     }
   }
 

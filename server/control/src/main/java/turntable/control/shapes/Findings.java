@@ -11,11 +11,16 @@ import java.util.TreeSet;
 import turntable.catalog.api.Engine;
 import turntable.control.entries.EntryCache;
 import turntable.controlapi.ControlProtocol.*;
+import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
 
 /** Answers questions about many tables here, where no client waits behind the work. */
 public record Findings(
-    EntryCache entries, ShapeBook shapes, RollCall rollCall, ShapeChecks checks) {
+    EntryCache entries,
+    ShapeBook shapes,
+    RollCall rollCall,
+    ShapeChecks checks,
+    RecordWriter writer) {
   private static final Duration DRY_RUN_FOR_SINGLES = Duration.ofSeconds(20);
 
   private List<Long> tables(String pattern) {
@@ -46,15 +51,25 @@ public record Findings(
 
   public Needs needs() {
     List<String> silent = new ArrayList<>(rollCall.hearProxies());
-    List<Long> tables = tables("*");
-    Survey survey = shapes.survey(Set.copyOf(tables), Duration.ZERO);
-    Map<Long, Engine> owners = entries.owners(tables);
-    List<Long> onA = tables.stream().filter(table -> owners.get(table) == Engine.A).toList();
-    Set<Long> held = survey.held();
     Set<String> busy = new TreeSet<>();
+    // Before the tables are listed, so that one which commits meanwhile is seen.
+    if (silent.isEmpty()) {
+      silent.addAll(rollCall.hearOfNewTables(busy::add));
+    }
+    List<Long> tables = new ArrayList<>(tables("*"));
+    List<Long> onA = onA(tables);
+    tables.addAll(entries.ownTables());
+    Survey survey = shapes.survey(Set.copyOf(tables), Duration.ZERO);
+    Set<Long> held = survey.held();
+    if (onA.isEmpty()
+        && entries.setting("turntable.default_engine").filter("b"::equalsIgnoreCase).isPresent()) {
+      onA = ownTablesLeftOnA();
+    }
     // While it has tables, its work is no news.
     if (onA.isEmpty()) {
       silent.addAll(rollCall.hearEngineA(Set.copyOf(tables), busy::add));
+    } else {
+      busy.clear();
     }
     return new Needs(
         survey.needingA(),
@@ -62,6 +77,20 @@ public record Findings(
         onA.stream().mapToLong(id -> id).filter(id -> !held.contains(id)).toArray(),
         silent,
         List.copyOf(busy));
+  }
+
+  private List<Long> onA(List<Long> tables) {
+    Map<Long, Engine> owners = entries.owners(tables);
+    return tables.stream().filter(table -> owners.get(table) == Engine.A).toList();
+  }
+
+  /** A migration takes them along. If tables have moved one by one instead, they follow now. */
+  private List<Long> ownTablesLeftOnA() {
+    long[] left = onA(entries.ownTables()).stream().mapToLong(id -> id).toArray();
+    if (left.length > 0 && rollCall.catalog().fleet().writer(Engine.B, 0) != null) {
+      writer.flip(left, Engine.B, false);
+    }
+    return onA(entries.ownTables());
   }
 
   public Progress progress() {

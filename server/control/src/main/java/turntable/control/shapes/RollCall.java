@@ -28,6 +28,18 @@ public record RollCall(Transport transport, Catalog catalog) {
     return ask(Member.Role.PROXY, ControlProtocol.REPORT, (_, _) -> {});
   }
 
+  /** Names the proxies that have uncommitted tables on engine A. Returns the silent ones. */
+  List<String> hearOfNewTables(Consumer<String> busy) {
+    return ask(
+        Member.Role.PROXY,
+        ControlProtocol.MAKES_TABLES_ON_A,
+        (node, makes) -> {
+          if (makes) {
+            busy.accept(node);
+          }
+        });
+  }
+
   /**
    * Names the nodes of engine A that still run a statement, hold a cursor, or keep a transaction's
    * locks on one of these tables. Returns those that did not answer.

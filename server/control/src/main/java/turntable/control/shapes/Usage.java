@@ -15,7 +15,7 @@ import turntable.controlapi.Runs;
 
 /** Who runs the shapes that have not passed, and since when each table has had traffic. */
 final class Usage {
-  /** An application may put a process id in its name. Past this, the longest silent share a row. */
+  /** An application may put a process id in its name. Past this, some share a row. */
   private static final int MAX_ROWS_PER_SHAPE = 32;
 
   /** With many shapes, each keeps fewer. */
@@ -56,7 +56,8 @@ final class Usage {
     });
     Set<Long> grown = new HashSet<>();
     for (Runs more : seen) {
-      if (dismissed.remove(more.id()) || !(isListed(more) || isListed(more.amongOthers()))) {
+      if (dismissed.remove(more.id())
+          || !(isListed(more) || Crowding.sharedRowsFor(more).anyMatch(this::isListed))) {
         grown.add(more.shape());
       }
       add(runs, more, Runs::plus);
@@ -75,17 +76,11 @@ final class Usage {
     Map<Long, Runs> rows = to.computeIfAbsent(more.shape(), _ -> new HashMap<>());
     rows.merge(more.id(), more, merge);
     while (rows.size() > Math.clamp(MAX_ROWS / to.size(), 2, MAX_ROWS_PER_SHAPE)) {
-      long others = more.amongOthers().id();
-      Runs oldest =
-          rows.entrySet().stream()
-              .filter(row -> row.getKey() != others)
-              .map(Map.Entry::getValue)
-              .min(Comparator.comparingLong(Runs::lastMillis))
-              .orElseThrow();
-      rows.remove(oldest.id());
-      if (!dismissed.contains(oldest.id())) {
-        rows.merge(others, oldest.amongOthers(), Runs::plus);
-        dismissed.remove(others);
+      Crowding crowding = Crowding.among(rows.values());
+      rows.remove(crowding.row().id());
+      if (!dismissed.contains(crowding.row().id())) {
+        rows.merge(crowding.shared().id(), crowding.shared(), Runs::plus);
+        dismissed.remove(crowding.shared().id());
       }
     }
   }

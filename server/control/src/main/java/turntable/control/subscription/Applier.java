@@ -30,6 +30,9 @@ final class Applier {
   final Set<Long> truncated = new HashSet<>();
   private long beingWritten;
 
+  /** Since the last commit. */
+  private final Set<NetChanges> written = new HashSet<>();
+
   private long transaction;
   private @Nullable Applying announced;
 
@@ -111,6 +114,16 @@ final class Applier {
     // A commit can arrive before the source's other sessions see the table that it made.
     Set<Long> ids = new HashSet<>(skipped);
     ids.addAll(progress.followedIds());
+    ids.addAll(source.partitionsBeside(progress.followedIds()));
+    for (long id : source.unlogged()) {
+      Progress.Copy copy = progress.copyOf(id);
+      if (copy != null && target.has(copy.name())) {
+        throw Sql.refusal(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "%s is unlogged on the source, which sends none of its changes",
+            copy.name());
+      }
+    }
     requireFollowed(ids);
   }
 
@@ -136,7 +149,8 @@ final class Applier {
   /** Whether a row is missing or in the way, and that may come from unsent changes. */
   private boolean comesOfMissedRows(SQLException failure) throws SQLException {
     return Sql.is(failure, SqlState.UNIQUE_VIOLATION, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
-        && Published.among(source, List.of(beingWritten)).stream().anyMatch(progress::doubts);
+        && Published.among(source, List.of(beingWritten)).stream()
+            .anyMatch(table -> table.complete() && progress.doubts(table));
   }
 
   /**
@@ -168,10 +182,16 @@ final class Applier {
       return null;
     }
     if (!tables.containsKey(id)) {
-      Layout layout = Layout.of(source, requireNonNull(relations.get(id)), target, copy.name());
+      if (!target.has(copy.name()) && Published.among(source, List.of(id)).isEmpty()) {
+        progress.giveUp(target, id);
+        return null;
+      }
+      Layout layout = Layout.of(source, requireNonNull(relations.get(id)), target, copy);
       tables.put(id, new NetChanges(new RowWriter(target, layout)));
     }
-    return tables.get(id);
+    NetChanges table = requireNonNull(tables.get(id));
+    written.add(table);
+    return table;
   }
 
   private void truncate(Output.Truncate truncate) throws SQLException {
@@ -220,6 +240,13 @@ final class Applier {
   /** Only between the source's transactions, when all before {@code position} have been taken. */
   void commit(long position, History history) throws SQLException {
     flush();
+    // Only now that their locks are held is the answer sure.
+    for (NetChanges table : written) {
+      if (!table.writer.layout.table().hasSameColumnsOn(target)) {
+        throw new StartOver("a table was altered here");
+      }
+    }
+    written.clear();
     progress.advance(target, position, history);
     target.connection().commit();
   }

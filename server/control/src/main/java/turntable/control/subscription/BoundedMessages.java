@@ -8,6 +8,7 @@ import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.function.UnaryOperator;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
@@ -53,7 +54,8 @@ final class BoundedMessages extends FilterInputStream {
   }
 
   /** For an idle connection. The driver has no setting for this, nor any hook above TLS. */
-  static void impose(Connection connection, boolean streams) throws SQLException {
+  static void impose(Connection connection, boolean streams, UnaryOperator<InputStream> below)
+      throws SQLException {
     try {
       Field stream = QueryExecutorBase.class.getDeclaredField("pgStream");
       Field input = PGStream.class.getDeclaredField("pgInput");
@@ -61,7 +63,9 @@ final class BoundedMessages extends FilterInputStream {
       input.setAccessible(true);
       Object owner = stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
       InputStream plain = ((VisibleBufferedInputStream) input.get(owner)).getWrapped();
-      input.set(owner, new VisibleBufferedInputStream(new BoundedMessages(plain, streams), 8192));
+      input.set(
+          owner,
+          new VisibleBufferedInputStream(new BoundedMessages(below.apply(plain), streams), 8192));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("the driver has changed", e);
     }

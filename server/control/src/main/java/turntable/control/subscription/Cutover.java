@@ -52,8 +52,13 @@ final class Cutover {
       if (freezes) {
         freeze.impose(source.sql());
       }
+      Sequences paired = Sequences.pair(source.sql(), target);
+      Map<String, Sequences.State> frozen = freezes ? paired.states() : Map.of();
       catchUpAndCompare(shapes, true);
-      int sequences = Sequences.pair(source.sql(), target).copy();
+      if (freezes) {
+        paired.requireUnmoved(frozen);
+      }
+      int sequences = paired.copy();
       command.resolveToFinish();
       long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
       return List.of(List.of(String.valueOf(sequences), String.valueOf(millis)));

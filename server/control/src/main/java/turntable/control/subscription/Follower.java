@@ -192,7 +192,10 @@ final class Follower {
         Comparison.of(servers, doubted.stream().map(Published::name).toList(), snapshot);
     for (Published table : doubted) {
       Comparison.Verdict verdict = verdicts.get(table.name());
-      if (verdict != null && (verdict.same() || triggersExplain(target, table, verdict))) {
+      if (verdict != null
+          && (verdict.same()
+              || table.sends().explain(verdict)
+              || triggersExplain(target, table, verdict))) {
         progress.noteAgreement(target, table, started);
       } else if (verdict != null) {
         progress.giveUp(target, table.id());

@@ -133,7 +133,7 @@ final class Freeze {
     }
   }
 
-  private static SQLException couldLoseWrites(String obstacle) {
+  static SQLException couldLoseWrites(String obstacle) {
     return Sql.refusal(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "a cutover could lose writes, since the source's %s; stop the writers yourself, and add --writers-stopped",
@@ -279,14 +279,26 @@ final class Freeze {
          FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid() AND usesysid IS NOT NULL
           AND (backend_type = 'client backend' AND backend_start < ?::timestamptz) IS NOT FALSE
         """;
-    Object pids = source.texts("SELECT pid" + sessions, before).toArray(String[]::new);
     String end = "SELECT pg_terminate_backend(pid)" + sessions + " AND pid::text = ANY (?)";
-    for (Deadline limit = Deadline.after(LONGEST_END);
-        !source.texts(end, before, pids).isEmpty();
-        LockSupport.parkNanos(POLL.toNanos())) {
-      if (limit.passed()) {
-        throw Sql.refusal(SqlState.LOCK_NOT_AVAILABLE, "a session of the source does not end");
+    List<String> pids = source.texts("SELECT pid" + sessions, before);
+    try {
+      for (Deadline limit = Deadline.after(LONGEST_END);
+          !source.texts(end, before, pids.toArray(String[]::new)).isEmpty();
+          LockSupport.parkNanos(POLL.toNanos())) {
+        if (limit.passed()) {
+          throw Sql.refusal(SqlState.LOCK_NOT_AVAILABLE, "a session of the source does not end");
+        }
       }
+    } catch (SQLException e) {
+      // One session that is not ours to end must not spare the others.
+      for (String pid : Sql.is(e, SqlState.INSUFFICIENT_PRIVILEGE) ? pids : List.<String>of()) {
+        try {
+          source.texts(end, before, new String[] {pid});
+        } catch (SQLException again) {
+          e.addSuppressed(again);
+        }
+      }
+      throw e;
     }
   }
 }

@@ -1,6 +1,8 @@
 package turntable.control.subscription;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,17 +26,20 @@ record Layout(
     List<Integer> key,
     boolean wholeRows,
     boolean keyIsPartial) {
-  static Layout of(Source source, Output.Relation relation, Sql target, String name)
+  static Layout of(Source source, Output.Relation relation, Sql target, Progress.Copy copy)
       throws SQLException {
+    String name = copy.name();
     Table ours = Table.read(target, name);
     Table theirs = Table.find(source.sql(), relation.id());
     Map<Integer, Table.Column> columns = new TreeMap<>();
+    List<String> sent = relation.fields().stream().map(Output.Field::name).toList();
+    List<@Nullable String> names =
+        theirs != null && isOlder(sent, theirs, ours)
+            ? presentNames(sent, copy.stamp(), theirs)
+            : new ArrayList<>(sent);
     for (int i = 0; i < relation.fields().size(); i++) {
       Output.Field field = relation.fields().get(i);
-      String present =
-          theirs == null || ours.columns().containsKey(field.name())
-              ? field.name()
-              : presentName(relation, i, theirs);
+      String present = names.get(i);
       if (present != null) {
         columns.put(i, ours.column(present));
         requireFit(field, theirs == null ? null : theirs.columns().get(present), ours, present);
@@ -60,19 +65,41 @@ record Layout(
                 || source.hasGeneratedKey(relation.id())));
   }
 
-  /** Null if the source has dropped the column since. */
-  private static @Nullable String presentName(Output.Relation relation, int field, Table theirs) {
-    List<String> sent = relation.fields().stream().map(Output.Field::name).toList();
-    List<String> present = theirs.storedColumns();
-    if (theirs.columns().containsKey(sent.get(field))) {
-      return sent.get(field);
+  /** Whether a column was renamed or dropped after the change, there and here. */
+  private static boolean isOlder(List<String> sent, Table theirs, Table ours) {
+    return Collections.indexOfSubList(theirs.storedColumns(), sent) != 0
+        && (theirs.storedColumns().equals(ours.storedColumns())
+            || !ours.columns().keySet().containsAll(sent));
+  }
+
+  /**
+   * Null for a column that the source has dropped since. A change has only names, so the numbers
+   * come from the stamp. A name that is not in it belongs to the next column that was left then.
+   */
+  private static List<@Nullable String> presentNames(
+      List<String> sent, String stamp, Table theirs) {
+    if (sent.stream().allMatch(name -> Published.numberIn(stamp, name) == 0)) {
+      return new ArrayList<>(sent);
     }
-    // With no gap in the numbers before it, a column has had its place all along.
-    Table.Column placed = field < present.size() ? theirs.columns().get(present.get(field)) : null;
-    if (placed != null && placed.number() == field + 1) {
-      return placed.name();
+    Map<Integer, String> present = new TreeMap<>();
+    theirs.columns().values().forEach(column -> present.put(column.number(), column.name()));
+    List<@Nullable String> names = new ArrayList<>();
+    int number = 0;
+    for (String name : sent) {
+      int known = Published.numberIn(stamp, name);
+      number = Math.max(number + 1, known);
+      while (number != known && isNeverSent(number, stamp, theirs)) {
+        number++;
+      }
+      names.add(present.get(number));
     }
-    return sent.containsAll(present) ? null : sent.get(field);
+    return names;
+  }
+
+  private static boolean isNeverSent(int number, String stamp, Table theirs) {
+    return Published.numberIn(stamp, "........pg.dropped." + number + "........") == number
+        || theirs.columns().values().stream()
+            .anyMatch(each -> each.number() == number && each.generated());
   }
 
   private static void requireFit(

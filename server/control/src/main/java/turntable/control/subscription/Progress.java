@@ -28,7 +28,7 @@ final class Progress {
   /** Among the memberships, marks the start of the server that gave the copy. */
   private static final String STARTED = "@";
 
-  /** No table's stamp starts with this one. */
+  /** No table's own stamp starts with this. */
   private static final String DOUBTED = "?";
 
   /**
@@ -91,7 +91,7 @@ final class Progress {
   }
 
   private static String schemaOf(Subscription subscription) {
-    return "turntable_subscription_" + subscription.id();
+    return Subscription.SCHEMA_PREFIX + subscription.id();
   }
 
   /** Every commit before it has been applied. */
@@ -146,7 +146,7 @@ final class Progress {
   /** Whether only a comparison can tell that no change was left out. */
   boolean doubts(Published published) {
     Copy copy = copyOf(published.id());
-    return copy != null && published.complete() && !published.stamp().startsWith(copy.stamp());
+    return copy != null && !published.stamp().startsWith(copy.stamp());
   }
 
   /** Whether its stamp has only grown, as from the empty one of an earlier release. */
@@ -200,7 +200,13 @@ final class Progress {
 
   void doubt(Sql target, Published published) throws SQLException {
     Copy copy = requireNonNull(copyOf(published.id()));
-    store(target, new Copy(copy.name(), copy.position(), copy.memberships(), DOUBTED));
+    store(
+        target,
+        new Copy(
+            copy.name(),
+            copy.position(),
+            copy.memberships(),
+            copy.stamp().replaceFirst("^.?", DOUBTED)));
   }
 
   /** The table must be copied again before any more of its changes are applied. */

@@ -1,15 +1,19 @@
 package turntable.control.subscription;
 
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * A table whose changes the source sends.
  *
  * @param memberships each way in which it is published, by the ids of the table and of the
  *     catalog's row that says so
- * @param complete whether every kind of change is sent
+ * @param sends the kinds of change that are published
+ * @param logged false if one of its partitions is unlogged
  * @param stamp changes with each command that may have changed rows without sending them: one that
  *     rewrites or moves the table, changes its partitions, fills, renames or drops a column, or
  *     alters the publication. A new column without values only lengthens it.
@@ -19,9 +23,25 @@ record Published(
     long id,
     String name,
     List<String> memberships,
-    boolean complete,
+    Kinds sends,
+    boolean logged,
     String stamp,
     List<Long> relatives) {
+  /** {@code removals} stands for both deletes and truncations. */
+  record Kinds(boolean inserts, boolean updates, boolean removals) {
+    /** Whether leaving out the others could make the two sides differ in this way. */
+    boolean explain(Comparison.Verdict verdict) {
+      return verdict.rows() > verdict.sourceRows()
+          ? !removals
+          : !inserts || (verdict.rows() == verdict.sourceRows() && !updates);
+    }
+  }
+
+  /** A stamp is one MD5, and then the start of one for each column's name. */
+  private static final int COLUMNS_AT = 32;
+
+  private static final int COLUMN_DIGITS = 6;
+
   private static final String BY_SCHEMA =
       "UNION SELECT n.oid FROM pg_publication_namespace n WHERE pnpubid = p.oid AND pnnspid = a.relnamespace";
 
@@ -36,7 +56,7 @@ record Published(
         SELECT id, inhrelid FROM down JOIN pg_inherits ON inhparent = rel JOIN pg_class c ON c.oid = inhrelid AND relispartition),
       family AS (TABLE up UNION TABLE down),
       ways AS (SELECT id, array_agg(id || '/' || way ORDER BY way) AS memberships, array_agg(DISTINCT p.xmin::text) AS versions,
-          bool_or(pubinsert) AND bool_or(pubupdate) AND bool_or(pubdelete) AND bool_or(pubtruncate) AS complete
+          bool_or(pubinsert) AS inserts, bool_or(pubupdate) AS updates, bool_or(pubdelete) AND bool_or(pubtruncate) AS removals
         FROM up JOIN pg_class a ON a.oid = rel, pg_publication p,
           LATERAL (SELECT p.oid WHERE puballtables
             UNION SELECT r.oid FROM pg_publication_rel r WHERE prpubid = p.oid AND prrelid = a.oid %s) m (way)
@@ -48,12 +68,30 @@ record Published(
             ARRAY(SELECT (attnum, attisdropped)::text FROM pg_attribute WHERE attrelid = rel AND (attisdropped OR atthasmissing) ORDER BY 1))
             ORDER BY rel) AS facts
         FROM family JOIN pg_class c ON c.oid = rel GROUP BY id)
-      SELECT id::int8, nspname, relname, memberships, complete AND logged,
+      SELECT id::int8, nspname, relname, memberships, logged,
         concat(md5(concat(versions, facts)),
-          (SELECT string_agg(left(md5(attname), 6), '' ORDER BY attnum) FROM pg_attribute WHERE attrelid = id AND attnum > 0)),
-        relatives
+          (SELECT string_agg(left(md5(convert_to(attname, 'UTF8')), 6), '' ORDER BY attnum) FROM pg_attribute WHERE attrelid = id AND attnum > 0)),
+        relatives, inserts, updates, removals
       FROM ways JOIN parts USING (id) JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
       """;
+
+  /** Whether every change is sent. */
+  boolean complete() {
+    return logged && sends.inserts() && sends.updates() && sends.removals();
+  }
+
+  /** The number that a column had when the stamp was made, or 0 if none had that name. */
+  static int numberIn(String stamp, String column) {
+    long hash =
+        UUID.nameUUIDFromBytes(column.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
+    String digits = HexFormat.of().toHexDigits(hash).substring(0, COLUMN_DIGITS);
+    for (int number = 1, at = COLUMNS_AT; at < stamp.length(); number++, at += COLUMN_DIGITS) {
+      if (stamp.startsWith(digits, at)) {
+        return number;
+      }
+    }
+    return 0;
+  }
 
   /** Those of these tables that are published now. */
   static List<Published> among(Source source, Collection<Long> ids) throws SQLException {
@@ -64,6 +102,7 @@ record Published(
                 row.getLong(1),
                 Table.nameOf(row.getString(2), row.getString(3)),
                 List.of((String[]) row.getArray(4).getArray()),
+                new Kinds(row.getBoolean(8), row.getBoolean(9), row.getBoolean(10)),
                 row.getBoolean(5),
                 row.getString(6),
                 List.of((Long[]) row.getArray(7).getArray())),

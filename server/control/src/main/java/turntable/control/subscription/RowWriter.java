@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyIn;
 import turntable.sql.SqlState;
@@ -25,6 +26,9 @@ final class RowWriter {
   private static final int[] LENGTHS = {1, 16, 256};
 
   private static final int MAX_PARAMETERS = 30_000;
+
+  /** Of one row, which may be repeated 255 times. */
+  private static final int MAX_PADDING_CHARACTERS = 2_000;
 
   /** {@code found} has the key that the row has now. */
   record Row(Map<Integer, @Nullable String> found, Map<Integer, @Nullable String> values) {}
@@ -107,6 +111,9 @@ final class RowWriter {
       int left = rows.size() - from;
       int fitting =
           IntStream.of(LENGTHS).filter(n -> n >= left).min().orElse(LENGTHS[LENGTHS.length - 1]);
+      if (left < fitting && isCostlyToRepeat(rows.getLast())) {
+        fitting = IntStream.of(LENGTHS).filter(n -> n <= left).max().orElseThrow();
+      }
       int length = Math.min(fitting, MAX_PARAMETERS / width);
       List<Row> part = rows.subList(from, from + Math.min(left, length));
       List<@Nullable String> parameters = new ArrayList<>();
@@ -142,6 +149,16 @@ final class RowWriter {
       }
       from += part.size();
     }
+  }
+
+  private boolean isCostlyToRepeat(Row row) {
+    return Stream.of(row.found(), row.values())
+            .flatMap(fields -> fields.entrySet().stream())
+            .filter(
+                field -> layout.columns().containsKey(field.getKey()) && isOfUser(field.getKey()))
+            .mapToLong(field -> String.valueOf(field.getValue()).length())
+            .sum()
+        > MAX_PADDING_CHARACTERS;
   }
 
   /** Makes one change by a statement of the same kind, as triggers must see it. */

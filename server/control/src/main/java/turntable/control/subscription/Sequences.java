@@ -14,7 +14,7 @@ record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) 
   /** A sequence and a column that owns it or draws from it, or else the sequence's own name. */
   private record Use(String sequence, String by) {}
 
-  private record State(long value, boolean called) {}
+  record State(long value, boolean called) {}
 
   /** Has a row if a sequence here is behind the source's state. */
   private static final String TO_MOVE =
@@ -84,6 +84,24 @@ record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) 
               theirs.value(),
               ours);
         }
+      }
+    }
+  }
+
+  /** By the names on the source. */
+  Map<String, State> states() throws SQLException {
+    Map<String, State> states = new TreeMap<>();
+    for (String theirs : counterparts.keySet()) {
+      states.put(theirs, stateOf(theirs));
+    }
+    return states;
+  }
+
+  /** No trigger can guard a sequence, so a client that still draws would go on doing so. */
+  void requireUnmoved(Map<String, State> frozen) throws SQLException {
+    for (Map.Entry<String, State> now : states().entrySet()) {
+      if (!now.getValue().equals(frozen.get(now.getKey()))) {
+        throw Freeze.couldLoseWrites("clients still draw from sequence " + now.getKey());
       }
     }
   }

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.QueryExecutor;
+import turntable.client.Endpoint;
 import turntable.controlapi.Subscription;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
@@ -34,6 +35,9 @@ final class Servers implements AutoCloseable {
   private static final String PLAIN_SOURCE =
       "SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN"
           + " ('lock_timeout', 'idle_session_timeout', 'transaction_timeout', 'quote_all_identifiers')";
+
+  private static final Map<String, String> LINK =
+      Map.of("tcpKeepAlive", "true", "loginTimeout", "20");
 
   interface Task<T> {
     void run(Sql source, T table) throws SQLException;
@@ -73,11 +77,15 @@ final class Servers implements AutoCloseable {
 
   private Sql source(Map<String, String> settings) throws SQLException {
     Map<String, String> all = new HashMap<>(settings);
-    all.putAll(Map.of("tcpKeepAlive", "true", "loginTimeout", "20"));
+    all.putAll(LINK);
     requireOpen();
-    Sql source = adopt(ConnectionString.parse(subscription.connection()).connect(all));
+    Endpoint endpoint = ConnectionString.parse(subscription.connection());
+    Sql source = adopt(endpoint.connect(all));
     source.run(PLAIN_SOURCE);
-    BoundedMessages.impose(source.connection(), settings.containsKey("replication"));
+    BoundedMessages.impose(
+        source.connection(),
+        settings.containsKey("replication"),
+        in -> new WatchedInput(in, source, () -> new Sql(endpoint.connect(LINK))));
     return source;
   }
 

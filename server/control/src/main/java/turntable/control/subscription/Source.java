@@ -3,6 +3,7 @@ package turntable.control.subscription;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,27 @@ record Source(Sql sql, Subscription subscription) {
             """,
             table)
         .isEmpty();
+  }
+
+  /** The partitions that have the same root as one of these. It waits for no lock. */
+  List<Long> partitionsBeside(Collection<Long> ids) throws SQLException {
+    return sql.query(
+        row -> row.getLong(1),
+        """
+        SELECT oid::int8 FROM pg_class WHERE relispartition AND relkind = 'r' AND pg_partition_root(oid)
+          IN (SELECT pg_partition_root(oid) FROM pg_class WHERE relispartition AND oid = ANY (?::oid[]))
+        """,
+        (Object) ids.toArray(Long[]::new));
+  }
+
+  /** The ids of its unlogged tables, and of the tables that they are partitions of. */
+  List<Long> unlogged() throws SQLException {
+    return sql.query(
+        row -> row.getLong(1),
+        """
+        SELECT unnest(c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)))::int8
+        FROM pg_class c WHERE relkind = 'r' AND relpersistence = 'u'
+        """);
   }
 
   Object publications() {

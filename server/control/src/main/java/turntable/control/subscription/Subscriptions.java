@@ -1,7 +1,10 @@
 package turntable.control.subscription;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +42,10 @@ public final class Subscriptions implements AutoCloseable {
   /** A subscription's worker stands aside while it has one. */
   private final Map<Long, Command> commands = new ConcurrentHashMap<>();
 
+  /** A proxy's first word that it waits may get here before its command does. */
+  private final Cache<Long, Boolean> justWanted =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(10)).build();
+
   private boolean closed;
 
   public Subscriptions(Transport transport, EntryCache entries, Cluster cluster) {
@@ -62,7 +69,12 @@ public final class Subscriptions implements AutoCloseable {
             command -> new Cutover(command, true, true).run());
     errands.forEach(
         (method, errand) -> transport.serveBlocking(method, asked -> run(asked, errand)));
-    transport.serveBlocking(Subscription.STILL_WANTED, id -> tell(id, Command::renew));
+    transport.serveBlocking(
+        Subscription.STILL_WANTED,
+        id -> {
+          justWanted.put(id, true);
+          return tell(id, Command::renew);
+        });
     transport.serveBlocking(Subscription.GIVE_UP, id -> tell(id, Command::abandon));
     transport.serveBlocking(
         Subscription.STATUS,
@@ -122,11 +134,15 @@ public final class Subscriptions implements AutoCloseable {
           List.of(), SqlState.OBJECT_IN_USE.code(), "another command is using the subscription");
     }
     try (command) {
+      if (justWanted.getIfPresent(subscription.id()) != null) {
+        command.renew();
+      }
       stop(subscription.id());
       return new Answer(errand.run(command), null, "");
     } catch (SQLException e) {
       return new Answer(List.of(), String.valueOf(e.getSQLState()), String.valueOf(e.getMessage()));
     } finally {
+      justWanted.invalidate(subscription.id());
       commands.remove(subscription.id());
     }
   }

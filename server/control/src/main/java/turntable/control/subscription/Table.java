@@ -176,6 +176,17 @@ record Table(
         name);
   }
 
+  boolean hasSameColumnsOn(Sql server) throws SQLException {
+    return server
+        .texts(
+            "SELECT concat_ws(' ', attname, atttypid::int8, atttypmod) FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
+            name)
+        .equals(
+            columns.values().stream()
+                .map(each -> each.name() + " " + each.typeId() + " " + each.modifier())
+                .toList());
+  }
+
   List<String> primaryKey(Sql server) throws SQLException {
     return server.texts(
         """

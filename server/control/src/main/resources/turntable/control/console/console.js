@@ -23,6 +23,8 @@ function replace(old, section) {
   const typed = (within) => [...within.querySelectorAll("input:not([type=hidden]), select")];
   const values = new Map(typed(old).map((field) => [field.name, field.value]));
   const focused = old.contains(document.activeElement) && purpose(document.activeElement);
+  const buttons = (within) => [...within.querySelectorAll("button")].map(purpose).join();
+  section.classList.toggle("unmoved", buttons(old) !== "" && buttons(old) === buttons(section));
   old.replaceWith(section);
   [...section.querySelectorAll("button, a")].find((control) => purpose(control) === focused)?.focus({ preventScroll: true });
   typed(section).forEach((field) => (field.value = values.get(field.name) ?? field.value));
@@ -39,7 +41,7 @@ function update(sections, whole) {
       // These have a refresh of their own, which is newer.
     } else if (inUse(old)) {
       old.classList.add("held");
-    } else if (!old.isEqualNode(section)) {
+    } else if (old.innerHTML !== section.innerHTML || old.classList.contains("held")) {
       replace(old, section);
     }
   });
@@ -57,6 +59,9 @@ async function refresh(path) {
   }
   setTimeout(refresh, PAUSE_MS, path);
 }
+
+// The page may load anew within a double click, and then has another row under the pointer.
+addEventListener("click", (click) => click.detail > 1 && click.target.closest("td form") && click.preventDefault());
 
 Object.keys(freshAt).forEach((path) => setTimeout(refresh, PAUSE_MS, path));
 setInterval(() => {

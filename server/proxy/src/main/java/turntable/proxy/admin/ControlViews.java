@@ -187,8 +187,8 @@ public final class ControlViews {
               each.name(),
               each.database(),
               now.state(),
-              (long) now.tablesCopied(),
-              (long) now.tables(),
+              now.position().isEmpty() ? null : (long) now.tablesCopied(),
+              now.position().isEmpty() ? null : (long) now.tables(),
               now.position(),
               now.lagSeconds(),
               now.error());
@@ -201,6 +201,16 @@ public final class ControlViews {
         migration.state() == Migration.State.PAUSED
             && entries.byName(Migration.TYPE.name(String.valueOf(migration.id() + 1))) != null;
     return replaced ? "replaced" : lowerCase(migration.state());
+  }
+
+  /** An undo first pauses its migration, which nobody has asked for. */
+  private static String noteOf(Migration migration, Entries entries) {
+    Item next = entries.byName(Migration.TYPE.name(String.valueOf(migration.id() + 1)));
+    return migration.state() == Migration.State.PAUSED
+            && next != null
+            && Migration.TYPE.read(next.entry()).undoes() == migration.id()
+        ? "migration " + (migration.id() + 1) + " undoes it"
+        : migration.note();
   }
 
   private static Stream<@Nullable Object[]> migrations(Entries entries) {
@@ -223,7 +233,7 @@ public final class ControlViews {
                 migration.state() == Migration.State.RUNNING
                     ? migration.secondsLeft(all(Wave.TYPE, entries).toList())
                     : 0.0,
-                migration.note(),
+                noteOf(migration, entries),
                 migration.updatedMillis() * 1_000,
                 migration.id() == lastThatActed && migration.undoes() == 0));
   }

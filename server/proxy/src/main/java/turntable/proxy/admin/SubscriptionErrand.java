@@ -32,6 +32,8 @@ final class SubscriptionErrand {
     this.client = client;
     id = subscription.id();
     controller = client.find();
+    // Or the work would go on if this proxy died before it first asked for progress.
+    client.transport().send(controller, Subscription.STILL_WANTED, id);
     answer =
         client.transport().call(controller, method, subscription, Deadline.after(LONGEST_WORK));
   }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.controlapi.ControlProtocol;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
@@ -75,6 +76,11 @@ public final class Sessions {
     transport.serve(
         SIGNAL, signal -> CompletableFuture.completedFuture(new Delivered(deliver(signal))));
     transport.serveBlocking(LIST, _ -> new Listing(local().toList()));
+    transport.serveBlocking(
+        ControlProtocol.MAKES_TABLES_ON_A,
+        _ ->
+            byProcessId.values().stream()
+                .anyMatch(each -> each.transaction().staged().makesTableOnA()));
   }
 
   /**

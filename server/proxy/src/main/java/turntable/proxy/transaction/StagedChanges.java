@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
@@ -30,6 +31,8 @@ public final class StagedChanges {
   private final StagedDefinitions staged;
   private final List<Deferred> atCommit = new ArrayList<>();
   private final List<QualifiedName> truncated = new ArrayList<>();
+
+  private volatile boolean makesTableOnA;
 
   StagedChanges(ClusterAccess cluster, TransactionState transaction) {
     this.cluster = cluster;
@@ -61,8 +64,18 @@ public final class StagedChanges {
     }
     transaction.memory().chargeStaged(Rebase.entryOf(change));
     Entries committed = cluster.mirror().current();
+    if (change instanceof EntryChange.Create create
+        && create.entry().kind() == Entry.Kind.TABLE
+        && create.engine() == Engine.A) {
+      makesTableOnA = true;
+    }
     transaction.work().stage(change);
     staged.add(change, committed);
+  }
+
+  /** For any thread. */
+  public boolean makesTableOnA() {
+    return makesTableOnA;
   }
 
   /** Gives some of the first {@code count} staged changes others in their place. */
@@ -149,6 +162,7 @@ public final class StagedChanges {
   }
 
   void endTransaction() {
+    makesTableOnA = false;
     atCommit.clear();
     truncated.clear();
   }

@@ -148,13 +148,27 @@ public final class TableCheck {
             each.file(),
             () -> each.commits(store).forEach(commit -> Edits.fromBytes(commit.change())));
       }
-      for (Run run : reachable.runs()) {
-        // A run from before the primary key changed can be fetched, but not put in order.
-        Schema known =
-            schema != null && run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
-        check(run.root(), known);
-        run.indexes().forEach(index -> check(run, index, known));
-      }
+      // A file that the newest version shares with older ones must be met there first.
+      Set<Run> newest = new HashSet<>(reachable.runs());
+      newest.retainAll(
+          schema == null ? List.of() : Checkpoint.of(log).contents().with(log.tail()).layers());
+      newest.forEach(run -> check(run, schema));
+      int ofNewest = problems.size();
+      reachable.runs().stream()
+          .filter(run -> !newest.contains(run))
+          .forEach(run -> check(run, schema));
+      problems
+          .subList(ofNewest, problems.size())
+          .replaceAll(
+              problem -> problem + " (only past versions need it, until the retention has passed)");
+    }
+
+    private void check(Run run, @Nullable Schema schema) {
+      // A run from before the primary key changed can be fetched, but not put in order.
+      Schema known =
+          schema != null && run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
+      check(run.root(), known);
+      run.indexes().forEach(index -> check(run, index, known));
     }
 
     private void checkUniqueKeys(TableLog log, Schema schema) {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Installed;
+import turntable.system.Postgres;
 import turntable.system.ProcessCluster;
 import turntable.system.Server;
 
@@ -41,6 +43,35 @@ class ConsoleTest {
   }
 
   @Test
+  void aDoubleClickDismissesOneRowAndThePageSaysWhich() throws SQLException {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory);
+        Sql sql = new Sql(cluster.connect())) {
+      sql.run("CREATE TABLE t (v float8)");
+      for (String application : List.of("billing", "payouts")) {
+        sql.run("SET application_name = " + application);
+        sql.run("SELECT v FROM t WHERE random() < ALL (SELECT v FROM t)");
+      }
+      browse(cluster, "dismiss", "");
+    }
+  }
+
+  @Test
+  void aSubscriptionShowsAsItIs() throws SQLException {
+    try (Postgres source = new Postgres("-c wal_level=logical");
+        EmbeddedCluster cluster = new EmbeddedCluster(directory);
+        Sql there = new Sql(source.connect());
+        Sql here = new Sql(cluster.connect())) {
+      there.run("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t");
+      here.run("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+      here.run(
+          "CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 user=postgres port=%s' PUBLICATION p WITH (copy_data = false)"
+              .formatted(source.environment().get("PGPORT")));
+      there.run("INSERT INTO t VALUES (1)");
+      browse(cluster, "subscription", "");
+    }
+  }
+
+  @Test
   void anIncidentIsPlainToSee() throws SQLException {
     try (ProcessCluster cluster = new ProcessCluster(directory)) {
       try (Sql sql = new Sql(cluster.connect())) {
@@ -56,7 +87,7 @@ class ConsoleTest {
     }
   }
 
-  private static void browse(Server cluster, String story, String facts) {
+  static void browse(Server cluster, String story, String facts) {
     assertThat(
             cluster
                 .client(

@@ -260,6 +260,37 @@ class MigrationTest {
   }
 
   @Test
+  void theConsoleShowsAHaltForDriftAndItsReport() throws Exception {
+    startAndHoldAfterTheFirstWaves();
+    engineB.plant("NULLS LAST", "NULLS FIRST", false);
+    sql.run("SELECT id FROM payments ORDER BY fee, id");
+    warming.release(1_000);
+    ConsoleTest.browse(cluster, "halt", "");
+  }
+
+  @Test
+  void anUndoCountsTheTablesThatItLeaves() throws SQLException {
+    startAndHoldAfterTheFirstWaves();
+    sql.run("CALL turntable.pause_migration()");
+    warming.release(1_000);
+    for (String call : List.of("migrate('b', '*')", "undo_migration()")) {
+      sql.run("CALL turntable." + call);
+      sql.await(STATE, "done", "SELECT 1");
+    }
+    assertThat(sql.run("SELECT note FROM turntable.migrations WHERE id = 3"))
+        .startsWith("Engine B keeps " + sql.run(ON_B) + " tables");
+  }
+
+  @Test
+  void aMigrationThatIsUndoneHalfWaySaysSo() throws SQLException {
+    startAndHoldAfterTheFirstWaves();
+    sql.run("CALL turntable.undo_migration()");
+    warming.release(1_000);
+    assertThat(sql.run("SELECT note FROM turntable.migrations WHERE id = 1"))
+        .isEqualTo("migration 2 undoes it");
+  }
+
+  @Test
   void driftHaltsItThoughTheReportersClockIsBehind() throws Exception {
     startAndHoldAfterTheFirstWaves();
     long longAgo = 0;

@@ -15,6 +15,7 @@ import turntable.system.ToleratesPauses;
 /** What the tools of a move say must be true. */
 @ToleratesPauses
 class MoveReportsTest {
+
   private EmbeddedCluster cluster;
   private Sql sql;
 
@@ -31,7 +32,6 @@ class MoveReportsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "unlisted-needs", withExceptions = AssertionError.class)
   void anOpenTransactionsNewTableNeedsEngineA() throws SQLException {
     try (Sql job = new Sql(cluster.connect())) {
       job.run("BEGIN; CREATE TABLE refunds (id int PRIMARY KEY)");
@@ -59,7 +59,6 @@ class MoveReportsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "wide-dismiss", withExceptions = AssertionError.class)
   void oneApplicationDoesNotPushAnotherOutOfTheList() throws SQLException {
     String blocked = "DELETE FROM t%1$d WHERE random() < ALL (SELECT v FROM t%1$d)";
     String listed = "SELECT count(*) > 0 FROM turntable.needs_engine_a n WHERE n::text LIKE ";
@@ -74,5 +73,35 @@ class MoveReportsTest {
     }
     sql.await(listed + "'%reports%'", "t", "SELECT 1");
     assertThat(sql.run(listed + "'%payroll%'")).isEqualTo("t");
+  }
+
+  @Test
+  void workersWithNumberedNamesShareARowOnlyWithEachOther() throws SQLException {
+    sql.run("CREATE TABLE t (v float8)");
+    for (int worker = 0; worker <= 40; worker++) {
+      sql.run("SET application_name = '" + (worker == 0 ? "payroll" : "worker-" + worker) + "'");
+      sql.run("DELETE FROM t WHERE random() < ALL (SELECT v FROM t)");
+    }
+    assertThat(
+            sql.run("SELECT application FROM turntable.needs_engine_a WHERE kind = 'statement'")
+                .lines())
+        .hasSize(32)
+        .contains("payroll", "worker-*");
+  }
+
+  @Test
+  void anAdvisoryLockOutlastsEngineAOnceNothingIsListed() throws SQLException {
+    try (Sql leader = new Sql(cluster.connect())) {
+      sql.run("CREATE TABLE t (id int); ALTER TABLE t SET ENGINE b");
+      leader.run("SELECT pg_advisory_lock(42)");
+      sql.run("ALTER SYSTEM SET turntable.default_engine = b");
+      String needs = "SELECT kind FROM turntable.needs_engine_a";
+      assertThat(sql.run(needs)).isEqualTo("work");
+      sql.await(needs, "", "SELECT pg_try_advisory_xact_lock(0)");
+      cluster.stop("engine-a-1");
+      cluster.stop("engine-a-2");
+      assertThat(sql.run("SELECT pg_try_advisory_lock(42)")).isEqualTo("f");
+      assertThat(leader.answer("INSERT INTO t VALUES (1)")).isEqualTo("1");
+    }
   }
 }

@@ -55,6 +55,67 @@ class SubscriptionChangesTest extends SubscriptionFixture {
   }
 
   @Test
+  void anOlderChangeFindsItsColumnsByTheirNumbers() throws Exception {
+    onBoth(
+        "CREATE TABLE t (id serial, old int, v int DEFAULT 1, next int DEFAULT 200, w int DEFAULT 3); ALTER TABLE t DROP old");
+    follow("ALL TABLES");
+    for (String change :
+        List.of(
+            "DROP v; ALTER TABLE t RENAME next TO v",
+            "RENAME w TO amount",
+            "DROP amount, ADD note text")) {
+      disable();
+      run(source, "INSERT INTO t DEFAULT VALUES");
+      onBoth("ALTER TABLE t " + change);
+      run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+      assertSame();
+      awaitFollowing();
+    }
+  }
+
+  @Test
+  void theLastChangesOfATableThatBothSidesHaveDroppedStopNothing() throws Exception {
+    onBoth("CREATE TABLE t (id int); CREATE TABLE other (id int)");
+    follow("ALL TABLES");
+    run(cluster, "DROP TABLE t");
+    run(source, "INSERT INTO t VALUES (1); INSERT INTO other VALUES (1)");
+    awaitStop("does not exist");
+    run(source, "DROP TABLE t");
+    assertSame();
+  }
+
+  @Test
+  void aRunningStreamNoticesAnotherTypeHere() throws Exception {
+    onBoth("CREATE TABLE t (v numeric(10, 4))");
+    follow("ALL TABLES");
+    run(source, "INSERT INTO t VALUES (1)");
+    await("SELECT count(*) FROM t", "1");
+    run(cluster, "ALTER TABLE t ALTER v TYPE numeric(10, 2)");
+    run(source, "INSERT INTO t VALUES (0.0049)");
+    awaitStop("numeric(10,2) here");
+    assertThat(ask(cluster, "SELECT count(*) FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void aLinkThatFallsSilentInsideAMessageIsReplaced() throws Exception {
+    String load = "INSERT INTO t VALUES (repeat('x', 500000))";
+    onBoth("CREATE TABLE t (v text)");
+    run(source, load);
+    subscribe(" WITH (enabled = false)");
+    try (FadingLink link = new FadingLink(Integer.parseInt(source.environment().get("PGPORT")))) {
+      link.silenceNextBusyConnection();
+      run(
+          cluster,
+          "ALTER SUBSCRIPTION s CONNECTION '%s port=%d'".formatted(connection(), link.port()),
+          "ALTER SUBSCRIPTION s ENABLE");
+      awaitFollowing();
+      link.silenceNextBusyConnection();
+      run(source, "ALTER SYSTEM SET wal_sender_timeout = '15s'", "SELECT pg_reload_conf()", load);
+      await("SELECT count(*) FROM t", "2");
+    }
+  }
+
+  @Test
   void domainsAreToldApartByWhatTheyHold() throws Exception {
     run(source, "CREATE DOMAIN fine AS numeric(14, 4)");
     run(cluster, "CREATE DOMAIN fine AS numeric(14, 2)");
@@ -71,6 +132,18 @@ class SubscriptionChangesTest extends SubscriptionFixture {
     run(cluster, "ALTER TABLE t ALTER v TYPE fine");
     awaitStop("numeric(14,2) here");
     assertThat(ask(cluster, "SELECT count(*) FROM t")).isEqualTo("2");
+  }
+
+  @Test
+  void aLargeValueOfADomainIsNotRepeatedAsPadding() throws Exception {
+    onBoth(
+        "CREATE DOMAIN document AS text NOT NULL; CREATE TABLE t (id int PRIMARY KEY, v document)");
+    run(source, "INSERT INTO t SELECT generate_series(1, 17), ''");
+    follow("ALL TABLES");
+    run(source, "UPDATE t SET v = repeat('x', 5000)");
+    assertSame();
+    String updates = " FROM turntable.statements WHERE query LIKE 'UPDATE public.t %'";
+    await("SELECT sum(calls)" + updates, "2");
   }
 
   @Test

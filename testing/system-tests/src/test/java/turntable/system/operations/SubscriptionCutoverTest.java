@@ -6,12 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import turntable.catalog.api.Member;
+import turntable.cli.cluster.LocalCluster;
 import turntable.client.Endpoint;
+import turntable.controlapi.Subscription;
+import turntable.net.Address;
+import turntable.net.Deadline;
 import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 
@@ -19,6 +26,7 @@ import turntable.system.ToleratesPauses;
 @ToleratesPauses
 class SubscriptionCutoverTest extends SubscriptionFixture {
   private static final String TABLE = "CREATE TABLE t (id serial PRIMARY KEY)";
+  private static final String DRAW = "BEGIN READ WRITE; SELECT nextval('t_id_seq'); COMMIT";
   private static final String CUT_OVER = "CALL turntable.cut_over('s', true)";
 
   @Test
@@ -208,6 +216,63 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
       running.assertFails("57014");
     }
     assertThat(ask(source, "SHOW default_transaction_read_only")).isEqualTo("on");
+  }
+
+  @Test
+  void aClientThatGoesOnDrawingFromASequenceFailsTheCutover() throws Exception {
+    onBoth(TABLE);
+    run(source, "CREATE DATABASE other");
+    follow("ALL TABLES");
+    try (Connection setting = holdTheFreeze();
+        Running running = new Running(CUT_OVER)) {
+      try (Connection _ = holdThePause(setting)) {
+        run(source, DRAW);
+      }
+      running.assertFails("55000");
+    }
+    assertStillFollowed();
+  }
+
+  @Test
+  @ExpectedToFail(value = "source-draws", withExceptions = AssertionError.class)
+  void noSessionCanDrawFromTheSourcesSequencesAfterwards() throws Exception {
+    onBoth(TABLE);
+    follow("ALL TABLES");
+    run(cluster, CUT_OVER);
+    assertThatThrownBy(() -> run(source, DRAW)).isInstanceOf(SQLException.class);
+  }
+
+  /** The proxy says once that it waits, and dies. */
+  @Test
+  void aCutoverThatNobodyWaitsForIsGivenUp() throws Exception {
+    follow("ALL TABLES");
+    try (Connection _ = begin(source, "SELECT txid_current()")) {
+      Address controller =
+          cluster
+              .directory()
+              .description()
+              .withRole(Member.Role.CONTROLLER)
+              .getFirst()
+              .member(0)
+              .address();
+      Subscription.Answer answer =
+          new LocalCluster(cluster.directory())
+              .withCatalog((transport, catalog) -> {
+                Deadline end = Deadline.after(Duration.ofSeconds(60));
+                Subscription subscription =
+                    Subscription.TYPE.read(
+                        catalog.entry(Subscription.TYPE.name("s"), end).join().orElseThrow());
+
+                transport
+                    .call(controller, Subscription.STILL_WANTED, subscription.id(), end)
+                    .join();
+                return transport
+                    .call(controller, Subscription.FREEZE_AND_CUT_OVER, subscription, end)
+                    .join();
+              });
+      assertThat(answer.state()).isNotNull();
+    }
+    assertThat(ask(source, "SHOW default_transaction_read_only")).isEqualTo("off");
   }
 
   @Test

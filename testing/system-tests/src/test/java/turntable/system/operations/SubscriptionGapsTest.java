@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 
 /** Whatever the source does, its rows arrive, or the subscription stops and says why. */
@@ -32,6 +33,42 @@ class SubscriptionGapsTest extends SubscriptionFixture {
       awaitFollowing();
       assertSameRows("SELECT id, v FROM t");
     }
+  }
+
+  @Test
+  void aPublicationWithoutTruncatesExcusesOnlyThose() throws Exception {
+    onBoth(TABLE);
+    follow("ALL TABLES WITH (publish = 'insert, update, delete')");
+    run(source, "INSERT INTO t VALUES (1)", "TRUNCATE t; INSERT INTO t VALUES (2)");
+    await("SELECT count(*) FROM t", "2");
+    awaitFollowing();
+    run(
+        source,
+        "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (3), (4); ALTER TABLE t SET LOGGED");
+    awaitStop("public.t must be empty");
+  }
+
+  @Test
+  void itStopsWhileATableIsUnlogged() throws Exception {
+    onBoth(TABLE);
+    follow("ALL TABLES");
+    run(source, "ALTER TABLE t SET UNLOGGED");
+    awaitStop("public.t is unlogged");
+    run(source, "ALTER TABLE t SET LOGGED");
+    awaitFollowing();
+  }
+
+  @Test
+  void aLoadedTableThatIsAttachedIsCopiedBeforeItsFirstChange() throws Exception {
+    onBoth(
+        TABLE
+            + " PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 (LIKE t)");
+    follow("TABLE t");
+    run(source, "INSERT INTO t2 VALUES (2)");
+    for (Server server : List.of(cluster, source)) {
+      run(server, "ALTER TABLE t ATTACH PARTITION t2 FOR VALUES IN (2)");
+    }
+    await("SELECT count(*) FROM t", "1");
   }
 
   @Test

@@ -384,10 +384,15 @@ public final class Transactions {
   /** The tables on which any holds a lock, or waits for one. */
   public long[] lockedTables() {
     return open.values().stream()
-        .flatMap(transaction -> transaction.holders().keySet().stream())
-        .mapToLong(TableWriter::tableId)
+        .flatMap(transaction -> transaction.holders().entrySet().stream())
+        .filter(held -> !wasHandedOver(held.getValue(), held.getKey()))
+        .mapToLong(held -> held.getKey().tableId())
         .distinct()
         .toArray();
+  }
+
+  private static boolean wasHandedOver(Holder holder, TableWriter writer) {
+    return writer.locks().retired() && writer.locks().keptParts(holder).isEmpty();
   }
 
   public void dropIdleWriters() {
