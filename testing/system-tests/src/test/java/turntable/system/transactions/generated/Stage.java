@@ -73,6 +73,7 @@ final class Stage implements AutoCloseable {
             .forEach(link::must);
       }
       script.setUp().forEach(link::setUp);
+      link.follow(null);
     }
     Verdict verdict =
         new Play(script, sessions, table -> waits.count(schema, table), crashes, tally).run();
