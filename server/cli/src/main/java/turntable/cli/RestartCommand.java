@@ -82,7 +82,7 @@ final class RestartCommand implements Callable<Integer> {
         new Restart(cluster, catalog, settings, System.out::println).replace(running);
         return running;
       });
-      for (NodeDescription node : running) {
+      for (NodeDescription node : nodes) {
         cluster.awaitReady(node);
       }
     }

@@ -139,6 +139,10 @@ public final class LocalCluster {
         started,
         _ -> NodeLock.isReady(directory, node) || patience.passed(),
         Deadline.after(START_WAIT));
+    // With the catalog in service it is only slow, as in a long rehearsal.
+    if (!NodeLock.isReady(directory, node) && canServe(node) && catalogStatus().leader() != null) {
+      awaitReady(node);
+    }
     return NodeLock.isReady(directory, node);
   }
 
@@ -321,12 +325,11 @@ public final class LocalCluster {
       nextReport = reports ? Deadline.after(REPORT_EVERY) : nextReport;
       for (NodeDescription node : nodes) {
         List<ProcessNote.Run> runs = allProcesses(node).stream().filter(chosen).toList();
-        // One that only decrypts is needed until the others have seen its clients off.
-        boolean relaysWait =
-            !patience.passed() && runs.stream().anyMatch(run -> run.stage() != Stage.RELAYING);
+        // A proxy's older processes decrypt for clients that the newer ones have yet to see off.
+        boolean newestFirst = node.memberRole() == Role.PROXY && !patience.passed();
         for (ProcessNote.Run run : runs) {
           any = true;
-          if (relaysWait && run.stage() == Stage.RELAYING) {
+          if (newestFirst && runs.stream().anyMatch(run::startedBefore)) {
             continue;
           }
           if (asked.add(run.pid())) {

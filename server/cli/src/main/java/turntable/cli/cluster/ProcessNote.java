@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,6 +43,14 @@ public final class ProcessNote implements AutoCloseable {
     /** The first time, it hands its work over. A process that is on its way out is cut short. */
     public void stop() {
       ProcessHandle.of(pid).ifPresent(ProcessHandle::destroy);
+    }
+
+    boolean startedBefore(Run other) {
+      return start().isBefore(other.start());
+    }
+
+    private Instant start() {
+      return ProcessHandle.of(pid).flatMap(each -> each.info().startInstant()).orElse(Instant.MIN);
     }
 
     void kill() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +34,7 @@ import turntable.s3.S3Store;
 import turntable.system.EmbeddedCluster;
 import turntable.system.ProcessCluster;
 import turntable.system.Shell;
+import turntable.system.TlsDeployment;
 import turntable.system.protocol.Psql;
 import turntable.system.transactions.Client;
 
@@ -202,26 +202,8 @@ final class S3ClusterTest {
         CommandLine.populateCommand(new LocalSize(), SMALL.toArray(String[]::new))
             .describe(FreePorts.block())
             .withS3(s3.bucket());
-    ObjectNode description = ClusterDirectory.JSON.valueToTree(local);
-    // Loopback, in a spelling that does not turn TLS off.
-    description
-        .get("nodes")
-        .forEach(node ->
-            ((ObjectNode) node)
-                .put("host", "127.1")
-                .put("advertised", "localhost:" + node.get("port")));
     Path out = root.resolve("deployed");
-    Shell.run(
-            KEY,
-            ProcessCluster.command(
-                "deploy",
-                Files.writeString(root.resolve("cluster.json"), description.toString()).toString(),
-                "--out",
-                out.toString()))
-        .checked();
-    ClusterDirectory machine = new ClusterDirectory(out.resolve("machines/localhost"));
-    machine.foundCatalog(machine.description(), machine.description().nodes());
-    try (EmbeddedCluster cluster = new EmbeddedCluster(machine.root())) {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(TlsDeployment.of(local, KEY, out))) {
       Psql.run(cluster, "-c", "CREATE TABLE t AS SELECT 7 AS id");
       Map<String, String> trusting = new HashMap<>(cluster.environment());
       assertThat(trusting.get("PYICEBERG_CATALOG__TURNTABLE__URI"))

@@ -8,17 +8,26 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
+import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.LocalSize;
 import turntable.cli.cluster.NodeDescription;
+import turntable.cli.cluster.ProcessNote;
 import turntable.net.Deadline;
 import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 import turntable.system.TextRows;
+import turntable.system.TlsDeployment;
 import turntable.system.transactions.Client;
 
 /** Restarts and stops that meet something else. */
@@ -26,13 +35,17 @@ class UnevenRestartsTest {
   @TempDir Path root;
 
   private ProcessCluster start(int proxies, int enginesB) {
-    return new ProcessCluster(
-        root,
-        "--catalogs=1",
-        "--blobs=1",
-        "--engines-a=1",
-        "--engines-b=" + enginesB,
-        "--proxies=" + proxies);
+    return new ProcessCluster(root, size(proxies, enginesB));
+  }
+
+  private static String[] size(int proxies, int enginesB) {
+    return new String[] {
+      "--catalogs=1",
+      "--blobs=1",
+      "--engines-a=1",
+      "--engines-b=" + enginesB,
+      "--proxies=" + proxies
+    };
   }
 
   @Test
@@ -60,8 +73,31 @@ class UnevenRestartsTest {
   }
 
   @Test
-  void restartFailsIfANewProcessHasDied() throws Exception {
+  void nodeStartOutwaitsASlowStart() throws Exception {
     try (ProcessCluster cluster = start(1, 0)) {
+      LocalCluster local = new LocalCluster(new ClusterDirectory(root));
+      NodeDescription node = local.description().node("controller-1");
+      cluster.turntable("node", "stop", node.name()).checked();
+      CompletableFuture<Shell.Result> start =
+          CompletableFuture.supplyAsync(() -> cluster.turntable("node", "start", node.name()));
+      while (local.process(node).isEmpty() && !start.isDone()) {
+        Thread.sleep(1);
+      }
+      String pid = String.valueOf(local.process(node).orElseThrow().pid());
+      Shell.run(Map.of(), List.of("kill", "-STOP", pid)).checked();
+      Thread.sleep(Duration.ofSeconds(33));
+      Shell.run(Map.of(), List.of("kill", "-CONT", pid)).checked();
+      assertThat(start.get().checked()).doesNotContain("waits for");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartFailsIfANewProcessHasDied(boolean wasDown) throws Exception {
+    try (ProcessCluster cluster = start(1, 0)) {
+      if (wasDown) {
+        cluster.turntable("node", "stop", "controller-1").checked();
+      }
       LocalCluster local = new LocalCluster(new ClusterDirectory(root));
       NodeDescription first = local.description().node("controller-1");
       NodeDescription second = local.description().node("engine-a-1");
@@ -73,6 +109,32 @@ class UnevenRestartsTest {
       }
       local.process(first).orElseThrow().destroyForcibly();
       assertThatThrownBy(restart.get()::checked).hasMessageContaining("controller-1 stopped");
+    }
+  }
+
+  @Test
+  void aStopSparesATransactionThatAnOlderProcessDecryptsFor() throws Exception {
+    ClusterDescription small =
+        CommandLine.populateCommand(new LocalSize(), size(1, 0)).describe(FreePorts.block());
+    Path machine = TlsDeployment.of(small, Map.of(), root.resolve("deployed"));
+    try (ProcessCluster cluster = new ProcessCluster(machine);
+        Client relayed = new Client(cluster.connect());
+        Client lingering = new Client(cluster.connect())) {
+      LocalCluster local = new LocalCluster(new ClusterDirectory(machine));
+      NodeDescription proxy = local.description().node("proxy-1");
+      relayed.must("CREATE TABLE t (a int)");
+      lingering.must("BEGIN", "INSERT INTO t VALUES (0)");
+      cluster.turntable("restart", proxy.name(), "--wait", "2").checked();
+      relayed.must("BEGIN", "INSERT INTO t VALUES (1)");
+      CompletableFuture<Shell.Result> stop =
+          CompletableFuture.supplyAsync(() -> cluster.turntable("node", "stop", proxy.name()));
+      while (!local.runs(proxy).stream().allMatch(ProcessNote.Run::isOnItsWayOut)) {
+        Thread.sleep(10);
+      }
+      lingering.must("COMMIT");
+      Thread.sleep(2_000);
+      relayed.must("COMMIT");
+      stop.get().checked();
     }
   }
 
