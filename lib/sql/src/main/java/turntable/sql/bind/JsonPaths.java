@@ -2,6 +2,7 @@ package turntable.sql.bind;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
@@ -9,6 +10,7 @@ import turntable.sql.function.Functions;
 import turntable.sql.function.jsonpath.JsonPath;
 import turntable.sql.plan.Expr;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.SqlType;
@@ -32,6 +34,20 @@ final class JsonPaths {
         && (name.schema() == null || name.schema().equals("pg_catalog"))
         && type.modifiers().isEmpty()
         && !type.array();
+  }
+
+  /** The parts of an expression that stand where a path may. */
+  static Stream<Expression> within(Expression tree) {
+    return Nodes.all(Expression.class, tree)
+        .flatMap(node ->
+            switch (node) {
+              case Expression.Infix(String operator, _, Expression right, _)
+                  when takesOne(operator) ->
+                  Stream.of(right);
+              case Expression.FunctionCall call when takesOne(call.name().name()) ->
+                  call.arguments().stream().skip(1).limit(1);
+              default -> Stream.empty();
+            });
   }
 
   /** Binds the arguments of any function or operator. */

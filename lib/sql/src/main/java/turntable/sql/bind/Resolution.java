@@ -63,6 +63,20 @@ final class Resolution {
     changes.put(written, _ -> new QualifiedName("", written.name(), 0, false, routine.id()));
   }
 
+  /** Writes out the implicit casts of a call's arguments at these places. */
+  void casts(Expression.FunctionCall written, Map<Integer, SqlType> types) {
+    changes.put(
+        written,
+        copy -> {
+          Expression.FunctionCall call = (Expression.FunctionCall) copy;
+          List<Expression> arguments = new ArrayList<>(call.arguments());
+          types.forEach((place, type) ->
+              arguments.set(
+                  place, Expression.NamedArgument.cast(arguments.get(place), TypeName.of(type))));
+          return call.with(call.name(), List.copyOf(arguments));
+        });
+  }
+
   /** For a cast that is written as a call. */
   void cast(Expression.FunctionCall written, SqlType type) {
     changes.put(written, copy -> new Expression.Cast(rowOf(copy), TypeName.of(type), 0));

@@ -96,6 +96,8 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
     Bound<Expression> bound = bindOnce(stored, (tree, root) -> bindValue(tree, table, null, root));
     Nodes.all(Expression.Cast.class, stored)
         .forEach(cast -> bound.literals().remove(cast.operand()));
+    // A path is read as text, but no text may be given for it.
+    JsonPaths.within(stored).forEach(bound.literals()::remove);
     return Nodes.map(
         stored,
         (node, copy) -> {
@@ -104,6 +106,12 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
               ? copy
               : new Expression.Cast((Expression) copy, TypeName.of(types.getFirst()), 0);
         });
+  }
+
+  /** The type of a part of a stored expression. */
+  public SqlType typeOf(Expression part, Relation table) {
+    Binding binding = new Binding(namespace, List.of());
+    return Scope.root(binding).overRowOf(table).in(Clause.CHECK).bind(part).type();
   }
 
   private static void bindValue(
@@ -194,6 +202,7 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
   }
 
   private <T> T resolved(Bound<T> bound) {
+    RowLiterals rows = new RowLiterals(bound.tree(), namespace);
     T tree =
         Nodes.map(
             bound.tree(),
@@ -201,6 +210,8 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
                 switch (copy) {
                   case Expression.Literal _ ->
                       Objects.requireNonNullElse(constant((Expression.Literal) node, bound), copy);
+                  case TypeName name when rows.isTypeOfOne(node) -> name;
+                  case Expression.FunctionCall _ -> rows.bare(bound.found().apply(node, copy));
                   case TypeName name when !bound.found().knows(node) -> byId(name);
                   case Expression.Cast(Expression.Constant value, TypeName type, int _)
                       when Constants.typeOf(value, namespace)
@@ -232,8 +243,7 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
   private TypeName byId(TypeName name) {
     SqlType type = JsonPaths.isType(name) ? SqlType.JSONPATH : TypeNames.resolve(name, namespace);
     if (type.named() instanceof NamedType.Row) {
-      throw SqlException.unsupported(
-          "naming a composite or row type in a view, a default or a check");
+      throw RowLiterals.refusal();
     }
     return type.named() != null
         ? TypeName.of(type)

@@ -3,7 +3,9 @@ package turntable.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +72,10 @@ final class RoutineCalls {
       List<Relation> routines, FunctionCall written, boolean procedure, Scope scope) {
     Binding binding = scope.binding();
     FunctionCall call = withoutVoids(written, procedure, binding);
-    List<Expr> given = call.arguments().stream().map(each -> scope.bind(valueOf(each))).toList();
+    List<Expr> given =
+        call.arguments().stream()
+            .map(each -> scope.bind(Expression.NamedArgument.valueOf(each)))
+            .toList();
     RoutineChoice choice =
         RoutineChoice.among(routines, call, Coercions.types(given), procedure, binding);
     if (choice == null) {
@@ -80,7 +85,32 @@ final class RoutineCalls {
     CallBinder.rejectAggregateSyntax(call);
     binding.slots().needToCall(choice.entry(), !call.name().isResolved());
     binding.slots().note(found -> found.routine(call.name(), choice.entry()));
-    return withArguments(choice, given, binding);
+    Bound bound = withArguments(choice, given, binding);
+    binding.slots().note(found -> found.casts(written, promotions(choice, given, bound.call())));
+    return bound;
+  }
+
+  /**
+   * By place, the types that polymorphic arguments were converted to. A definition states them, or
+   * its text could later mean an overload for the arguments' own types.
+   */
+  private static Map<Integer, SqlType> promotions(
+      RoutineChoice choice, List<Expr> given, RoutineCall call) {
+    Map<Integer, SqlType> promoted = new HashMap<>();
+    for (int i = 0; i < given.size(); i++) {
+      int place = choice.places().get(i);
+      Routine.Parameter parameter = choice.routine().parameters().get(place);
+      SqlType type = call.types().get(place);
+      if (choice.spread() && parameter.mode() == Routine.Mode.VARIADIC) {
+        type = type.element();
+      }
+      if (PseudoType.isPolymorphic(parameter.type())
+          && type.kind() != TypeKind.RECORD
+          && !given.get(i).type().ownUnmodified().equals(type.ownUnmodified())) {
+        promoted.put(i, type);
+      }
+    }
+    return promoted;
   }
 
   /** JDBC sends a parameter of type void for each output. A procedure's must keep its place. */
@@ -99,10 +129,6 @@ final class RoutineCalls {
                     : copy instanceof List<?> list
                         ? list.stream().filter(isVoid.negate()).toList()
                         : copy);
-  }
-
-  private static Expression valueOf(Expression argument) {
-    return argument instanceof Expression.NamedArgument named ? valueOf(named.value()) : argument;
   }
 
   private static void requireKind(

@@ -12,10 +12,16 @@ import turntable.sql.syntax.Statement.Option;
 final class CopyParser {
   private CopyParser() {}
 
+  private static Query query(Tokens in) {
+    if (ModificationParser.plannable(in) instanceof Query query) {
+      return query;
+    }
+    throw in.unsupported("COPY of a write");
+  }
+
   static Statement copy(Tokens in) {
     if (in.accept("(")) {
-      in.refuse("COPY of a write", "insert", "update", "delete");
-      Sourced<Query> query = in.sourced(QueryParser::query);
+      Sourced<Query> query = in.sourced(CopyParser::query);
       in.expect(")", "to");
       return new Statement.CopyTo(null, List.of(), query, options(in, false));
     }

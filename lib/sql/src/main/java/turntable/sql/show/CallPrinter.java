@@ -15,6 +15,7 @@ import turntable.sql.bind.RoutineTypes;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
+import turntable.sql.function.RoutineOverloads;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.TableFunction;
 import turntable.sql.parse.Identifiers;
@@ -55,7 +56,8 @@ record CallPrinter(ExpressionPrinter expressions) {
     Relation entry = requireNonNull(style.namespace().find(call.name().id()));
     Routine routine = Routine.of(entry);
     if (style.infers()
-        && (routine.types().anyMatch(PseudoType::isPolymorphic)
+        && ((routine.types().anyMatch(PseudoType::isPolymorphic)
+                && call.arguments().size() != routine.signature().size())
             || routine.parameters().stream()
                 .anyMatch(each -> each.mode() == Routine.Mode.VARIADIC))) {
       throw Shown.unhandled();
@@ -65,11 +67,15 @@ record CallPrinter(ExpressionPrinter expressions) {
         style.mode() == Style.Mode.EXACT && style.isOverloaded(entry)
             ? StatedArguments.of(call, routine, style.namespace())
             : call.arguments();
-    for (Shown argument : expressions.show(written)) {
+    List<Shown> given = expressions.show(written);
+    for (Shown argument : given) {
       SqlType type =
           style.infers()
-              ? RoutineTypes.resolve(routine.signature().get(arguments.size()), style.namespace())
+              ? concrete(routine.signature().get(arguments.size()), routine, given)
               : null;
+      if (type != null && type.named() instanceof NamedType.Row && argument.isUntyped()) {
+        throw Shown.unhandled();
+      }
       // A definition cannot name a row type, and a row needs no cast to its own.
       arguments.add(
           type == null || type.named() instanceof NamedType.Row
@@ -78,8 +84,22 @@ record CallPrinter(ExpressionPrinter expressions) {
     }
     return new Shown(
         style.routineName(entry) + "(" + asWritten(arguments) + ")",
-        style.infers() ? RoutineTypes.resolve(routine.result(), style.namespace()) : SqlType.TEXT,
+        style.infers() ? concrete(routine.result(), routine, given) : SqlType.TEXT,
         Form.CALL);
+  }
+
+  private SqlType concrete(long declared, Routine routine, List<Shown> arguments) {
+    return RoutineOverloads.concrete(
+        declared(declared),
+        routine.signature().stream().map(this::declared).toList(),
+        Style.types(arguments));
+  }
+
+  private RoutineOverloads.Declared declared(long type) {
+    return PseudoType.isPolymorphic(type)
+        ? new RoutineOverloads.Declared(null, PseudoType.of(type))
+        : new RoutineOverloads.Declared(
+            RoutineTypes.resolve(type, expressions.style().namespace()), null);
   }
 
   Shown call(Expression.FunctionCall call) {

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.bind.RoutineTypes;
+import turntable.sql.function.Functions;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
@@ -49,6 +50,11 @@ public record RoutineText(Routine routine, Style style) {
         .filter(other -> Routine.of(other).signature().equals(Routine.of(entry).signature()))
         .limit(1)
         .anyMatch(first -> first.id() == entry.id());
+  }
+
+  /** Whether a call by its bare name can mean it, and no built-in function. */
+  public static boolean needsNoSchema(Relation entry, Namespace namespace) {
+    return Functions.kind(Routine.nameIn(entry.name())) == null && isVisible(entry, namespace);
   }
 
   private String typeName(long oid) {

@@ -2,13 +2,16 @@ package turntable.sql.show;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.RoutineTypes;
+import turntable.sql.parse.Parser;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.NamedArgument;
 import turntable.sql.syntax.TypeName;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -16,10 +19,19 @@ import turntable.sql.type.TypeKind;
 /**
  * Casts a stored call's arguments to its parameters' types, so that no other overload fits better.
  */
-final class StatedArguments {
+public final class StatedArguments {
   private StatedArguments() {}
 
   static List<Expression> of(Expression.FunctionCall call, Routine routine, Namespace namespace) {
+    return of(call, routine, namespace, (_, _) -> false);
+  }
+
+  /** An argument stays as it is if it {@code has} its parameter's type. */
+  public static List<Expression> of(
+      Expression.FunctionCall call,
+      Routine routine,
+      Namespace namespace,
+      BiPredicate<Expression, SqlType> has) {
     List<Expression> given = call.arguments();
     List<Expression> stated = new ArrayList<>();
     for (Expression argument : given) {
@@ -32,20 +44,31 @@ final class StatedArguments {
           PseudoType.of(parameter.type()) == null
               ? RoutineTypes.resolve(parameter.type(), namespace)
               : null;
-      if (type == null || type.kind() == TypeKind.RECORD) {
+      Expression whole =
+          spread ? new NamedArgument("", new Expression.ArrayOf(values, 0), 0) : argument;
+      if (type == null
+          || (type.kind() == TypeKind.RECORD && !isRowLiteral(whole, type))
+          || has.test(NamedArgument.valueOf(whole), type)) {
         stated.addAll(values);
       } else {
-        stated.add(
-            cast(
-                spread ? new NamedArgument("", new Expression.ArrayOf(values, 0), 0) : argument,
-                type,
-                namespace));
+        stated.add(cast(whole, type, namespace));
       }
       if (spread) {
         break;
       }
     }
     return stated;
+  }
+
+  private static boolean isRowLiteral(Expression argument, SqlType type) {
+    return type.named() instanceof NamedType.Row
+        && NamedArgument.valueOf(argument) instanceof Expression.Literal;
+  }
+
+  private static TypeName nameOf(SqlType type, Namespace namespace) {
+    return type.named() instanceof NamedType.Row
+        ? Parser.parseTypeName(new Style(Style.Mode.PORTABLE, namespace).typeName(type))
+        : TypeName.of(type);
   }
 
   private static Routine.Parameter parameterOf(Expression argument, int place, Routine routine) {
@@ -61,12 +84,9 @@ final class StatedArguments {
   }
 
   private static Expression cast(Expression argument, SqlType type, Namespace namespace) {
-    if (argument instanceof Expression.Cast cast
-        && Binder.resolveType(cast.type(), namespace).equals(type)) {
-      return argument;
-    }
-    return argument instanceof NamedArgument named
-        ? new NamedArgument(named.name(), cast(named.value(), type, namespace), 0)
-        : new Expression.Cast(argument, TypeName.of(type), 0);
+    return NamedArgument.valueOf(argument) instanceof Expression.Cast cast
+            && Binder.resolveType(cast.type(), namespace).equals(type)
+        ? argument
+        : NamedArgument.cast(argument, nameOf(type, namespace));
   }
 }

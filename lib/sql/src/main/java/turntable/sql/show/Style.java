@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.Constants;
 import turntable.sql.function.Casts;
-import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
@@ -180,7 +179,7 @@ public record Style(
     if (mode == Mode.PORTABLE) {
       return RoutineForms.overload(entry.id(), entry.schema(), name);
     }
-    return Functions.kind(name) == null && RoutineText.isVisible(entry, namespace)
+    return RoutineText.needsNoSchema(entry, namespace)
         ? Identifiers.quote(name)
         : Identifiers.quote(entry.schema(), name);
   }

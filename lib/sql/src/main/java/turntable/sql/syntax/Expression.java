@@ -217,6 +217,18 @@ public sealed interface Expression {
    * An argument written as {@code name => value}, or with an empty name as {@code VARIADIC value}.
    */
   record NamedArgument(String name, Expression value, int position) implements Expression {
+    /** Any argument, without its name. */
+    public static Expression valueOf(Expression argument) {
+      return argument instanceof NamedArgument named ? valueOf(named.value) : argument;
+    }
+
+    /** Casts any argument, under its name. */
+    public static Expression cast(Expression argument, TypeName type) {
+      return argument instanceof NamedArgument named
+          ? new NamedArgument(named.name, cast(named.value, type), 0)
+          : new Cast(argument, type, 0);
+    }
+
     public boolean isVariadic() {
       return name.isEmpty();
     }
@@ -248,6 +260,10 @@ public sealed interface Expression {
           false,
           null,
           null);
+    }
+
+    public FunctionCall with(QualifiedName other, List<Expression> given) {
+      return new FunctionCall(other, given, star, distinct, order, withinGroup, filter, over);
     }
 
     @Override

@@ -90,6 +90,20 @@ class FaithfulDumpsTest {
         """
         CREATE TABLE t (n int DEFAULT 1); CREATE FUNCTION sound(t) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1.n > 0';
         ALTER TABLE t ADD CHECK (sound(t)); CREATE VIEW v AS SELECT DISTINCT sound(t) a, sound(d.r) b FROM t, (SELECT t AS r FROM t) d
+        """,
+        """
+        CREATE TYPE cash AS (amount int, currency text); CREATE FUNCTION f(c cash) RETURNS int LANGUAGE sql AS 'SELECT coalesce(c.amount, 1)';
+        CREATE TABLE t (n int DEFAULT f('(3,EUR)')); CREATE VIEW v AS SELECT DISTINCT n, f(NULL) a, f(c => '(4,EUR)') b FROM t;
+        CREATE FUNCTION f(c text) RETURNS int RETURN 500
+        """,
+        """
+        CREATE FUNCTION f(a anycompatible, b anycompatible) RETURNS int LANGUAGE sql AS 'SELECT 3';
+        CREATE TABLE t (n int DEFAULT f(1, 1.5)); CREATE VIEW v AS SELECT DISTINCT n, f(n, 1.5) a, f(n, b => 1.5) b, f('1', 2.5) c FROM t;
+        CREATE FUNCTION f(a int, b numeric) RETURNS int RETURN 500; CREATE FUNCTION f(text, numeric) RETURNS int RETURN 500
+        """,
+        """
+        CREATE TABLE t (n int DEFAULT 1, j jsonb, CHECK (n < 9 OR j @? '$.a' OR jsonb_path_exists(j, '$.b')));
+        ALTER TABLE t ALTER n TYPE bigint; CREATE VIEW v AS SELECT DISTINCT n FROM t
         """
       })
   void aRestoredDefinitionComputesTheSame(String definitions) throws Exception {

@@ -32,6 +32,7 @@ class MissingFeaturesTest {
         "SELECT timestamptz(current_date, localtime)",
         "SELECT U&' \\' UESCAPE '!'",
         "SELECT * FROM COLLATION FOR ('a'::text)",
+        "COPY (WITH w AS (SELECT 1) INSERT INTO t TABLE w RETURNING 1) TO STDOUT",
         "COPY pg_am TO STDOUT"
       })
   void isRefusedAsUnsupported(String sql) throws SQLException {
