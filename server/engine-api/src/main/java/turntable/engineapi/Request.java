@@ -104,6 +104,8 @@ public record Request(
    *
    * @param plannedAt the read point at which its plan and its rights were checked
    * @param step counts the owner's attempts, from one; locks are freed by step
+   * @param ownStamps those of rows that its statement has written before, which DO UPDATE must not
+   *     meet
    */
   public record Attempt(
       Call call,
@@ -111,15 +113,21 @@ public record Request(
       long plannedAt,
       int step,
       List<KeyWatch> watches,
-      PartitionBounds partitions) {}
+      PartitionBounds partitions,
+      List<Long> ownStamps) {}
 
   /**
    * For a locking read whose proxy has found the rows, and sends them as a draft. The writer locks
    * them in order until it has {@code wanted}.
    *
    * @param patient false to fail as under NOWAIT where it would wait
+   * @param onlyAsks true to lock none, and return those that the transaction has not written
    */
-  public record Page(int wanted, boolean patient) {}
+  public record Page(int wanted, boolean patient, boolean onlyAsks) {
+    public Page(int wanted, boolean patient) {
+      this(wanted, patient, false);
+    }
+  }
 
   public enum Mode {
     READ_COMMITTED,

@@ -88,7 +88,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             right.plannedAt(),
             right.step(),
             right.watches(),
-            right.partitions());
+            right.partitions(),
+            right.ownStamps());
     return switch (write) {
       case KeyedWrite keyed -> new KeyedWrite(wrong, keyed.premises(), keyed.ending());
       case GeneralWrite(var _, var mode, var indexes, var overtaken, var input, var ending) ->

@@ -16,7 +16,6 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
-import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Access;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.*;
@@ -145,7 +144,7 @@ final class LockingSubquery {
     if (statement.program() instanceof Program.Write<Plan> write
         && write.subqueryLock() != null
         && Pieces.areNeeded(statement)
-        && Plans.anyExpression(write.changes(), SessionValues::isSessionCall)) {
+        && !WriteDivider.canPick(statement)) {
       throw unsupported();
     }
   }

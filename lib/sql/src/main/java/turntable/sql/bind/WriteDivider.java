@@ -22,6 +22,7 @@ import turntable.sql.plan.PlanCutter;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.plan.SavedSources;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
@@ -71,15 +72,19 @@ final class WriteDivider {
    * Whether the proxy can run every query that reads a saved source. A writer picks locked rows.
    */
   static boolean canShare(BoundStatement split) {
-    if (!(split.program() instanceof Program.Write<Plan> write) || write.subqueryLock() == null) {
-      return true;
-    }
-    Set<Integer> picking = savedSlotsOf(write.changes(), split);
-    if (!Collections.disjoint(picking, savedSlotsOf(write.returning(), split))) {
-      throw SqlException.unsupported(
-          "a volatile WITH query that a write with a locking subquery shares with its result, beside a trigger or a stored function,");
-    }
-    return picking.isEmpty();
+    return !(split.program() instanceof Program.Write<Plan> write)
+        || write.subqueryLock() == null
+        || savedSlotsOf(write.changes(), split).isEmpty();
+  }
+
+  /** Whether the writer that picks the rows of a locking subquery can compute their changes too. */
+  static boolean canPick(BoundStatement statement) {
+    BoundStatement split = SavedSources.splitForProxy(statement);
+    Program.Write<Plan> write = (Program.Write<Plan>) split.program();
+    return !needProxy(statement.program().queries().getFirst())
+        && (write.fires() != null || !needProxy(write.violations()))
+        && Collections.disjoint(
+            savedSlotsOf(write.changes(), split), savedSlotsOf(write.returning(), split));
   }
 
   /** Those that it reads, through others too. */
@@ -137,10 +142,7 @@ final class WriteDivider {
             || Pieces.returnsRowByRow(write)
             || needProxy(write.changes())
             || reads(write.changes(), Source.Role.SAVED);
-    if (computes && write.subqueryLock() != null) {
-      throw SqlException.unsupported(
-          "calling a stored function in a write that has a locking subquery");
-    }
+
     // A writer gives each lot a new snapshot, and has written a row before the proxy can check it.
     if (update != null
         && division != Division.FIRST
@@ -201,10 +203,7 @@ final class WriteDivider {
       return new Here(cut(write.changes()), null, null, cut(write.returning()), null);
     }
     boolean picks = write.subqueryLock() != null;
-    if (picks && needProxy(write.changes())) {
-      throw SqlException.unsupported(
-          "calling a stored or session function in a write that has triggers and a locking subquery");
-    }
+
     Program.OnConflict<Plan> onConflict = write.onConflict();
     Plan update = onConflict == null ? null : onConflict.update();
     List<Column> stored = scanOf(Source.Role.TARGET).output();

@@ -135,8 +135,8 @@ public final class BlockParser {
     if (in.accept("cursor")) {
       List<Procedural.Variable> parameters =
           in.at("(")
-              ? in.parenthesizedList(
-                  _ -> new Procedural.Variable(body.newName(), type(), false, null, line, false))
+              ? in.parenthesizedList(_ ->
+                  new Procedural.Variable(body.newName(), false, type(), false, null, line, false))
               : List.of();
       body.enter(name, false);
       parameters.forEach(each -> body.declare(each.name(), Known.PLAIN));
@@ -158,7 +158,7 @@ public final class BlockParser {
           "variable \"" + name + "\" must have a default value, since it's declared NOT NULL");
     }
     body.declare(name, new Known(constant, null));
-    return new Procedural.Variable(name, type, notNull, initial, line, collated);
+    return new Procedural.Variable(name, constant, type, notNull, initial, line, collated);
   }
 
   private RoutineChange.TypeOf type() {

@@ -26,6 +26,7 @@ public sealed interface Procedural {
 
   record Variable(
       String name,
+      boolean constant,
       RoutineChange.TypeOf type,
       boolean notNull,
       @Nullable Sql initial,

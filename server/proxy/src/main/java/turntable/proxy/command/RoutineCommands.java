@@ -32,7 +32,7 @@ record RoutineCommands(CommandContext context) {
     return !"turntable".equals(call.name().schema());
   }
 
-  Answer run(Statement.Do block) {
+  Answer run(Statement.Do block, Place place) {
     RoutineRunner routines = context.routines();
     if (!routines.isInside()) {
       // Its expressions are bound, and their rights checked, without read points of their own.
@@ -42,7 +42,7 @@ record RoutineCommands(CommandContext context) {
       transaction.view().confirmedEntries();
     }
     return routines.asStatement(
-        Place.LAST,
+        place,
         mayCommit -> {
           routines.runBlock(block.body(), mayCommit);
           return Answer.done("DO");

@@ -56,7 +56,7 @@ final class SessionCommands {
       }
       case Statement.Prepare prepare -> {
         Planned planned =
-            planning.plan(
+            planning.planToRun(
                 prepare.statement().text(),
                 prepare.statement().tree(),
                 prepare.parameters().stream()
@@ -107,7 +107,7 @@ final class SessionCommands {
         null);
   }
 
-  private List<@Nullable Object> arguments(Statement.Execute execute, Planned planned) {
+  List<@Nullable Object> arguments(Statement.Execute execute, Planned planned) {
     if (planned.parameters().stream().anyMatch(type -> type.named() != null)) {
       planning.confirm(planned, session.transaction().placeOfNext(true));
     }

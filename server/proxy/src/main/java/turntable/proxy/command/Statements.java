@@ -360,7 +360,7 @@ public final class Statements {
                 .subscriptions()
                 .run(change, new StatementContext(session).session()));
       }
-      case Statement.Do block -> new RoutineCommands(context).run(block);
+      case Statement.Do block -> new RoutineCommands(context).run(block, call.place());
       case Statement.CallProcedure procedure when RoutineCommands.isStored(procedure) ->
           new RoutineCommands(context).run(procedure, types, call);
       case Statement.CallProcedure procedure ->
@@ -478,6 +478,13 @@ public final class Statements {
     @Override
     public Answer run(Prepared.Utility statement, Call call) {
       return execute((Prepared) statement, call);
+    }
+
+    @Override
+    public Executed resolve(Statement.Execute execute) {
+      SessionCommands commands = new SessionCommands(context);
+      Planned planned = commands.prepared(execute);
+      return new Executed(planned, commands.arguments(execute, planned));
     }
 
     @Override

@@ -66,7 +66,7 @@ final class CallingWrite {
                 : upsertAll(session, write, invocation.supplied()));
   }
 
-  /** A DO UPDATE that the proxy computes goes row by row, as it would among triggers. */
+  /** A DO UPDATE that the proxy computes goes the way that it would among triggers. */
   private static long upsertAll(Session session, PiecedWrite write, @Nullable Supplies supplied) {
     EventQueue none = new EventQueue(session);
     try {

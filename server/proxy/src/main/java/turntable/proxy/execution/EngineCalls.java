@@ -204,7 +204,9 @@ public final class EngineCalls {
         session.drawn(),
         EngineGuard.NONE,
         WatchedKeys.NONE,
-        false);
+        false,
+        Long.MAX_VALUE,
+        List.of());
   }
 
   /** The queries run meanwhile say nothing about the traffic that their tables get. */

@@ -364,7 +364,7 @@ public final class Executor {
               .open(arguments, call.asValues() ? null : fields));
     }
     Invocation invocation = engines.invocation(arguments, call.binary(), null);
-    invocation = call.asValues() ? invocation.forValues() : invocation;
+    invocation = call.asValues() ? invocation.forValues().wanting(call.firstRows()) : invocation;
     return plan.writes()
         ? Outcome.of(plan, fields, writes.run(confirmed, invocation, call.place()))
         : new Outcome.Rows(requireNonNull(fields), engines.read(confirmed, invocation));

@@ -67,7 +67,7 @@ final class LocalQuery {
 
   /** For one step of a query, which may run long after it was bound. */
   ValueRows step(List<@Nullable Object> arguments) {
-    return values(arguments, new NewestLabels(context, session.transaction().entries()));
+    return values(arguments, following(new NewestLabels(context, session.transaction().entries())));
   }
 
   ValueRows values(List<@Nullable Object> arguments, Environment environment) {
@@ -93,10 +93,15 @@ final class LocalQuery {
     return ValueRows.of(batches);
   }
 
+  private Environment following(Environment begun) {
+    return confirmed.plan().hasEffects() ? new PresentSettings(begun, session) : begun;
+  }
+
   /** Without fields, the rows come as values. */
   RowSource open(List<@Nullable Object> arguments, @Nullable List<Field> fields) {
     RowSource rows =
-        values(arguments, context).encoded(fields == null ? null : new RowFormat(fields, context));
+        values(arguments, following(context))
+            .encoded(fields == null ? null : new RowFormat(fields, following(context)));
     // A statement whose table has been replaced can run again only before its first rows.
     return confirmed.plan().statement().tableIds().length > 0
             && confirmed.plan().bound().volatility() != ScalarFunction.Volatility.VOLATILE

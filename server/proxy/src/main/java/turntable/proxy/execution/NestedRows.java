@@ -20,6 +20,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.plan.Program;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowShape;
 
@@ -49,7 +50,8 @@ public record NestedRows(
     // Locks and effects must end with the last row that is wanted.
     boolean stops =
         most != Long.MAX_VALUE
-            && statement.isQuery()
+            && (statement.isQuery()
+                || (plan.bound().program() instanceof Program.Write<?> inWith && inWith.enclosed()))
             && (plan.writes()
                 ? !plan.statement().isKeyedWrite()
                 : plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE);

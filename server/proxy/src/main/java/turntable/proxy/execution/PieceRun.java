@@ -53,7 +53,9 @@ final class PieceRun implements AutoCloseable {
   private long heldBytes;
 
   /** The zone, the times and the cancellation that the statement began with. */
-  private final Invocation begun;
+  private Invocation begun;
+
+  private boolean started;
 
   PieceRun(
       Session session,
@@ -67,7 +69,9 @@ final class PieceRun implements AutoCloseable {
     this.own = new CallerSnapshot(session.transaction());
     this.confirmed = own.applyTo(statement);
     this.environment =
-        base instanceof CallerSnapshot.Around ? base : new CallerSnapshot.Around(base, own);
+        base instanceof CallerSnapshot.Around
+            ? base
+            : new CallerSnapshot.Around(new PresentSettings(base, session), own);
     this.arguments = new ArrayList<>(given);
     this.saved =
         plan.bound().saved().stream()
@@ -75,13 +79,29 @@ final class PieceRun implements AutoCloseable {
             .toList();
     this.begun = engines.invocation(List.of(), List.of(), null).forValues();
     try {
-      plan.bound()
-          .steady()
-          .forEach(value -> arguments.add(Folding.evaluate(value, given, environment)));
+      if (!statement.plan().firesTriggers()) {
+        start();
+      }
     } catch (RuntimeException failure) {
       own.close();
       throw failure;
     }
+  }
+
+  /** Reads the session, as the statement's first triggers have left it. */
+  private void start() {
+    if (started) {
+      return;
+    }
+    started = true;
+    if (confirmed.plan().firesTriggers() && confirmed.plan().literals().readAtEachRun().isEmpty()) {
+      // An engine has one zone, which the literals would be read in too.
+      begun = engines.invocation(List.of(), List.of(), null).forValues();
+    }
+    List<@Nullable Object> given = new ArrayList<>(arguments);
+    plan.bound()
+        .steady()
+        .forEach(value -> arguments.add(Folding.evaluate(value, given, environment)));
   }
 
   /** The whole answer of a query. */
@@ -94,7 +114,8 @@ final class PieceRun implements AutoCloseable {
             invocation.parameters(),
             new StatementContext(session, query.entries()))) {
       List<@Nullable Object[]> rows =
-          run.open(requireNonNull(run.plan.bound().here().rows()), Map.of()).all();
+          run.open(requireNonNull(run.plan.bound().here().rows()), Map.of())
+              .atLeast(invocation.wantedRows());
       return run.answer(rows, rows.size(), invocation);
     }
   }
@@ -126,6 +147,7 @@ final class PieceRun implements AutoCloseable {
 
   /** {@code given} has the rows of the slots that are neither pieces nor system views. */
   ValueRows open(Plan query, Map<Source.Role, DataSource> given) {
+    start();
     Map<Integer, DataSource> opened = new HashMap<>();
     IntFunction<DataSource> data = slot -> opened.computeIfAbsent(slot, _ -> source(slot, given));
     long[] tables = confirmed.plan().statement().tableIds();
@@ -154,6 +176,7 @@ final class PieceRun implements AutoCloseable {
 
   /** For a piece that takes these rows of changes, which break this check. */
   Invocation invocation(List<RowValue> rows, @Nullable String brokenCheck) {
+    start();
     List<@Nullable Object> all = new ArrayList<>(arguments);
     all.add(rows);
     all.add(brokenCheck);

@@ -2,6 +2,7 @@ package turntable.proxy.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -9,10 +10,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
@@ -45,6 +48,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
@@ -67,6 +71,9 @@ final class PiecedWrite {
   private static final int STAMP = 2;
   static final int KEY = 3;
 
+  /** A write that has sent so many rows is long work, and its further lots are no waits. */
+  private static final int LONG_ROWS = 2 * LOT_ROWS;
+
   static final Comparator<@Nullable Object[]> AS_WRITTEN =
       Comparator.<@Nullable Object[]>comparingLong(change -> (Long) requireNonNull(change[STAMP]))
           .thenComparingLong(change -> (Long) requireNonNull(change[ROW_ID]));
@@ -80,7 +87,13 @@ final class PiecedWrite {
   /** Whether each row is to be written before the next is computed. */
   final boolean rowByRow;
 
+  /** Whether no row's DO UPDATE can matter to the insert of a later row. */
+  final boolean upsertsInLots;
+
   private final Session session;
+
+  private final LongSet ownStamps = new LongOpenHashSet();
+  private long sentRows;
   private final PieceRun run;
   final PiecedPlan plan;
   private final Pieces.Here here;
@@ -111,7 +124,13 @@ final class PiecedWrite {
     this.program = (Program.Write<Plan>) confirmed.plan().bound().program();
     this.target = confirmed.plan().bound().sources().get(program.target());
     this.table = requireNonNull(confirmed.plan().statement().target());
-    this.rowByRow = Pieces.returnsRowByRow(program) || drawsAsItReturns();
+    this.rowByRow = Pieces.returnsRowByRow(program) || returnsWhatRowsChange();
+    this.upsertsInLots =
+        program.fires() == null
+            && here.violations() == null
+            && program.strength() == Program.Strength.NO_KEY_UPDATE
+            && table.definition() instanceof Definition.Table stored
+            && stored.uniqueKeys().stream().allMatch(key -> key.computed() == null);
     this.keyPlaces = keyPlaces(table);
     this.statementsBefore = session.nesting().statements();
     if (confirmed.runner() instanceof QueryView view
@@ -141,22 +160,35 @@ final class PiecedWrite {
       PiecedWrite write = new PiecedWrite(session, confirmed, run, writer);
       try {
         long count = work.applyAsLong(write);
-        return run.answer(write.answer(), count, invocation);
+        return run.answer(write.answer(invocation.wantedRows()), count, invocation);
       } catch (RerunException rerun) {
         throw write.sentAny ? Conflicts.definitionChanged() : rerun;
       }
     }
   }
 
-  /** A sequence's values then go to each row and to its answer in turn. */
-  private boolean drawsAsItReturns() {
+  /** Whether RETURNING reads or changes a sequence or a setting, as the next row's routines may. */
+  private boolean returnsWhatRowsChange() {
     Plan returning = here.returning();
     return returning != null
         && !program.enclosed()
         && !program.command().locksOnly()
         && Plans.anyExpression(
             returning,
-            expr -> expr instanceof Expr.Call call && call.function().name().equals("nextval"));
+            node ->
+                node instanceof Expr.Call(var function, _)
+                    && function.runsEveryTime()
+                    && (SessionValues.isSessionCall(node) || function.hasEffect()));
+  }
+
+  /** Whether the statement, or a routine inside it, has written the rows with this stamp. */
+  boolean hasWritten(long stamp) {
+    if (overtaken == 0) {
+      return false;
+    }
+    LongList later = run.view().laterStamps();
+    ownStamps.addAll(later.subList(ownStamps.size(), later.size()));
+    return ownStamps.contains(stamp);
   }
 
   QueryView view() {
@@ -195,8 +227,13 @@ final class PiecedWrite {
    * that are gone, or that this transaction has changed since.
    */
   Map<@Nullable Object, @Nullable Object[]> lock(List<@Nullable Object[]> lot) {
+    return offer(lot, false);
+  }
+
+  private Map<@Nullable Object, @Nullable Object[]> offer(
+      List<@Nullable Object[]> lot, boolean onlyAsks) {
     int width = target.types().size();
-    List<@Nullable Object[]> keys = new ArrayList<>();
+    List<@Nullable Object[]> offered = new ArrayList<>();
     for (@Nullable Object[] change : lot) {
       if (change[ROW_ID] != null) {
         @Nullable Object[] key =
@@ -206,15 +243,15 @@ final class PiecedWrite {
         }
         key[ACTION] = (long) Program.Action.LOCK.ordinal();
         System.arraycopy(change, ROW_ID, key, key.length - 2, 2);
-        keys.add(key);
+        offered.add(key);
       }
     }
     Map<@Nullable Object, @Nullable Object[]> newest = new HashMap<>();
-    if (!keys.isEmpty()) {
+    if (!offered.isEmpty()) {
       ValueRows.of(
               send(
                   pieces.lock(),
-                  run.view().locking(keys, new Request.Page(keys.size(), true)),
+                  run.view().locking(offered, new Request.Page(offered.size(), true, onlyAsks)),
                   List.of(),
                   null))
           .all()
@@ -255,17 +292,30 @@ final class PiecedWrite {
       BiConsumer<@Nullable Object[], Runnable> action) {
     Map<@Nullable Object, @Nullable Object[]> newest = lock(lot);
     List<@Nullable Object[]> ordered = order.apply(lot);
-    boolean overtakenAtLock = overtaken > 0;
+    Set<@Nullable Object> rewritten = rewrittenAmong(lot, newest.keySet());
     UntouchedRows untouched = new UntouchedRows(this);
     for (int i = 0; i < ordered.size(); i++) {
       List<@Nullable Object[]> rest = ordered.subList(i, ordered.size());
       @Nullable Object[] change =
-          current(rest.getFirst(), newest.get(rest.getFirst()[ROW_ID]), overtakenAtLock);
+          current(rest.getFirst(), newest.get(rest.getFirst()[ROW_ID]), rewritten);
       if (change != null) {
         untouched.requireFirstOf(rest);
         action.accept(change, () -> untouched.requireFirstOf(rest));
       }
     }
+  }
+
+  /** The ids of the rows that could not be locked because a routine has changed them. */
+  private Set<@Nullable Object> rewrittenAmong(
+      List<@Nullable Object[]> lot, Set<@Nullable Object> locked) {
+    Set<@Nullable Object> ids = new HashSet<>();
+    if (overtaken > 0) {
+      List<@Nullable Object[]> missing =
+          lot.stream().filter(change -> !locked.contains(change[ROW_ID])).toList();
+      missing.forEach(change -> ids.add(change[ROW_ID]));
+      ids.removeAll(offer(missing, true).keySet());
+    }
+    return ids;
   }
 
   /**
@@ -290,17 +340,19 @@ final class PiecedWrite {
 
   /** The change to the state that {@link #lock} has found its row in. Null if none applies. */
   private @Nullable Object @Nullable [] current(
-      @Nullable Object[] change, @Nullable Object @Nullable [] row, boolean overtakenAtLock) {
+      @Nullable Object[] change,
+      @Nullable Object @Nullable [] row,
+      Set<@Nullable Object> rewritten) {
     if (!(change[ROW_ID] instanceof Long id)) {
       return change;
     }
-    if (changedRows.contains(id.longValue())) {
+    if (hasChanged(id)) {
       if (program.command() == Program.Command.MERGE) {
         throw affectedTwice("MERGE");
       }
       return null;
     }
-    if (row == null && overtakenAtLock) {
+    if (rewritten.contains(id)) {
       throw changedByRoutine();
     }
     if (row != null && Objects.equals(row[row.length - 1], change[STAMP])) {
@@ -319,6 +371,10 @@ final class PiecedWrite {
       changedRows.add(id.longValue());
       hold(3 * Long.BYTES);
     }
+  }
+
+  boolean hasChanged(@Nullable Object rowId) {
+    return rowId instanceof Long id && changedRows.contains(id.longValue());
   }
 
   static SqlException affectedTwice(String command) {
@@ -364,12 +420,11 @@ final class PiecedWrite {
     return Arrays.copyOfRange(change, firstColumn(), change.length);
   }
 
-  /** What DO UPDATE does to a stored row that is in the way of a proposed one, if anything. */
-  List<@Nullable Object[]> onConflict(@Nullable Object[] stored, @Nullable Object[] proposed) {
-    @Nullable Object[] both = Arrays.copyOf(stored, stored.length + proposed.length);
-    System.arraycopy(proposed, 0, both, stored.length, proposed.length);
-    return over(
-        requireNonNull(here.onConflict()), Source.Role.CONFLICTS, Collections.singletonList(both));
+  /** What DO UPDATE does to stored rows. Each is followed by the proposed row that met it. */
+  List<@Nullable Object[]> onConflict(List<@Nullable Object[]> conflicts) {
+    return conflicts.isEmpty()
+        ? conflicts
+        : over(requireNonNull(here.onConflict()), Source.Role.CONFLICTS, conflicts);
   }
 
   Result send(int piece, List<@Nullable Object[]> changes) {
@@ -389,9 +444,12 @@ final class PiecedWrite {
     }
   }
 
-  private List<@Nullable Object[]> answer() {
+  private List<@Nullable Object[]> answer(long wanted) {
     Plan returning = here.returning();
-    return returning == null || rowByRow ? returned : overChanged(returning, returned);
+    return returning == null || rowByRow
+        ? returned
+        : open(returning, Source.Role.CHANGED, returned)
+            .atLeast(program.enclosed() ? wanted : Long.MAX_VALUE);
   }
 
   private DataSource sourceOf(Supplies supplied) {
@@ -445,16 +503,33 @@ final class PiecedWrite {
                 || session.nesting().statements() != statementsBefore
             ? runner.readPoint(piece.statement().tableIds())
             : confirmed.point();
+    Confirmed part = new Confirmed(piece, runner, point, confirmed.entries());
+    Invocation invocation =
+        run.invocation(
+            changes.stream()
+                .map(row -> new RowValue(names, types, Arrays.copyOf(row, types.size())))
+                .toList(),
+            brokenCheck);
+    if (overtaken > 0
+        && here.onConflict() == null
+        && program.onConflict() != null
+        && program.onConflict().update() != null) {
+      invocation = invocation.after(List.copyOf(run.view().laterStamps()));
+    }
     Result result =
-        writer.apply(
-            new Confirmed(piece, runner, point, confirmed.entries()),
-            run.invocation(
-                changes.stream()
-                    .map(row -> new RowValue(names, types, Arrays.copyOf(row, types.size())))
-                    .toList(),
-                brokenCheck));
+        sentRows < LONG_ROWS ? writer.apply(part, invocation) : asWork(part, invocation);
     sentAny = true;
+    sentRows += changes.size();
     return result;
+  }
+
+  private Result asWork(Confirmed part, Invocation invocation) {
+    try (RetryBudget budget = RetryBudget.resume()) {
+      long start = System.nanoTime();
+      Result result = writer.apply(part, invocation);
+      budget.noteWork(System.nanoTime() - start);
+      return result;
+    }
   }
 
   private List<@Nullable Object[]> overChanged(Plan query, List<@Nullable Object[]> rows) {
@@ -463,7 +538,11 @@ final class PiecedWrite {
 
   private List<@Nullable Object[]> over(
       Plan query, Source.Role role, List<@Nullable Object[]> rows) {
-    return run.open(query, Map.of(role, MemorySource.ofRows(typesOf(role), rows))).all();
+    return open(query, role, rows).all();
+  }
+
+  private ValueRows open(Plan query, Source.Role role, List<@Nullable Object[]> rows) {
+    return run.open(query, Map.of(role, MemorySource.ofRows(typesOf(role), rows)));
   }
 
   private List<SqlType> typesOf(Source.Role role) {

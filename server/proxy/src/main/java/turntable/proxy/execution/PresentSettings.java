@@ -22,6 +22,6 @@ record PresentSettings(Environment base, Session session) implements Environment
 
   @Override
   public Environment forLiterals() {
-    return base;
+    return base.forLiterals();
   }
 }

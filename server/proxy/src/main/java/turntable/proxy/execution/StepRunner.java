@@ -167,7 +167,13 @@ public final class StepRunner {
     boolean asItIs = main && step.step().touches() < 0;
     List<Boolean> binary =
         !main ? List.of(true) : asItIs && !call.asValues() ? call.binary() : null;
-    try (Result result = dispatch(step.plan(), before, queue, binary)) {
+    try (Result result =
+        dispatch(
+            step.plan(),
+            before,
+            queue,
+            binary,
+            main && call.asValues() ? call.firstRows() : Long.MAX_VALUE)) {
       List<Result.Chunk> chunks = new ArrayList<>();
       for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
         charge(chunk);
@@ -182,7 +188,11 @@ public final class StepRunner {
 
   /** Without formats, the rows come as values. */
   private Result dispatch(
-      CachedPlan plan, Runner before, AfterWrites.Queue queue, @Nullable List<Boolean> binary) {
+      CachedPlan plan,
+      Runner before,
+      AfterWrites.Queue queue,
+      @Nullable List<Boolean> binary,
+      long wanted) {
     Confirmed step =
         new Confirmed(
             plan,
@@ -196,7 +206,7 @@ public final class StepRunner {
                 .withSessionValues(parameters, plan.sessionValues(), drawnBetweenRowsOf(plan));
     Invocation invocation =
         binary == null
-            ? engines.invocation(arguments, List.of(), null).forValues()
+            ? engines.invocation(arguments, List.of(), null).forValues().wanting(wanted)
             : engines.invocation(arguments, binary, null);
     if (!plan.writes()) {
       return engines.dispatch(step, plan.statement(), invocation);

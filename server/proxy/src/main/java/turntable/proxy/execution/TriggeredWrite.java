@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class TriggeredWrite {
   private final List<Definition.TableColumn> columns;
   private final Program.@Nullable OnConflict<Plan> onConflict;
   private final WaitingRows<Passed> unsent;
+  private final boolean upserts;
 
   /** The rows that an upsert has written, which must not be in the way of its later ones. */
   private final Set<List<?>> upserted = new HashSet<>();
@@ -56,6 +59,7 @@ final class TriggeredWrite {
             write.view());
     this.columns = write.table.definition().columns();
     this.onConflict = write.program.onConflict();
+    this.upserts = onConflict != null && onConflict.update() != null;
   }
 
   /** Returns how many rows it has written. */
@@ -94,12 +98,7 @@ final class TriggeredWrite {
         write::asWritten,
         (change, requireUntouched) -> {
           Passed passed = pass(change, oldRowOf(change), requireUntouched);
-          if (passed == null) {
-            return;
-          }
-          if (onConflict != null && onConflict.update() != null) {
-            upsert(passed);
-          } else {
+          if (passed != null) {
             hold(passed);
           }
         });
@@ -167,7 +166,8 @@ final class TriggeredWrite {
   }
 
   private void hold(Passed passed) {
-    boolean alone = write.rowByRow || triggers.goesAlone(passed.change());
+    boolean alone =
+        write.rowByRow || (upserts ? !write.upsertsInLots : triggers.goesAlone(passed.change()));
     if (alone) {
       flush();
     }
@@ -182,6 +182,10 @@ final class TriggeredWrite {
   }
 
   private void writeLot(List<Passed> lot) {
+    if (upserts) {
+      upsert(lot);
+      return;
+    }
     List<@Nullable Object[]> inserted = send(write.pieces.write(), lot);
     if (onConflict == null) {
       lot.forEach(this::noteWritten);
@@ -206,24 +210,60 @@ final class TriggeredWrite {
         .all();
   }
 
-  /** The writer inserts the row, or else locks and returns the one that is in its way. */
-  private void upsert(Passed insert) {
-    @Nullable Object[] stored = send(write.pieces.write(), List.of(insert)).getFirst();
-    if (stored[columns.size()] == null) {
-      noteUpserted(insert);
-      return;
+  /** The writer inserts each row, or else locks and returns the one that is in its way. */
+  private void upsert(List<Passed> lot) {
+    List<@Nullable Object[]> stored = send(write.pieces.write(), lot);
+    Set<Object> met = new HashSet<>();
+    int from = 0;
+    for (int i = 0; i < lot.size(); i++) {
+      Object id = stored.get(i)[columns.size()];
+      if (id != null && !met.add(id)) {
+        // It matters what became of the row the first time.
+        resolve(lot.subList(from, i), stored.subList(from, i));
+        from = i;
+      }
     }
-    if (upserted.contains(Firing.imageOf(stored, columns))) {
-      throw PiecedWrite.affectedTwice("ON CONFLICT DO UPDATE");
+    resolve(lot.subList(from, lot.size()), stored.subList(from, lot.size()));
+  }
+
+  /**
+   * {@code stored} has a row for each insert. Only one that was in the way has an id and a stamp.
+   */
+  private void resolve(List<Passed> inserts, List<@Nullable Object[]> stored) {
+    int width = columns.size();
+    Map<@Nullable Object, @Nullable Object[]> conflicts = new LinkedHashMap<>();
+    for (int i = 0; i < inserts.size(); i++) {
+      @Nullable Object[] row = stored.get(i);
+      if (row[width + 1] instanceof Long stamp) {
+        if (upserted.contains(Firing.imageOf(row, columns))
+            || write.hasChanged(row[width])
+            || write.hasWritten(stamp)) {
+          throw PiecedWrite.affectedTwice("ON CONFLICT DO UPDATE");
+        }
+        @Nullable Object[] both = Arrays.copyOf(row, row.length + width);
+        System.arraycopy(inserts.get(i).change().row(), 0, both, row.length, width);
+        conflicts.put(row[width], both);
+      }
     }
     UntouchedRows untouched = new UntouchedRows(write);
-    for (@Nullable Object[] change : write.onConflict(stored, insert.change().row())) {
+    Map<@Nullable Object, Passed> updates = new LinkedHashMap<>();
+    for (@Nullable Object[] change : write.onConflict(List.copyOf(conflicts.values()))) {
       Runnable requireUntouched = () -> untouched.requireFirstOf(Collections.singletonList(change));
       requireUntouched.run();
-      Passed update = pass(change, stored, requireUntouched);
+      Passed update =
+          pass(change, requireNonNull(conflicts.get(change[PiecedWrite.ROW_ID])), requireUntouched);
       if (update != null) {
-        var _ = send(write.pieces.update(), List.of(update));
-        noteUpserted(update);
+        updates.put(change[PiecedWrite.ROW_ID], update);
+      }
+    }
+    if (!updates.isEmpty()) {
+      var _ = send(write.pieces.update(), List.copyOf(updates.values()));
+    }
+    for (int i = 0; i < inserts.size(); i++) {
+      Object id = stored.get(i)[width];
+      Passed written = id == null ? inserts.get(i) : updates.get(id);
+      if (written != null) {
+        noteUpserted(written);
       }
     }
   }

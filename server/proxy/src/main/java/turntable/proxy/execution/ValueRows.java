@@ -69,10 +69,15 @@ record ValueRows(Supplier<@Nullable List<@Nullable Object[]>> lots, Runnable onC
 
   /** Reads to the end, and closes it. */
   List<@Nullable Object[]> all() {
+    return atLeast(Long.MAX_VALUE);
+  }
+
+  /** Reads until it has so many rows, and closes it. */
+  List<@Nullable Object[]> atLeast(long wanted) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     long bytes = 0;
     try {
-      for (List<@Nullable Object[]> lot = lots.get(); lot != null; lot = lots.get()) {
+      for (List<@Nullable Object[]> lot; rows.size() < wanted && (lot = lots.get()) != null; ) {
         rows.addAll(lot);
         bytes += lot.stream().mapToLong(row -> ValueSizes.of(Arrays.asList(row))).sum();
         WorkMemory.expect(bytes);

@@ -1,8 +1,10 @@
 package turntable.proxy.routine;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
+import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
 import turntable.sql.SqlException;
 import turntable.sql.syntax.Sourced;
@@ -13,6 +15,11 @@ public interface Commands {
   List<Sourced<Statement>> parse(String text);
 
   Answer run(Prepared.Utility statement, Call call);
+
+  /** A prepared statement, and the values that an EXECUTE gives it. */
+  record Executed(Planned statement, List<@Nullable Object> arguments) {}
+
+  Executed resolve(Statement.Execute execute);
 
   /** Commits, with all that was put off until then. */
   void commit();

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.execution.NestedRows;
+import turntable.proxy.plan.CachedPlan;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
 
 /**
@@ -26,7 +28,23 @@ record Cursors(RoutineRunner routines, Frame frame, SqlRunner sql) {
           SqlState.DATATYPE_MISMATCH,
           "variable \"" + variable.name + "\" must be of type cursor or refcursor");
     }
-    open(variable, open.scroll(), queryOf(open));
+    SqlRunner.Ready query = queryOf(open);
+    open(
+        variable,
+        open.scroll(),
+        query.tree() instanceof Statement.Execute execute ? prepared(execute) : query);
+  }
+
+  private SqlRunner.Ready prepared(Statement.Execute execute) {
+    Commands.Executed found = routines.commands.resolve(execute);
+    CachedPlan plan = routines.planning.current(found.statement());
+    String text = plan.statement().text();
+    return new SqlRunner.Ready(
+        text,
+        Parser.parseStatement(text),
+        plan.parameters(),
+        found.statement().arguments(found.arguments()),
+        plan);
   }
 
   void open(Variable variable, String scroll, SqlRunner.Ready query) {
@@ -38,6 +56,9 @@ record Cursors(RoutineRunner routines, Frame frame, SqlRunner sql) {
     }
     if (query.plan() != null && query.plan().writes()) {
       sql.requireVolatile("SELECT FOR UPDATE");
+    }
+    if (variable.value == null) {
+      variable.requireAssignable();
     }
     String name = variable.value instanceof String given ? given : routines.newCursorName();
     run(

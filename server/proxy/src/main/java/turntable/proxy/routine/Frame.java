@@ -158,8 +158,11 @@ final class Frame implements Variables {
   /** It gets no value yet. */
   Variable declare(Procedural.Declaration declaration) {
     return switch (declaration) {
-      case Procedural.Variable variable ->
-          declare(variable.name(), typeOf(variable.type()), variable.notNull());
+      case Procedural.Variable variable -> {
+        Variable declared = declare(variable.name(), typeOf(variable.type()), variable.notNull());
+        declared.constant = variable.constant();
+        yield declared;
+      }
       case Procedural.Alias alias -> alias(alias.name(), variable(alias.target()));
       case Procedural.Cursor cursor -> {
         Variable variable = declare(cursor.name(), SqlType.REFCURSOR, false);

@@ -364,6 +364,7 @@ final class Interpreter {
     for (int i = 0; i < parameters.size(); i++) {
       if (parameters.get(i).mode().isOutput()) {
         targets.add(variableFor(parameters.get(i).name(), i, written.arguments()));
+        frame.variable(targets.getLast()).requireAssignable();
       }
     }
     NestedRows outputs = sql.call(statement, mayCommit && guardedBlocks == 0);

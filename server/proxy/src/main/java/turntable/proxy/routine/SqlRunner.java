@@ -71,9 +71,9 @@ final class SqlRunner {
   }
 
   Ready prepare(Procedural.Sql sql) {
-    Meaning meaning = meanings.of(sql);
+    Meaning meaning = meanings.toRun(sql);
     if (meaning.plan() != null && meaning.plan().callsRoutines() && routines.commits.catchUp()) {
-      meaning = meanings.of(sql);
+      meaning = meanings.toRun(sql);
     }
     VariableUses.Rewritten rewritten = meaning.rewritten();
     List<@Nullable Object> arguments = new ArrayList<>(rewritten.parameters().size());

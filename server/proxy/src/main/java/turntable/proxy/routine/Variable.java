@@ -21,6 +21,7 @@ final class Variable {
 
   @Nullable Object value;
   long bytes;
+  boolean constant;
 
   /** For a cursor that was declared with its query: that, and the names which it can see. */
   Procedural.@Nullable Cursor cursor;
@@ -36,6 +37,13 @@ final class Variable {
     this.type = declared;
     this.notNull = notNull;
     this.shape = shape;
+  }
+
+  void requireAssignable() {
+    if (constant) {
+      throw new SqlException(
+          SqlState.ERROR_IN_ASSIGNMENT, "variable \"" + name + "\" is declared CONSTANT");
+    }
   }
 
   RowShape fields() {

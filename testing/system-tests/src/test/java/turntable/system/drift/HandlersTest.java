@@ -1,11 +1,13 @@
 package turntable.system.drift;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,6 +72,27 @@ class HandlersTest {
           "BEGIN ISOLATION LEVEL REPEATABLE READ; SET search_path = " + schema + "; SELECT 1");
       first.run(other);
       assertThat(second.answer("SELECT public.caught('" + own + "')")).isEqualTo("error 40001");
+    }
+  }
+
+  /** The driver sends each of these strings as a pipeline with one Sync. */
+  @Test
+  void aProceduresLastPartSharesThePipelinesTransaction() throws SQLException {
+    sql.run("CREATE TABLE steps (n int CHECK (n > 0))");
+    sql.run(
+        "CREATE PROCEDURE two_steps() LANGUAGE plpgsql AS 'BEGIN INSERT INTO steps VALUES (1); COMMIT; INSERT INTO steps VALUES (100); END'");
+
+    assertThat(inPipeline("CALL two_steps(); INSERT INTO steps VALUES (0)")).isEqualTo("23514");
+    assertThat(inPipeline("DO 'BEGIN CALL two_steps(); END'; SELECT 1 / 0")).isEqualTo("22012");
+    assertThat(inPipeline("CALL two_steps(); CREATE RULE r AS ON INSERT TO steps DO NOTHING"))
+        .isEqualTo("08007");
+    assertThat(sql.answer("SELECT sum(n) FROM steps")).isEqualTo("3");
+  }
+
+  private static String inPipeline(String statements) throws SQLException {
+    try (Connection connection = cluster.connect();
+        PreparedStatement pipeline = connection.prepareStatement(statements)) {
+      return catchThrowableOfType(SQLException.class, pipeline::execute).getSQLState();
     }
   }
 

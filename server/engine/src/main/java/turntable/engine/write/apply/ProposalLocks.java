@@ -143,6 +143,11 @@ final class ProposalLocks {
     return locked;
   }
 
+  /** Those whose rows the transaction has left alone. It locks none. */
+  List<Proposal> untouched(List<Proposal> offered) {
+    return offered.stream().filter(each -> !isRewritten(each)).toList();
+  }
+
   /** A cursor passes over a row that its transaction has changed since it was opened. */
   private boolean isRewritten(Proposal proposal) {
     if (!run.hasWritten(proposal.oldKey())) {

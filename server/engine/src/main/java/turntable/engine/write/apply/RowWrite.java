@@ -40,6 +40,12 @@ public final class RowWrite {
    * holds them.
    */
   public List<@Nullable Object[]> apply(List<Proposal> atReadPoint) {
+    if (run.request().input() instanceof Draft.Picked picked && picked.page().onlyAsks()) {
+      new ProposalLocks(run, rows, run.program().command())
+          .untouched(atReadPoint)
+          .forEach(each -> changed.add(each.changed()));
+      return changed;
+    }
     boolean merges = run.program().command() == Program.Command.MERGE;
     // PostgreSQL checks a new row before it waits for the old one, unless a subquery locks that
     // first.
@@ -163,7 +169,8 @@ public final class RowWrite {
   }
 
   private void updateOnConflict(PlannedQuery query, Row stored, Proposal proposed) {
-    if (stored.stamp() == run.stamp()) {
+    if (stored.stamp() == run.stamp()
+        || run.request().attempt().ownStamps().contains(stored.stamp())) {
       throw affectedTwice(
           "ON CONFLICT DO UPDATE",
           "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");

@@ -53,7 +53,8 @@ record StepWrite(
     TableWriter writer = table.writer();
     Snapshot committed = writer.head().snapshot();
     Request.Attempt attempt =
-        new Request.Attempt(step.call(), table.target(), 0, 0, List.of(), PartitionBounds.NONE);
+        new Request.Attempt(
+            step.call(), table.target(), 0, 0, List.of(), PartitionBounds.NONE, List.of());
     try (KeyLog log = new KeyLog(step.checks().stream().map(Piece.KeyCheck::watch).toList())) {
       WriteRun run =
           new WriteRun(

@@ -21,6 +21,8 @@ import turntable.sql.type.IntervalStyle;
  * @param supplied the rows of the slot with the role SUPPLIED. It is read once, maybe by another
  *     thread, and may block or throw SqlException.
  * @param asValues whether the rows are to come as Values encodes them
+ * @param wantedRows after so many, a query that the proxy computes makes no more calls
+ * @param ownStamps those of the rows that the statement and its routines have written so far
  */
 public record Invocation(
     List<@Nullable Object> parameters,
@@ -35,7 +37,9 @@ public record Invocation(
     Draws draws,
     EngineGuard guard,
     WatchedKeys watched,
-    boolean asValues) {
+    boolean asValues,
+    long wantedRows,
+    List<Long> ownStamps) {
   /** A run that belongs to no session. */
   public Invocation(
       List<@Nullable Object> parameters,
@@ -60,7 +64,9 @@ public record Invocation(
         Draws.IGNORED,
         EngineGuard.NONE,
         WatchedKeys.NONE,
-        false);
+        false,
+        Long.MAX_VALUE,
+        List.of());
   }
 
   /**
@@ -85,6 +91,18 @@ public record Invocation(
   }
 
   public Invocation with(List<@Nullable Object> others) {
+    return with(others, wantedRows, ownStamps);
+  }
+
+  public Invocation wanting(long rows) {
+    return with(parameters, rows, ownStamps);
+  }
+
+  public Invocation after(List<Long> stamps) {
+    return with(parameters, wantedRows, stamps);
+  }
+
+  private Invocation with(List<@Nullable Object> others, long rows, List<Long> stamps) {
     return new Invocation(
         others,
         binary,
@@ -98,7 +116,9 @@ public record Invocation(
         draws,
         guard,
         watched,
-        asValues);
+        asValues,
+        rows,
+        stamps);
   }
 
   public Invocation watching(WatchedKeys keys) {
@@ -136,6 +156,8 @@ public record Invocation(
         draws,
         other,
         keys,
-        values);
+        values,
+        wantedRows,
+        ownStamps);
   }
 }

@@ -70,7 +70,8 @@ final class WriteAttempt {
         write.planned.position(),
         step,
         write.invocation.watched().watches(),
-        write.statement.partitions());
+        write.statement.partitions(),
+        write.invocation.ownStamps());
   }
 
   Exchange send(Request.Write request) {
