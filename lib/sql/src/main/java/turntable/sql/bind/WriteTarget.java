@@ -81,7 +81,7 @@ final class WriteTarget {
     this.table =
         relation.definition() instanceof Definition.View view
             ? new Definition.Table(view.columns(), null, List.of(), List.of(), 0)
-            : definition(relation);
+            : writable(relation, binding);
     this.binding = binding;
     this.slot = binding.slots().add(relation, Slots.stored(Source.Role.TARGET, table));
     if (through == null) {
@@ -206,6 +206,17 @@ final class WriteTarget {
     return binding.touchedRows(relation) < 0
         ? List.of()
         : Slots.primaryKey(table).stream().map(row::get).toList();
+  }
+
+  /** PostgreSQL lets an administrator write to its catalogs, and anyone to its settings. */
+  private static Definition.Table writable(Relation relation, Binding binding) {
+    if (relation.definition() instanceof Definition.SystemView
+        && relation.schema().equals("pg_catalog")
+        && (relation.name().equals("pg_settings")
+            || binding.slots().namespace().isForAdministrator())) {
+      throw SqlException.unsupported("writing to " + relation.name());
+    }
+    return definition(relation);
   }
 
   static Definition.Table definition(Relation relation) {

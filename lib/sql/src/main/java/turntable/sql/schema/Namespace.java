@@ -49,6 +49,11 @@ public interface Namespace {
     return true;
   }
 
+  /** Only for choosing an error, since roles share their plans. */
+  default boolean isForAdministrator() {
+    return false;
+  }
+
   /** Whether a generated statement was given the relation, and so did not look in its schema. */
   default boolean isAlias(Relation relation) {
     return false;

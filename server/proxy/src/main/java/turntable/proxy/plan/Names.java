@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
@@ -34,6 +35,7 @@ public final class Names implements Namespace {
   private final List<Relation> aliases;
   private final Set<Lookup> lookups = new LinkedHashSet<>();
   private @Nullable String database;
+  private BooleanSupplier administrator = () -> false;
 
   /** {@code aliases} are relations that go by another name for one statement. */
   public Names(Entries entries, Scope scope, SystemCatalog system, List<Relation> aliases) {
@@ -136,6 +138,16 @@ public final class Names implements Namespace {
   @Override
   public boolean isAlias(Relation relation) {
     return aliases.contains(relation);
+  }
+
+  public Names askedBy(BooleanSupplier isAdministrator) {
+    administrator = isAdministrator;
+    return this;
+  }
+
+  @Override
+  public boolean isForAdministrator() {
+    return administrator.getAsBoolean();
   }
 
   @Override

@@ -213,7 +213,9 @@ public final class Session implements AdvisoryLocks.Holder {
   }
 
   public Names names(Entries entries, List<Relation> aliases) {
-    return new Names(entries, scope(), services.system(), aliases).in(database.name());
+    return new Names(entries, scope(), services.system(), aliases)
+        .in(database.name())
+        .askedBy(() -> roles.rights(entries).administrator());
   }
 
   public void notice(SqlException notice) {

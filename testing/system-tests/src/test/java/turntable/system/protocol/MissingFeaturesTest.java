@@ -33,6 +33,8 @@ class MissingFeaturesTest {
         "SELECT U&' \\' UESCAPE '!'",
         "SELECT * FROM COLLATION FOR ('a'::text)",
         "COPY (WITH w AS (SELECT 1) INSERT INTO t TABLE w RETURNING 1) TO STDOUT",
+        "UPDATE pg_settings SET setting = 'payroll' WHERE name = 'application_name'",
+        "DELETE FROM pg_description WHERE false",
         "COPY pg_am TO STDOUT"
       })
   void isRefusedAsUnsupported(String sql) throws SQLException {
