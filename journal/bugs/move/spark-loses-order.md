@@ -12,6 +12,8 @@ Found by a model tester of the Spark cluster, in the first two forms below. The 
 
 **A failed try.** Computing the calls apart broke `RealSparkTest`: Spark's interpreter does not copy a packed value that it takes from a partial result. `CopyKeptStrings` now keeps those in a struct.
 
+The first form of the fix also made a blocker of an `EXISTS` that reads no column of its own table. The generated statements found that.
+
 **Cost,** not measured: sorts by one key lose the radix sort, and rows whose order is used pass through one task after a join or a union.
 
 **Test.** `large-statements.sql`, in `GeneratedOnSparkTest`. Before the fix, 13 of these gave wrong rows on a cluster. In a node five did, and a drift report kept most of the others off B.

@@ -7,6 +7,7 @@ import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
 import org.apache.spark.sql.catalyst.optimizer.RewriteDistinctAggregates;
+import org.apache.spark.sql.catalyst.plans.LeftExistence;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
@@ -122,7 +123,7 @@ final class KeepOrder extends Rule<LogicalPlan> {
 
   /** Gives the rows in the order of a nested loop. */
   private LogicalPlan join(Join written, Need need) {
-    boolean keepsRight = written.right().outputSet().subsetOf(written.outputSet());
+    boolean keepsRight = keepsRight(written);
     boolean inOneTask =
         switch (need) {
           case NOTHING, ELEMENTS -> false;
@@ -150,6 +151,10 @@ final class KeepOrder extends Rule<LogicalPlan> {
             Option.empty()));
   }
 
+  private static boolean keepsRight(Join join) {
+    return LeftExistence.unapply(join.joinType()).isEmpty();
+  }
+
   /** The numbers grow from one partition to the next. */
   private LogicalPlan numbered(LogicalPlan side, Position position) {
     return new Project(position.beside(side.output()), mark(side, Need.RESULT));
@@ -166,9 +171,7 @@ final class KeepOrder extends Rule<LogicalPlan> {
       case Aggregate _ -> false;
       case Join join ->
           isOrdered(join.left(), whole)
-              || (!whole
-                  && join.right().outputSet().subsetOf(join.outputSet())
-                  && isOrdered(join.right(), false));
+              || (!whole && keepsRight(join) && isOrdered(join.right(), false));
       case Generate _, Union _ when !whole || !SinglePartitions.hasPartitionedScan(plan) -> true;
       default -> plan.children().exists(child -> isOrdered(child, whole));
     };

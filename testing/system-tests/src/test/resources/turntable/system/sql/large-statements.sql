@@ -22,6 +22,7 @@ SELECT id, row_number() OVER (), lag(id) OVER (), (SELECT word FROM lines l WHER
 SELECT string_agg(s, ',') FROM (SELECT max(s) s FROM big UNION ALL SELECT 'x' UNION ALL (SELECT word FROM lines ORDER BY id LIMIT 9) UNION ALL SELECT 'y') l
 SELECT * FROM (SELECT max(id) FROM big WHERE k = 5 UNION ALL SELECT 1 UNION ALL SELECT 2) l LIMIT 1
 WITH RECURSIVE p(id, word) AS (SELECT 3999, '' UNION ALL SELECT l.doc, l.word FROM p JOIN lines l USING (id) WHERE p.id > 0) SELECT string_agg(word || id, '/') FROM p
+SELECT string_agg(word, '') FILTER (WHERE EXISTS (SELECT FROM u WHERE l.line <> 3)) FROM (SELECT * FROM lines ORDER BY id DESC) l
 UPDATE lines l SET word = o.word FROM (SELECT doc, string_agg(word, '') word FROM (SELECT * FROM lines ORDER BY doc, line) s GROUP BY doc) o WHERE o.doc = l.doc
 -- These have one answer, whatever they draw or choose.
 SELECT id, (SELECT word FROM lines l WHERE l.id = a.id + floor(a.r)::int) FROM (SELECT id, random() r FROM lines) a /* or refused */
