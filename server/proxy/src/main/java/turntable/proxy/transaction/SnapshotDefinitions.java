@@ -3,7 +3,11 @@ package turntable.proxy.transaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
@@ -15,6 +19,9 @@ import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.TypeChange;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
 
 /**
  * The definitions at a REPEATABLE READ transaction's snapshot. Statements are bound to the newest
@@ -45,8 +52,9 @@ record SnapshotDefinitions(long position, Entries entries) {
       if (then == null && now != null && isNew(now)) {
         continue;
       }
-      if (((then != null || now != null) && !same(then, now, plan))
-          || (found != null && !same(entries.byId(found.id()), committed.byId(found.id()), plan))) {
+      if (((then != null || now != null) && !same(then, now, plan, committed))
+          || (found != null
+              && !same(entries.byId(found.id()), committed.byId(found.id()), plan, committed))) {
         return false;
       }
     }
@@ -60,7 +68,8 @@ record SnapshotDefinitions(long position, Entries entries) {
         && !(item.object() instanceof StoredObject.Rel rel && rel.isRegrouped());
   }
 
-  private boolean same(@Nullable Item then, @Nullable Item now, CachedPlan plan) {
+  private boolean same(
+      @Nullable Item then, @Nullable Item now, CachedPlan plan, Entries committed) {
     if (then == null
         || now == null
         || then.id() != now.id()
@@ -71,8 +80,53 @@ record SnapshotDefinitions(long position, Entries entries) {
         || requireNonNull(entries.byId(then.parent())).entry().definedAt() > position) {
       return false;
     }
-    return then.rel().definition().equals(now.rel().definition())
-        || (then.kind() == Entry.Kind.TABLE && rowsFit(then.table(), now, plan.bound()));
+    if (then.rel().definition().equals(now.rel().definition())) {
+      return true;
+    }
+    Definition former = withNewerTypes(then, committed, plan.writes());
+    return former.equals(now.rel().definition())
+        || (former instanceof Definition.Table table && rowsFit(table, now, plan.bound()));
+  }
+
+  /**
+   * Takes in the changes to its enums and domains that leave the snapshot's values as they were.
+   */
+  private static Definition withNewerTypes(Item then, Entries committed, boolean writes) {
+    StoredObject.Rel rel = then.rel();
+    Stream<SqlType> types =
+        rel.definition() instanceof Definition.Type(SqlType type)
+            ? Stream.of(type)
+            : rel.definition().columns().stream().map(TableColumn::type);
+    for (SqlType type : types.distinct().toList()) {
+      List<NamedType.Declared> older = type.declared();
+      Item item = older.isEmpty() ? null : committed.byId(older.getFirst().entryId());
+      if (item != null) {
+        List<NamedType.Declared> newer = item.type().declared();
+        if (IntStream.range(0, older.size())
+            .allMatch(i -> keepsValues(older.get(i), newer.get(i), writes))) {
+          rel = new TypeChange(older.getFirst(), newer.getFirst()).of(rel);
+        }
+      }
+    }
+    return rel.definition();
+  }
+
+  /**
+   * A renamed label would not match the snapshot's catalogs, as in a dump. A write could store an
+   * old value that a new check forbids.
+   */
+  private static boolean keepsValues(NamedType older, NamedType newer, boolean writes) {
+    if (older instanceof NamedType.Enumeration then && newer instanceof NamedType.Enumeration now) {
+      Map<Long, String> texts =
+          now.labels().stream()
+              .collect(Collectors.toMap(NamedType.Label::rank, NamedType.Label::text));
+      return then.labels().stream().allMatch(label -> label.text().equals(texts.get(label.rank())));
+    }
+    return !writes
+        || (older instanceof NamedType.Domain then
+            && newer instanceof NamedType.Domain now
+            && (then.notNull() || !now.notNull())
+            && then.checks().containsAll(now.checks()));
   }
 
   private static boolean isUnpopulated(Item view) {

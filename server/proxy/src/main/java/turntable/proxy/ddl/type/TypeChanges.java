@@ -9,6 +9,7 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.TypeChange;
 import turntable.sql.type.NamedType;
 
 /** What has become of some enums and domains, for definitions that were made beside the change. */

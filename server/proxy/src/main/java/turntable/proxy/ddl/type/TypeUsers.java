@@ -10,6 +10,7 @@ import turntable.proxy.ddl.edit.UsedTypes;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
+import turntable.sql.schema.TypeChange;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 

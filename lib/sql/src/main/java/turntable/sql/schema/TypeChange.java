@@ -1,9 +1,7 @@
-package turntable.proxy.ddl.type;
+package turntable.sql.schema;
 
 import java.util.List;
-import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
-import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -14,7 +12,7 @@ import turntable.sql.type.Types;
  */
 public record TypeChange(NamedType.Declared older, NamedType.Declared newer) {
   /** For the type itself, or a user of it. */
-  StoredObject.Rel of(StoredObject.Rel rel) {
+  public StoredObject.Rel of(StoredObject.Rel rel) {
     return rel.with(
         switch (rel.definition()) {
           case Definition.Table table -> of(table);
