@@ -251,6 +251,7 @@ public final class Columns {
     TableDraft draft = TableDraft.of(editor, table());
     Set<Integer> seen = new HashSet<>();
     Set<Definition.Check> checks = new LinkedHashSet<>();
+    Set<Part.Check> fieldChecks = new LinkedHashSet<>();
     Map<Integer, String> computed = new HashMap<>();
     for (SetType set : changes) {
       TableColumn column = column(set.column());
@@ -263,6 +264,7 @@ public final class Columns {
           .filter(Definition.Check::isConstraint)
           .forEach(checks::add);
       draft.put(retyped(column, set));
+      fieldChecks.addAll(FieldReaders.checksToRetest(table(), column, editor));
       if (set.using() != null) {
         computed.put(column.id(), "(" + set.using().text() + "\n)");
       }
@@ -289,6 +291,7 @@ public final class Columns {
         draft,
         computed,
         checks.stream().map(Definition.Check::name).collect(Collectors.toSet()));
+    fieldChecks.forEach(check -> constraints.retest(editor.get(check.item().id()), check.name()));
     new ForeignKeys(editor).recheck(tableId, seen);
   }
 

@@ -18,6 +18,7 @@ import turntable.proxy.ddl.edit.Workspace;
 import turntable.proxy.ddl.trigger.StoredTriggers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
@@ -77,14 +78,7 @@ public final class Constraints {
         if (isBroken(check, table, written.notValid())) {
           throw written.notValid()
               ? SqlException.unsupported("a NOT VALID check that some rows break")
-              : new SqlException(
-                      SqlState.CHECK_VIOLATION,
-                      "check constraint \""
-                          + check.name()
-                          + "\" of relation \""
-                          + table.name()
-                          + "\" is violated by some row")
-                  .with('n', check.name());
+              : violated(check, table);
         }
         draft.save();
       }
@@ -210,6 +204,32 @@ public final class Constraints {
         return true;
       }
       throw failure;
+    }
+  }
+
+  private static SqlException violated(Definition.Check check, Item table) {
+    return new SqlException(
+            SqlState.CHECK_VIOLATION,
+            "check constraint \""
+                + check.name()
+                + "\" of relation \""
+                + table.name()
+                + "\" is violated by some row")
+        .with('n', check.name());
+  }
+
+  /** For a check whose meaning a change to another definition may have changed. */
+  void retest(Item table, String name) {
+    Definition.Check check =
+        table.table().checks().stream()
+            .filter(each -> each.name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    var _ =
+        Binder.checkConstraint(
+            check.expression().expression(), editor.entries().asRelation(table), workspace.names());
+    if (isBroken(check, table, false)) {
+      throw violated(check, table);
     }
   }
 

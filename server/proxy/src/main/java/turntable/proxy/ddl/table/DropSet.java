@@ -26,8 +26,6 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
-import turntable.sql.schema.Trigger;
-import turntable.sql.syntax.Expression;
 
 /**
  * All that a drop removes, by PostgreSQL's rules. It is worked out before anything changes. A part
@@ -215,7 +213,8 @@ final class DropSet {
       } else {
         visitExpressions(
             user, tree -> tree.namedEntries().anyMatch(oid -> oid == whole.item().oid()), whole);
-        triggersOf(user, each -> each.namedEntries().anyMatch(oid -> oid == whole.item().oid()))
+        Part.triggersOf(
+                user, each -> each.namedEntries().anyMatch(oid -> oid == whole.item().oid()))
             .forEach(
                 whole.item().kind() == Entry.Kind.ROUTINE
                     ? part -> needs(part, whole)
@@ -230,31 +229,8 @@ final class DropSet {
     readers.doubtful().forEach(view -> doubtful.putIfAbsent(view, needed));
   }
 
-  private static Stream<Part> triggersOf(Item relation, Predicate<Trigger> test) {
-    return relation.triggers().stream()
-        .filter(each -> each.parentId() == 0 && test.test(each))
-        .map(each -> new Part.OwnTrigger(relation, each));
-  }
-
-  /** The defaults, generated columns, checks and triggers' conditions of a relation. */
   private void visitExpressions(Item user, Predicate<StoredTree> names, Part needed) {
-    boolean stored = user.kind() == Entry.Kind.TABLE;
-    triggersOf(user, each -> Stream.ofNullable(each.action().condition()).anyMatch(names))
-        .forEach(part -> needs(part, needed));
-    for (TableColumn column : Editor.columns(user)) {
-      if (column.defaultExpression() instanceof StoredTree tree && names.test(tree)) {
-        if (!column.generated()) {
-          needs(new Part.Default(user, column), needed);
-        } else if (stored) {
-          needs(new Part.Column(user, column), needed);
-        }
-      }
-    }
-    if (stored) {
-      user.table().checks().stream()
-          .filter(check -> check.isConstraint() && names.test(check.expression()))
-          .forEach(check -> needs(new Part.Check(user, check.name()), needed));
-    }
+    Part.withExpression(user, names).forEach(part -> needs(part, needed));
   }
 
   private void visitType(Part.Whole whole) {
@@ -332,31 +308,10 @@ final class DropSet {
     members(table)
         .forEach(member -> visitViews(member, each -> each.columnIds().contains(id), part));
     members(table)
-        .flatMap(member -> triggersOf(member, each -> each.uses(id)))
+        .flatMap(member -> Part.triggersOf(member, each -> each.uses(id)))
         .forEach(each -> needs(each, part));
     need(new PartitionTree(entries, table).dividedBy(id), part);
-    members(table).forEach(member -> visitFieldReaders(member, part));
-  }
-
-  /** An expression gets a relation's row only as its own, or from a routine that names the type. */
-  private void visitFieldReaders(Item relation, Part.Column part) {
-    Predicate<StoredTree> reads =
-        tree ->
-            tree.all(Expression.FieldId.class)
-                .anyMatch(field ->
-                    field.relation() == relation.id() && field.column() == part.column().id());
-    Stream<Item> callers =
-        entries
-            .naming(relation)
-            .filter(each -> each.kind() == Entry.Kind.ROUTINE)
-            .flatMap(entries::naming);
-    for (Item user : Stream.concat(Stream.of(relation), callers).toList()) {
-      if (user.kind() != Entry.Kind.ROUTINE) {
-        visitExpressions(user, reads, part);
-      } else if (user.routine().defaults().anyMatch(reads)) {
-        needs(new Part.Whole(user), part);
-      }
-    }
+    FieldReaders.of(table, column, editor).forEach(reader -> needs(reader, part));
   }
 
   private Stream<Item> members(Item table) {

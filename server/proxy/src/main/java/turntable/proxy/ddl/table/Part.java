@@ -1,10 +1,15 @@
 package turntable.proxy.ddl.table;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.StoredTree;
 import turntable.sql.schema.Trigger;
 import turntable.sql.show.RoutineText;
 
@@ -25,6 +30,38 @@ sealed interface Part {
 
   /** With its copies in partitions. */
   record OwnTrigger(Item item, Trigger trigger) implements Part {}
+
+  static Stream<Part> triggersOf(Item relation, Predicate<Trigger> test) {
+    return relation.triggers().stream()
+        .filter(each -> each.parentId() == 0 && test.test(each))
+        .map(each -> new OwnTrigger(relation, each));
+  }
+
+  /**
+   * Those of a relation's triggers' conditions, defaults, generated columns and checks that pass.
+   */
+  static List<Part> withExpression(Item user, Predicate<StoredTree> test) {
+    boolean stored = user.kind() == Entry.Kind.TABLE;
+    List<Part> parts = new ArrayList<>();
+    triggersOf(user, each -> Stream.ofNullable(each.action().condition()).anyMatch(test))
+        .forEach(parts::add);
+    for (TableColumn column : Editor.columns(user)) {
+      StoredTree tree = column.defaultExpression();
+      if (tree != null && test.test(tree)) {
+        if (!column.generated()) {
+          parts.add(new Default(user, column));
+        } else if (stored) {
+          parts.add(new Column(user, column));
+        }
+      }
+    }
+    if (stored) {
+      user.table().checks().stream()
+          .filter(check -> check.isConstraint() && test.test(check.expression()))
+          .forEach(check -> parts.add(new Check(user, check.name())));
+    }
+    return parts;
+  }
 
   /** As messages name it. */
   default String describe(Editor editor) {
