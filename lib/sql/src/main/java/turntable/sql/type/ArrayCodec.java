@@ -16,6 +16,8 @@ import turntable.sql.memory.WorkMemory;
 
 /** Arrays of any type. */
 record ArrayCodec(SqlType type, TypeCodec element, int elementId) implements TypeCodec {
+  private static final int FIRST_UNFIXED_ID = 10_000;
+
   @Override
   public int compare(Object left, Object right) {
     List<?> a = SqlArrays.flatten((List<?>) left);
@@ -126,7 +128,8 @@ record ArrayCodec(SqlType type, TypeCodec element, int elementId) implements Typ
       throw Wire.badBinary();
     }
     SqlArrays.checkDimensions(count);
-    if (in.getInt() != elementId) {
+    int sentId = in.getInt();
+    if (sentId != elementId && isBuiltIn(sentId) && isBuiltIn(elementId)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH, "binary data has the wrong array element type");
     }
@@ -146,6 +149,11 @@ record ArrayCodec(SqlType type, TypeCodec element, int elementId) implements Typ
     return count == 0 || IntStream.of(lengths).anyMatch(length -> length == 0)
         ? List.of()
         : readLevel(in, lengths, 0);
+  }
+
+  /** Other types' ids differ between servers, and drivers send a domain under its base's. */
+  private static boolean isBuiltIn(int typeId) {
+    return Integer.compareUnsigned(typeId, FIRST_UNFIXED_ID) < 0;
   }
 
   private List<?> readLevel(ByteBuffer in, int[] lengths, int level) {
