@@ -4,7 +4,7 @@
 
 **Cause.** Expressions were printed with no way to find a relation. Past entries named roles that were gone. Rows were cast to their own type.
 
-**Fix.** The printer finds relations by id, and casts no row. The past's catalogs give a dropped role's objects to the oldest administrator. There is still no `template1` (`no-template1`).
+**Fix.** The printer finds relations by id, and casts no row. The past's catalogs give a dropped role's objects to the oldest administrator. `template1` has [its own file](../storage/no-template1.md).
 
 **Cost.** A session's first look at the past's catalogs goes through all definitions.
 

@@ -18,6 +18,9 @@ public final class DatabaseRights {
    */
   public static final Entry.Name ENTRY = new Entry.Name(Entry.Space.SETTING, 0, "database");
 
+  /** The database of which a new one is a copy, unless it names another. */
+  public static final String TEMPLATE = "template1";
+
   private DatabaseRights() {}
 
   public static boolean isPublicAtFirst(Privilege privilege) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.metadata.DatabaseRights;
 import turntable.metadata.Verifier;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.Transaction;
@@ -16,12 +17,15 @@ import turntable.sql.schema.Access;
 import turntable.sql.schema.StoredObject;
 
 /**
- * Gives a new cluster its first administrator, the schema {@code public} and a second database.
+ * Gives a new cluster its first administrator, the schema {@code public} and two more databases.
  * Proxies may race to do it.
  */
 final class FirstEntries {
   /** Tools connect to this database to create and drop others. */
   private static final String MAINTENANCE = "postgres";
+
+  /** Among the built-in ids, as in PostgreSQL. Its schema has the next. */
+  private static final long TEMPLATE_ID = 7;
 
   private FirstEntries() {}
 
@@ -48,18 +52,10 @@ final class FirstEntries {
           schema);
       if (!settings.database().equals(MAINTENANCE)) {
         long databaseId = services.entryIds().next(deadline);
-        create(
-            work,
-            new Entry.Name(Entry.Space.DATABASE, 0, MAINTENANCE),
-            databaseId,
-            Entry.Kind.DATABASE,
-            new StoredObject.Schema(Access.ownedBy(roleId), null));
-        create(
-            work,
-            new Entry.Name(Entry.Space.SCHEMA, databaseId, "public"),
-            services.entryIds().next(deadline),
-            Entry.Kind.SCHEMA,
-            schema);
+        createDatabase(work, MAINTENANCE, databaseId, services.entryIds().next(deadline), roleId);
+      }
+      if (!settings.database().equals(DatabaseRights.TEMPLATE)) {
+        createDatabase(work, DatabaseRights.TEMPLATE, TEMPLATE_ID, TEMPLATE_ID + 1, roleId);
       }
       try {
         work.commit();
@@ -69,6 +65,22 @@ final class FirstEntries {
         }
       }
     }
+  }
+
+  private static void createDatabase(
+      Transaction work, String name, long id, long schemaId, long owner) {
+    create(
+        work,
+        new Entry.Name(Entry.Space.DATABASE, 0, name),
+        id,
+        Entry.Kind.DATABASE,
+        new StoredObject.Schema(Access.ownedBy(owner), null));
+    create(
+        work,
+        new Entry.Name(Entry.Space.SCHEMA, id, "public"),
+        schemaId,
+        Entry.Kind.SCHEMA,
+        StoredObject.Schema.standardPublic(owner));
   }
 
   private static void create(

@@ -23,10 +23,13 @@ public final class LostNodes {
   private static final int NODES_PER_LOSS = 10;
 
   private final Map<String, Instant> downSince = new HashMap<>();
+  private Instant lastLook = Instant.EPOCH;
 
   /** Those that have now been down too long. */
   public List<String> among(List<String> down, int nodes, Instant now) {
-    downSince.keySet().retainAll(down);
+    // A controller that stood by has not seen whether they were up meanwhile.
+    downSince.keySet().retainAll(lastLook.plus(PATIENCE).isAfter(now) ? down : List.of());
+    lastLook = now;
 
     down.forEach(node -> downSince.putIfAbsent(node, now));
     return down.size() * NODES_PER_LOSS > nodes

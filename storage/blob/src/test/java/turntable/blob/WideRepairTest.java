@@ -88,4 +88,11 @@ final class WideRepairTest {
     assertThat(lost.among(List.of("a", "b", "c"), 20, later)).isEmpty();
     assertThat(lost.among(List.of("a", "b"), 20, later)).containsExactly("a");
   }
+
+  @Test
+  void aControllerThatStoodByMeanwhileCountsAnew() {
+    LostNodes lost = new LostNodes();
+    lost.among(List.of("a"), 20, Instant.EPOCH);
+    assertThat(lost.among(List.of("a"), 20, Instant.EPOCH.plus(LostNodes.PATIENCE))).isEmpty();
+  }
 }

@@ -85,8 +85,12 @@ public final class CatalogImage {
             new Entry(name, old.id(), old.kind(), 0, definition), old.definedAt()));
   }
 
+  public List<Entry> entries() {
+    return state.entriesSince(0).put();
+  }
+
   public void dropRecords(String prefix) {
-    for (Entry entry : state.entriesSince(0).put()) {
+    for (Entry entry : entries()) {
       if (entry.kind() == Entry.Kind.RECORD && entry.name().name().startsWith(prefix)) {
         change(entry.name(), new EntryChange.Drop(entry.id(), entry.definedAt()));
       }

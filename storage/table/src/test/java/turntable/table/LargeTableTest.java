@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -238,21 +239,42 @@ class LargeTableTest {
   }
 
   @Test
+  void commitsDuringAPauseOfCleanUpKeepTheirWholeRetention() {
+    load(LongStream.range(0, 1000), 0);
+    long before = fixture.now().position();
+    TableCleanUp cleanUp = new TableCleanUp(fixture.catalog, fixture.blobs);
+    Duration hour = Duration.ofHours(1);
+    cleanUp.sweepOlderThan(
+        hour,
+        () -> {
+          update(1, 1);
+          return Instant.EPOCH;
+        });
+    assertThat(cleanUp.sweepOlderThan(hour, () -> Instant.EPOCH.plus(hour)).orElseThrow().horizon())
+        .isEqualTo(before);
+  }
+
+  @Test
   void orphansAndDroppedTablesGoOnlyAfterTheRetention() {
     load(LongStream.range(0, 1000), 0);
     Change slow = fixture.write(node, LongStream.range(0, 1000).mapToObj(key -> row(key, 0)));
     update(1, 1);
     TableCleanUp cleanUp = new TableCleanUp(fixture.catalog, fixture.blobs);
     Duration hour = Duration.ofHours(1);
-    assertThat(cleanUp.sweepOlderThan(hour, Instant.EPOCH)).isEmpty();
-    assertThat(cleanUp.sweepOlderThan(hour, Instant.EPOCH.plus(hour)).orElseThrow().deleted())
+    assertThat(cleanUp.sweepOlderThan(hour, InstantSource.fixed(Instant.EPOCH))).isEmpty();
+    assertThat(
+            cleanUp
+                .sweepOlderThan(hour, InstantSource.fixed(Instant.EPOCH.plus(hour)))
+                .orElseThrow()
+                .deleted())
         .isEqualTo(1);
     assertThat(fixture.tryCommit(node, slow))
         .isEqualTo(new Outcome.Rejected(Outcome.Reason.FILES, Fixture.TABLE));
     fixture.drop();
     for (int hours = 2; hours <= 4; hours++) {
       assertThat(fixture.files()).hasSize(1);
-      cleanUp.sweepOlderThan(hour, Instant.EPOCH.plus(hour.multipliedBy(hours)));
+      cleanUp.sweepOlderThan(
+          hour, InstantSource.fixed(Instant.EPOCH.plus(hour.multipliedBy(hours))));
     }
     assertThat(fixture.files()).isEmpty();
   }

@@ -25,7 +25,9 @@ import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.Origins;
 import turntable.cli.cluster.S3Access;
+import turntable.metadata.Item;
 import turntable.proxy.session.DatabaseUsers;
+import turntable.proxy.session.TemporarySchema;
 
 /** A finished backup, every byte of which has been checked. */
 public final class Backup {
@@ -159,6 +161,13 @@ public final class Backup {
     catalog.forgetPast();
     // The new cluster may have no proxies of those names to say that the sessions have ended.
     catalog.dropRecords(DatabaseUsers.PREFIX);
+    for (NodeDescription heir : cluster.withRole(Member.Role.PROXY).stream().limit(1).toList()) {
+      catalog.entries().stream()
+          .filter(TemporarySchema::isOne)
+          .forEach(schema ->
+              catalog.redefine(
+                  schema.name(), TemporarySchema.claimedBy(heir.name(), Item.of(schema))));
+    }
     if (cluster.s3() == null) {
       Seeding blobs =
           new Seeding(

@@ -93,10 +93,11 @@ public final class StorageChores implements AutoCloseable {
   }
 
   public void cleanUp() {
-    cleanUp(clock.instant());
+    cleanUp(clock);
   }
 
-  void cleanUp(Instant now) {
+  void cleanUp(InstantSource time) {
+    Instant now = time.instant();
     Duration retention = Retention.of(catalog).duration();
 
     if (lastSweep.plus(retention.dividedBy(SWEEPS_PER_RETENTION)).isAfter(now)
@@ -105,7 +106,7 @@ public final class StorageChores implements AutoCloseable {
     }
     lastSweep = now;
     cleanUp
-        .sweepOlderThan(retention, now)
+        .sweepOlderThan(retention, time)
         .ifPresent(swept -> {
           if (swept.deleted() > 0) {
             LOG.info(

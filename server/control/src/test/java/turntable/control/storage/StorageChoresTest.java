@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import org.junit.jupiter.api.Test;
 import turntable.blob.MemoryStore;
 import turntable.catalog.LocalCatalog;
@@ -31,7 +32,7 @@ class StorageChoresTest {
       // another retention.
       for (int hours = 0; hours <= 5; hours++) {
         assertThat(store.list("", 10)).hasSize(2);
-        chores.cleanUp(start.plus(Duration.ofHours(hours)));
+        chores.cleanUp(InstantSource.fixed(start.plus(Duration.ofHours(hours))));
       }
 
       assertThat(store.list("", 10)).containsExactly("unrelated");
@@ -44,15 +45,15 @@ class StorageChoresTest {
     try (Network network = Network.client(new byte[32]);
         StorageChores chores = new StorageChores(network, catalog, new MemoryStore())) {
       Instant start = Instant.parse("2030-01-01T00:00:00Z");
-      chores.cleanUp(start);
+      chores.cleanUp(InstantSource.fixed(start));
       Instant due = start.plus(Duration.ofHours(2));
       new BackupHold(catalog).close();
 
-      chores.cleanUp(due);
-      chores.cleanUp(due.plusSeconds(30));
+      chores.cleanUp(InstantSource.fixed(due));
+      chores.cleanUp(InstantSource.fixed(due.plusSeconds(30)));
       assertThat(horizonOf(catalog)).isZero();
 
-      chores.cleanUp(due.plusSeconds(90));
+      chores.cleanUp(InstantSource.fixed(due.plusSeconds(90)));
       assertThat(horizonOf(catalog)).isPositive();
     }
   }

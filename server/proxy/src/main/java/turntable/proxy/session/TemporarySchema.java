@@ -73,6 +73,15 @@ public final class TemporarySchema {
     }
   }
 
+  public static boolean isOne(Entry entry) {
+    return entry.kind() == Entry.Kind.SCHEMA && entry.name().name().startsWith(Scope.TEMP_PREFIX);
+  }
+
+  /** The definition with which that proxy drops the schema at its next start. */
+  public static byte[] claimedBy(String proxy, Item schema) {
+    return new StoredObject.Schema(schema.access(), proxy).toBytes();
+  }
+
   private static boolean isClaimedBy(Services services, Item schema) {
     return services
         .settings()
@@ -109,8 +118,7 @@ public final class TemporarySchema {
         return;
       }
       Entry old = schema.entry();
-      byte[] claimed =
-          new StoredObject.Schema(schema.access(), services.settings().self().name()).toBytes();
+      byte[] claimed = claimedBy(services.settings().self().name(), schema);
       if (!services
           .records()
           .commit(

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.metadata.DatabaseRights;
 import turntable.metadata.Rights;
 import turntable.proxy.settings.Kind;
 import turntable.proxy.settings.Settings;
@@ -92,6 +93,7 @@ final class ServerCatalogs {
             .with("oid", DatabaseInfo::oid)
             .with("datname", DatabaseInfo::name)
             .with("datdba", DatabaseInfo::owner)
+            .with("datistemplate", database -> database.name().equals(DatabaseRights.TEMPLATE))
             .with("datacl", DatabaseInfo::acl)
             .constant("encoding", UTF8_ENCODING)
             .constant("datlocprovider", 'c')

@@ -2,6 +2,7 @@ package turntable.catalog.state;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
@@ -13,10 +14,27 @@ import turntable.catalog.api.Outcome;
 final class IdMemory {
   record Remembered(long unique, long position, Outcome outcome) {}
 
+  /** A commit of up to so many tables takes little more room than any other outcome. */
+  private static final int FEW_VERSIONS = 8;
+
+  /** Ten seconds of 4,000 commits a second, each to a hundred tables. */
+  private static final long MAX_WIDE_BYTES = 32 << 20;
+
+  private static final int OVERHEAD_BYTES = 80;
+  private static final Outcome UNKNOWN = new Outcome.Unknown();
+
   private int positions;
   private long oldestPosition = Long.MIN_VALUE;
   private final Long2ObjectOpenHashMap<Outcome> byUnique;
   private final RunQueue<Remembered> inOrder = new RunQueue<>();
+
+  /**
+   * The newest commits of many tables. In {@code inOrder} they stand as unknown, which is enough to
+   * keep their ids from being applied again.
+   */
+  private final RunQueue<Remembered> wide = new RunQueue<>(IdMemory::bytesIfWide);
+
+  private long wideBytes;
 
   IdMemory(int positions) {
     this.positions = positions;
@@ -46,14 +64,37 @@ final class IdMemory {
   }
 
   void add(Remembered remembered) {
-    byUnique.put(remembered.unique(), remembered.outcome());
-    inOrder.add(remembered);
+    long bytes = bytesIfWide(remembered);
+    // A snapshot has a wide one twice.
+    if (byUnique.put(remembered.unique(), remembered.outcome()) == null) {
+      inOrder.add(
+          bytes == 0
+              ? remembered
+              : new Remembered(remembered.unique(), remembered.position(), UNKNOWN));
+    }
+    if (bytes > 0) {
+      wide.add(remembered);
+      wideBytes += bytes;
+    }
+    while (wideBytes > MAX_WIDE_BYTES
+        || (wideBytes > 0 && wide.first().position() < remembered.position() - positions)) {
+      Remembered oldest = wide.removeFirst();
+      wideBytes -= bytesIfWide(oldest);
+      byUnique.replace(oldest.unique(), UNKNOWN);
+    }
     while (inOrder.first().position() < remembered.position() - positions) {
       byUnique.remove(inOrder.removeFirst().unique());
     }
   }
 
+  private static long bytesIfWide(Remembered remembered) {
+    return remembered.outcome() instanceof Outcome.Committed made
+            && made.versions().length > FEW_VERSIONS
+        ? OVERHEAD_BYTES + (long) Long.BYTES * made.versions().length
+        : 0;
+  }
+
   List<List<Remembered>> runs() {
-    return inOrder.runs();
+    return Stream.concat(inOrder.runs().stream(), wide.runs().stream()).toList();
   }
 }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.Commits;
 import turntable.catalog.api.Catalog;
@@ -190,6 +191,16 @@ class RejoinTest {
     assertThat(read(writer)).isNull();
     leader.startIfDown();
     assertThat(read(writer).tables()).containsKey(tables);
+  }
+
+  /** To the two that are left, this looks like an old disk beside a member that missed a commit. */
+  @Test
+  @ExpectedToFail(value = "majority-restart", withExceptions = AssertionError.class)
+  void aRestartedMajorityServesWithoutTheThirdMember() {
+    members.forEach(member -> member.process().kill());
+    forgetful.startIfDown();
+    other.startIfDown();
+    assertThat(read(writer)).isNotNull();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.api.Entry;
 
 class PastTest {
@@ -37,6 +38,19 @@ class PastTest {
     }
     assertThat(LongStream.of(150, 250, 350, 450).map(time -> before(time, 6)))
         .containsExactly(1L, 2L, 4L, 6L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "past-forgotten", withExceptions = AssertionError.class)
+  void manyShortLivedTablesLeaveTheEarlierPastReadable() {
+    past.advance(1, 1);
+    for (int position = 3; position < 80_000; position++) {
+      past.advance(position, position);
+      Entry.Name name = new Entry.Name(Entry.Space.RELATION, 1, "scratch");
+      past.noteReplaced(
+          new Entry(name, position, Entry.Kind.TABLE, position - 1, new byte[300]), null, position);
+    }
+    assertThat(past.entriesAt(1).get()).isPresent();
   }
 
   @Test

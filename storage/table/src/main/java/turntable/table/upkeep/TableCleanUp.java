@@ -2,6 +2,7 @@ package turntable.table.upkeep;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,8 +67,11 @@ public final class TableCleanUp {
    * Notes where the log is now, and sweeps up to where it was {@code retention} ago, if it has run
    * that long.
    */
-  public Optional<Swept> sweepOlderThan(Duration retention, Instant now) {
-    samples.add(new Sample(now, history.position()));
+  public Optional<Swept> sweepOlderThan(Duration retention, InstantSource clock) {
+    // In this order, a pause between the two only lengthens the retention.
+    long position = history.position();
+    Instant now = clock.instant();
+    samples.add(new Sample(now, position));
     boolean held = proxies.areAwaited(history.catalog().fleet(), now);
     Sample due = null;
     while (!samples.isEmpty() && !samples.getFirst().time().plus(retention).isAfter(now)) {

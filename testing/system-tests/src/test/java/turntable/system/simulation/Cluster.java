@@ -295,7 +295,7 @@ final class Cluster {
       try {
         journal.count("flushes", flusher.flushLargest());
         cleanUp
-            .sweepOlderThan(retention, Hooks.now())
+            .sweepOlderThan(retention, Hooks::now)
             .ifPresent(swept -> {
               horizon = swept.horizon();
               journal.count("files deleted", swept.deleted());

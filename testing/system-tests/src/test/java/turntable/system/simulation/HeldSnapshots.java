@@ -3,6 +3,7 @@ package turntable.system.simulation;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member.Role;
 import turntable.table.upkeep.TableCleanUp;
@@ -43,7 +44,7 @@ public final class HeldSnapshots {
     }
     TableCleanUp cleanUp = new TableCleanUp(catalog, bed.cluster().store);
     if (absence != Absence.RESETS) {
-      cleanUp.sweepOlderThan(Duration.ZERO, Instant.EPOCH);
+      cleanUp.sweepOlderThan(Duration.ZERO, InstantSource.fixed(Instant.EPOCH));
     }
     reader.proxy.process.freeze();
     for (int i = 0; i < 20; i++) {
@@ -64,9 +65,9 @@ public final class HeldSnapshots {
       bed.cluster().boxes.forEach(Box::startIfDown);
       bed.pause(4_000);
     }
-    cleanUp.sweepOlderThan(Duration.ZERO, Instant.EPOCH.plusSeconds(60));
+    cleanUp.sweepOlderThan(Duration.ZERO, InstantSource.fixed(Instant.EPOCH.plusSeconds(60)));
     if (absence == Absence.FOR_LONG) {
-      cleanUp.sweepOlderThan(Duration.ZERO, Instant.EPOCH.plusSeconds(3_600));
+      cleanUp.sweepOlderThan(Duration.ZERO, InstantSource.fixed(Instant.EPOCH.plusSeconds(3_600)));
     }
     reader.proxy.process.thaw();
     // New engine nodes have nothing cached.

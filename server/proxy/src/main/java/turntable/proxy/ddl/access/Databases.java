@@ -10,6 +10,7 @@ import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionInfo.DatabaseUse;
 import turntable.sql.SqlException;
@@ -29,7 +30,7 @@ public final class Databases {
   private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final Set<String> TEMPLATES = Set.of("template0", "template1");
+  private static final String EMPTY_TEMPLATE = "template0";
 
   private final Editor editor;
   private final SessionInfo session;
@@ -51,6 +52,11 @@ public final class Databases {
         }
       }
     }
+    if (create.options().stream()
+        .noneMatch(option ->
+            option.name().equals("template") && option.values().contains(EMPTY_TEMPLATE))) {
+      requireUnchangedTemplate();
+    }
     editor.relyOn(owner);
     Item database =
         editor.create(
@@ -63,9 +69,32 @@ public final class Databases {
         StoredObject.Schema.standardPublic(owner.id()));
   }
 
+  private void requireUnchangedTemplate() {
+    Item template = editor.entries().database(DatabaseRights.TEMPLATE);
+    if (template == null) {
+      return;
+    }
+    List<Item> schemas =
+        editor
+            .entries()
+            .dependents(template.id())
+            .filter(schema -> !schema.name().startsWith(Scope.TEMP_PREFIX))
+            .toList();
+    if (schemas.size() != 1 || !isAsMade(schemas.getFirst())) {
+      throw SqlException.unsupported("copying a template1 that has been changed")
+          .with('H', "Add TEMPLATE template0.");
+    }
+  }
+
+  private boolean isAsMade(Item schema) {
+    return schema.name().equals("public")
+        && schema.object().equals(StoredObject.Schema.standardPublic(schema.access().owner()))
+        && editor.entries().dependents(schema.id()).findAny().isEmpty();
+  }
+
   private static boolean changesNothing(String option, String value) {
     return switch (option) {
-      case "template" -> TEMPLATES.contains(value);
+      case "template" -> value.equals(EMPTY_TEMPLATE) || value.equals(DatabaseRights.TEMPLATE);
       case "encoding" -> Set.of("utf8", "utf-8", "unicode", "6").contains(Texts.lower(value));
       case "locale", "lc_collate", "lc_ctype" -> value.equals("C") || value.equals("POSIX");
       case "locale_provider" -> value.equals("libc");
@@ -81,7 +110,7 @@ public final class Databases {
   }
 
   private Entry.Name freeName(String name) {
-    if (exists(name) || TEMPLATES.contains(name)) {
+    if (exists(name) || name.equals(EMPTY_TEMPLATE)) {
       throw new SqlException(
           SqlState.DUPLICATE_DATABASE, "database \"" + name + "\" already exists");
     }
@@ -114,6 +143,9 @@ public final class Databases {
       throw new SqlException(SqlState.OBJECT_IN_USE, "cannot drop the currently open database");
     }
     Item database = owned(drop.name());
+    if (drop.name().equals(DatabaseRights.TEMPLATE)) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot drop a template database");
+    }
     SubscriptionUse.requireNone(
         database, Subscription::database, SqlState.OBJECT_IN_USE, editor.entries());
     requireUnused(database, drop.force());
