@@ -6,6 +6,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.metadata.DatabaseRights;
+import turntable.metadata.Numbers;
 import turntable.metadata.Verifier;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.Transaction;
@@ -24,8 +25,8 @@ final class FirstEntries {
   /** Tools connect to this database to create and drop others. */
   private static final String MAINTENANCE = "postgres";
 
-  /** Among the built-in ids, as in PostgreSQL. Its schema has the next. */
-  private static final long TEMPLATE_ID = 7;
+  /** It and its schema have the last built-in ids, as the blob placement takes one of the first. */
+  private static final long TEMPLATE_ID = Numbers.FIRST_STORED_ID - 2;
 
   private FirstEntries() {}
 
