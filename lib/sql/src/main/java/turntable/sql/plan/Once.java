@@ -2,6 +2,7 @@ package turntable.sql.plan;
 
 import java.util.List;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.schema.Routine;
 import turntable.sql.type.SqlType;
 
 /**
@@ -26,7 +27,10 @@ public final class Once {
         node ->
             node instanceof Expr.Call(var function, _)
                 && SessionValues.isSessionCall(node)
-                && (function.hasEffect() || function.body() instanceof RoutineCall));
+                && (function.hasEffect()
+                    || (function.body() instanceof RoutineCall stored
+                        && stored.routine().traits().volatility()
+                            != Routine.Volatility.IMMUTABLE)));
   }
 
   /** The bodies of two operands that are read together must tell them apart by {@code number}. */

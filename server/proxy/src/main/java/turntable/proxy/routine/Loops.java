@@ -34,6 +34,14 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
 
   private static final int LATER_ROWS = 50;
 
+  /**
+   * Each fetch of locks is a round trip. So past this many rows, it takes half as many as it has
+   * had.
+   */
+  private static final int LONG_LOOP_ROWS = 200;
+
+  private static final int MOST_ROWS = 2_000;
+
   /** Sets the loop's variables for its next turn, if there is one. */
   interface Turn {
     boolean next();
@@ -59,7 +67,7 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
       return overRows(each.targets(), sql.run(query, SqlRunner.ALL));
     }
     cursors.open(frame.declare(CURSOR, SqlType.REFCURSOR, false), "NO SCROLL", query);
-    return fetching(each.targets(), !mayCommit);
+    return fetching(each.targets(), !mayCommit, onlyLocks(query));
   }
 
   private Turn overCursor(Procedural.EachFetched each, Procedural.Loop loop) {
@@ -67,13 +75,14 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
     Variable cursor = frame.variable(each.cursor().cursor());
     List<List<String>> targets = List.of(List.of(each.variable()));
     frame.declare(each.variable(), Value.RECORD, false);
-    if (!goesByFetches(query, loop, has(loop, Procedural.Fetch.class))) {
+    boolean shared = has(loop, Procedural.Fetch.class);
+    if (!goesByFetches(query, loop, shared)) {
       return overRows(targets, sql.run(query, SqlRunner.ALL));
     }
     Variable own = frame.declare(CURSOR, SqlType.REFCURSOR, false);
     own.value = cursor.value;
     cursors.open(own, each.cursor().scroll(), query);
-    return fetching(targets, false);
+    return fetching(targets, false, !shared && onlyLocks(query));
   }
 
   /**
@@ -102,16 +111,28 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
     return Nodes.all(kind, tree).findAny().isPresent();
   }
 
-  private Turn fetching(List<List<String>> targets, boolean ahead) {
+  private static boolean onlyLocks(SqlRunner.Ready query) {
+    return !requireNonNull(query.plan()).hasEffects();
+  }
+
+  private Turn fetching(List<List<String>> targets, boolean ahead, boolean grows) {
     return new Turn() {
       private @Nullable NestedRows rows;
       private int taken;
+      private long fetched;
 
       @Override
       public boolean next() {
         boolean first = rows == null;
         if (rows == null || taken == rows.rows().size()) {
-          rows = cursors.next(List.of(CURSOR), !ahead ? 1 : first ? FIRST_ROWS : LATER_ROWS);
+          int usual = !ahead ? 1 : first ? FIRST_ROWS : LATER_ROWS;
+          rows =
+              cursors.next(
+                  List.of(CURSOR),
+                  grows && fetched >= LONG_LOOP_ROWS
+                      ? (int) Math.min(fetched / 2, MOST_ROWS)
+                      : usual);
+          fetched += rows.count();
           taken = 0;
         }
         boolean more = !rows.rows().isEmpty();
