@@ -9,6 +9,7 @@ of bug reports, and codes such as `M1` name performance targets.
 ## Decisions
 
 - [Admit before parsing](decisions/admission.md)
+- [One statement, one meaning](decisions/one-meaning.md)
 - [Placing blobs on hundreds of nodes](decisions/blob-placement.md)
 - [Loading and unloading many rows](decisions/bulk-transfer.md)
 - [The busier writer leads a piece, and asks its partner first](decisions/busier-writer-leads.md)
@@ -109,6 +110,7 @@ of bug reports, and codes such as `M1` name performance targets.
 
 - [Loops that stay awake, against the release](runs/awake-loops.md)
 - [The baseline](runs/baseline.md)
+- [The cases on other paths](runs/replays.md)
 - [Why the checks passed a build that lost writes](runs/blind-checks.md)
 - [Figures before the redesign](runs/figures-before-the-redesign.md)
 - [Figures with pieces](runs/figures-with-pieces.md)

@@ -6,7 +6,7 @@
 
 **Fix.** The owner needs `EXECUTE` on all that the action calls. It is the owner of whichever table or partition was given the key.
 
-**Cost.** The right to a check's function is needed even if the action changes no row. PostgreSQL asks only at the first row.
+**Cost.** None. At first the right to a check's function was needed even if the action changed no row. Now every write asks at its first row, as in PostgreSQL.
 
 **Test.** `cases/owners-code.txt`.
 

@@ -4,9 +4,9 @@
 
 **Cause.** These write the rows anew, by a generated insert.
 
-**Fix.** That insert runs as the table's owner, confined as a refresh is. A rewrite that computes a column still runs every check as its caller (`rewrite-runs-checks`).
+**Fix.** That insert is bound without the table's checks, but for those of a column whose type changes. So is one that computes a new column, which had still run them all as its caller. A first fix ran them as the table's owner.
 
-**Cost.** The functions are still called, and the owner needs `EXECUTE` on them.
+**Cost.** None.
 
 **Test.** `cases/owners-code.txt`.
 

@@ -4,9 +4,9 @@
 
 **Cause.** Only the executor knew that rights are today's, and nothing guarded the catalogs' rows.
 
-**Fix.** `CurrentRights` serves the executor, routines and the arguments of commands. The catalogs withhold a text that was dropped, or changed unless the role owns it.
+**Fix.** `CurrentRights` serves the executor, routines and the arguments of commands. The catalogs withhold a text that was dropped, or changed unless the role owns it. `DroppedNames` takes dropped objects out of the catalogs, and from others' definitions their dropped columns' names, constraints, triggers, labels and comments.
 
-**Cost.** Any change to a table withholds all its past texts from those who do not own it. Names, labels and comments stay visible.
+**Cost.** Any change to a table withholds all its past texts from those who do not own it. A dropped type, sequence or schema stays visible if a table that is shown rested on it. Each change of definitions has such a session go through all entries again.
 
 **Test.** `PastRightsTest`.
 

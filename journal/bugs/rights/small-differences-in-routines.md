@@ -4,9 +4,9 @@
 
 **Cause.** Each check was missing, or was applied to a text that no user had written.
 
-**Fix.** Each now follows PostgreSQL, except that a write still needs no `EXECUTE` for an index (`index-execute`).
+**Fix.** Each now follows PostgreSQL. Indexes have [a file of their own](index-execute.md).
 
-**Cost.** A table's owner needs `EXECUTE` to index even an empty table.
+**Cost.** None.
 
 **Test.** `cases/owners-code.txt` and `PastRightsTest`.
 

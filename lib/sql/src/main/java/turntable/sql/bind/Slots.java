@@ -21,6 +21,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.Definition;
@@ -179,10 +180,10 @@ final class Slots {
     return bound;
   }
 
-  /** Binds a column's stored default. */
+  /** Binds a column's stored default, whose stable functions too are called for each row. */
   Expr asDefault(Supplier<Expr> value) {
     inDefault = true;
-    Expr bound = value.get();
+    Expr bound = RoutineCall.inTurn(value.get());
     inDefault = false;
     return bound;
   }

@@ -82,7 +82,7 @@ public record RoutineCall(
   }
 
   /** A subquery's expressions are computed apart, and only as far as they are read. */
-  private static Expr inTurn(Expr written) {
+  public static Expr inTurn(Expr written) {
     Expr node = Exprs.mapChildren(written, RoutineCall::inTurn);
     return node instanceof Expr.Call call && is(node, Routine.Volatility.STABLE)
         ? new Expr.Call(((RoutineCall) call.function().body()).function(true), call.arguments())

@@ -11,6 +11,7 @@ import turntable.catalog.api.Member;
 import turntable.net.Address;
 import turntable.net.EagerThreads;
 import turntable.net.Trace;
+import turntable.proxy.session.QueryTexts;
 import turntable.proxy.session.Session;
 import turntable.proxy.settings.Values;
 
@@ -81,7 +82,7 @@ final class Tracing {
         steps.stream()
             .map(step -> nameOf(step.node()) + " " + step.activity() + " " + millis(step.nanos()))
             .collect(Collectors.joining(", ")),
-        query.replaceAll("\\p{Cntrl}", " "));
+        QueryTexts.logged(query));
   }
 
   private String nameOf(@Nullable Address node) {

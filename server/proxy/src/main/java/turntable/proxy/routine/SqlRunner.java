@@ -23,6 +23,7 @@ import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Prepared;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.RelationLocks;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.VariableUses;
@@ -226,6 +227,10 @@ final class SqlRunner {
     }
     long[] tables = plan.statement().tableIds();
     if (tables.length == 0 && !plan.writes()) {
+      if (RelationLocks.readsSequence(plan, session.transaction().entries())) {
+        routines.executor.lockTablesOf(
+            routines.planning.plan(Planned.Recipe.of(statement.text(), statement.types())));
+      }
       return here(
           plan,
           environment ->

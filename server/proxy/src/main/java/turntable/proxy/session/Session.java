@@ -262,7 +262,7 @@ public final class Session implements AdvisoryLocks.Holder {
       lastTerms.log(
           roles.authenticated().name().replaceAll("\\p{Cntrl}", " ")
               + " sent "
-              + shown(query).replaceAll("\\p{Cntrl}", " "));
+              + QueryTexts.logged(shown(query)));
       notice(
           new SqlException(
               SqlState.SUCCESSFUL_COMPLETION, "logged as statement " + lastTerms.trace()));

@@ -84,13 +84,16 @@ record DroppedNames(Rights today) {
     return switch (then.object()) {
       case Rel rel when !today.actsAs(now.access().owner()) ->
           DroppedRoles.showing(then, without(rel, now.rel()));
-      case StoredObject.Schema schema
-          when !today.actsAs(now.access().owner())
-              && !Objects.equals(
-                  schema.comment(), ((StoredObject.Schema) now.object()).comment()) ->
-          DroppedRoles.showing(then, schema.withComment(null));
+      case StoredObject.Schema schema when !today.actsAs(now.access().owner()) ->
+          DroppedRoles.showing(then, without(schema, (StoredObject.Schema) now.object()));
       default -> Stream.empty();
     };
+  }
+
+  private static StoredObject.Schema without(StoredObject.Schema then, StoredObject.Schema now) {
+    return then.withComment(Objects.equals(then.comment(), now.comment()) ? then.comment() : null)
+        .withEventTriggers(
+            then.eventTriggers().stream().filter(now.eventTriggers()::contains).toList());
   }
 
   private static Rel without(Rel then, Rel now) {

@@ -54,6 +54,11 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     return item.entry().definedAt() != 0 && !entries.schemaName(item).startsWith(Scope.TEMP_PREFIX);
   }
 
+  public static boolean readsSequence(CachedPlan plan, Entries entries) {
+    return plan.lookups().stream()
+        .anyMatch(name -> name.found() != null && isSequenceRead(name.found(), plan, entries));
+  }
+
   /** Drawing from a sequence holds off its changes in another way. */
   private static boolean isSequenceRead(Item item, CachedPlan plan, Entries entries) {
     return item.kind() == Entry.Kind.SEQUENCE

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -103,6 +104,7 @@ public final class Constraints {
     List<Definition.TableColumn> columns = run.layout().definition().columns();
     for (int i = 0; i < columns.size(); i++) {
       if (row[i] == null && columns.get(i).notNull()) {
+        requirePartitionFor(run, row, before);
         String name = columns.get(i).name();
         throw failingRow(
                 run,
@@ -116,6 +118,18 @@ public final class Constraints {
                 before)
             .with('c', name);
       }
+    }
+  }
+
+  /** PostgreSQL looks for a row's partition before it looks for nulls. */
+  private static void requirePartitionFor(WriteRun run, @Nullable Object[] row, long before) {
+    PlannedQuery violations = run.program().violations();
+    List<@Nullable Object[]> rows = Collections.singletonList(row);
+    if (violations != null
+        && run.layout().definition().isPartitioned()
+        && Definition.Check.HAS_PARTITION.equals(
+            firstName(run.execution().open(violations, Source.Role.CHANGED, rows)))) {
+      checkConditions(run, rows, before);
     }
   }
 
