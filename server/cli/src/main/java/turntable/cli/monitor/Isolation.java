@@ -3,6 +3,7 @@ package turntable.cli.monitor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,13 +53,13 @@ final class Isolation {
     cutOff = found;
   }
 
-  /** The catalog is asked twice, so that one pause of this process does not pass for a cut. */
+  /** All are asked twice, so that one pause of this process does not pass for a cut. */
   boolean isCutOff() {
     List<Address> proxies = inOtherZones(Member.Role.PROXY).toList();
+    List<Address> others =
+        Stream.concat(proxies.stream(), inOtherZones(Member.Role.CATALOG)).toList();
     return !proxies.isEmpty()
-        && !catalogAnswers()
-        && !anyAnswers(Stream.concat(proxies.stream(), inOtherZones(Member.Role.CATALOG)).toList())
-        && !catalogAnswers();
+        && IntStream.range(0, 2).noneMatch(_ -> catalogAnswers() || anyAnswers(others));
   }
 
   private Stream<Address> inOtherZones(Member.Role role) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.sql.bind.Resolver;
@@ -56,7 +55,7 @@ record StatedTypes(Editor editor) {
       return stated;
     }
     Relation old = editor.entries().asRelation(editor.get(table.id()));
-    Map<Expression, List<SqlType>> before = new IdentityHashMap<>();
+    IdentityHashMap<Expression, List<SqlType>> before = new IdentityHashMap<>();
     Nodes.all(Expression.FunctionCall.class, stated)
         .filter(call -> call.name().id() != 0)
         .forEach(call -> before.put(call, argumentTypes(call, old)));
