@@ -208,7 +208,8 @@ public final class EngineProtocol {
       long tenure,
       long lockedUntil,
       List<Holding> holdings,
-      List<Place> places) {}
+      List<Place> places,
+      List<RevokedLocks> revoked) {}
 
   /** A session's place in a queue. {@code key} is null for the table's own lock, or a claim. */
   public record Place(

@@ -16,19 +16,21 @@ import org.jspecify.annotations.Nullable;
  * @param tables the requested tables that exist; it may hold others too
  * @param locks by table, the lock histories that were requested
  * @param keys by {@link #aboutKey question}, a version from which on the key has been as it is here
+ * @param lineages by table, as {@link #lineageSince} gives it, where its history does not show that
  */
 public record ReadPoint(
     long position,
     long definitionsAt,
     Map<Long, TableHead> tables,
     Map<Long, LockHistory> locks,
-    Map<Long, Long> keys) {
+    Map<Long, Long> keys,
+    Map<Long, Long> lineages) {
   private static final long KEY_QUESTION = 1L << 62;
   private static final int TABLE_ID_BITS = 40;
   private static final long KEY_HASH_MASK = (1 << 20) - 1;
 
   public ReadPoint(long position, long definitionsAt, Map<Long, TableHead> tables) {
-    this(position, definitionsAt, tables, Map.of(), Map.of());
+    this(position, definitionsAt, tables, Map.of(), Map.of(), Map.of());
   }
 
   /**
@@ -68,7 +70,9 @@ public record ReadPoint(
       long[] requested,
       LongFunction<@Nullable TableHead> heads,
       LongFunction<LockHistory> histories,
+      LongUnaryOperator lineageSince,
       LongUnaryOperator unchangedSince) {
+    Map<Long, Long> lineages = new HashMap<>(0);
     Map<Long, Long> keys = new HashMap<>(0);
     Map<Long, TableHead> tables = HashMap.newHashMap(requested.length);
     Map<Long, LockHistory> locks = new HashMap<>(0);
@@ -81,11 +85,16 @@ public record ReadPoint(
       if (head != null) {
         tables.put(head.id(), head);
         if (id < 0) {
-          locks.put(head.id(), histories.apply(head.id()));
+          LockHistory history = histories.apply(head.id());
+          locks.put(head.id(), history);
+          long since = lineageSince.applyAsLong(head.id());
+          if (since != history.any().otherPosition()) {
+            lineages.put(head.id(), since);
+          }
         }
       }
     }
-    return new ReadPoint(position, definitionsAt, tables, locks, keys);
+    return new ReadPoint(position, definitionsAt, tables, locks, keys, lineages);
   }
 
   /** Whether the table's entry of that position has the definition that its rows have here. */
@@ -97,5 +106,10 @@ public record ReadPoint(
   /** The history of a table that exists and was requested {@link #withLocks}. */
   public LockHistory locksOf(long tableId) {
     return requireNonNull(locks.get(tableId), "the lock history was not requested");
+  }
+
+  /** After this position, all commits with the table's locks were of one {@link Lineage}. */
+  public long lineageSince(long tableId) {
+    return lineages.getOrDefault(tableId, locksOf(tableId).any().otherPosition());
   }
 }

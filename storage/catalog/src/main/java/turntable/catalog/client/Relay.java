@@ -110,6 +110,7 @@ public final class Relay {
         ids,
         merged.tables()::get,
         merged::locksOf,
+        merged::lineageSince,
         question -> merged.keys().getOrDefault(question, Long.MAX_VALUE));
   }
 

@@ -440,6 +440,7 @@ public final class CatalogState {
         tableIds,
         this::headOf,
         locks::of,
+        locks::lineageSince,
         tables::unchangedSince);
   }
 

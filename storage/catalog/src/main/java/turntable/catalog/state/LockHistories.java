@@ -1,8 +1,11 @@
 package turntable.catalog.state;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Lineage;
 import turntable.catalog.api.LockHistory;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome.Reason;
@@ -14,9 +17,18 @@ final class LockHistories {
 
   private final IdMap<OfTable> byTable = new IdMap<>(OfTable::tableId);
 
+  /**
+   * No snapshot has it, and no outcome depends on it. Without it, more holders lose their locks.
+   */
+  private final Long2LongMap lineages = new Long2LongOpenHashMap();
+
   LockHistory of(long tableId) {
     OfTable table = byTable.get(tableId);
     return table == null ? LockHistory.EMPTY : table.history();
+  }
+
+  long lineageSince(long tableId) {
+    return lineages.getOrDefault(tableId, of(tableId).any().otherPosition());
   }
 
   /** Why a commit with this trace may not apply, or null if it may. */
@@ -35,24 +47,33 @@ final class LockHistories {
   /** Notes a commit that applied. A part without a trace is foreign to every holder. */
   void note(List<Part> parts, List<LockTrace> traces, long position) {
     for (LockTrace trace : traces) {
-      put(
-          new OfTable(
-              trace.tableId(),
-              of(trace.tableId()).then(trace.tenure(), position, trace.beyondRows())));
+      note(trace.tableId(), trace.tenure(), position, trace.beyondRows());
     }
     for (Part part : parts) {
       LockHistory history = of(part.tableId());
       if (history.any().position() != position && part.definedAt() != 0) {
-        put(new OfTable(part.tableId(), history.then(LockHistory.NO_TENURE, position, false)));
+        note(part.tableId(), LockHistory.NO_TENURE, position, false);
       }
     }
   }
 
+  private void note(long tableId, long tenure, long position, boolean beyondRows) {
+    LockHistory history = of(tableId);
+    if (!Lineage.isShared(tenure, history.any().tenure())) {
+      lineages.remove(tableId);
+    } else if (tenure != history.any().tenure()) {
+      lineages.putIfAbsent(tableId, history.any().otherPosition());
+    }
+    byTable.put(new OfTable(tableId, history.then(tenure, position, beyondRows)));
+  }
+
   void put(OfTable table) {
+    lineages.remove(table.tableId());
     byTable.put(table);
   }
 
   void remove(long tableId) {
+    lineages.remove(tableId);
     byTable.remove(tableId);
   }
 

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
@@ -158,7 +157,6 @@ class UnevenRestartsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "bystanders-locks", withExceptions = AssertionError.class)
   void aProxysDeathCostsOnlyItsOwnClientsLocks() throws Exception {
     try (ProcessCluster cluster = start(2, 0);
         Connection doomed = cluster.connect("proxy-2");

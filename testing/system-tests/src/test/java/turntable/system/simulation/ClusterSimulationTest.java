@@ -257,6 +257,18 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aFailureCostsOnlyTheLocksThatItFreed() throws Exception {
+    assertThat(simulate(Bystanders.class, 0, 2))
+        .containsExactly(
+            "idle: ok ok ok ok",
+            "idle through a flip: ok ok ok ok",
+            "busy: ok",
+            "heir: ok ok",
+            "late commit: saw 0, 40001, sum 1",
+            "stand-in: 40001");
+  }
+
+  @Test
   void readersAndExclusiveLocksWaitForEachOther() throws Exception {
     assertThat(simulate(ReaderScenarios.class, 0, 1))
         .containsExactly(

@@ -229,6 +229,10 @@ public final class Claims {
     return null;
   }
 
+  boolean anyOf(Holder holder) {
+    return claims.stream().anyMatch(claim -> claim.holder == holder);
+  }
+
   private void list(Claim claim) {
     claim.listedAt = version.get() + 1;
     setClaims(Stream.concat(claims.stream(), Stream.of(claim)).toList());

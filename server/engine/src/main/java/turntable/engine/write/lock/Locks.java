@@ -17,11 +17,13 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.LockHistory;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.chain.BriefLock;
 import turntable.engine.write.rows.RowKey;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.RevokedLocks;
 import turntable.engineapi.StagedPart;
 import turntable.net.Address;
 import turntable.net.TimeLimits;
@@ -44,7 +46,7 @@ public final class Locks {
   /** Not a monitor, where virtual threads would pile up behind a holder that lost its core. */
   final BriefLock guard = new BriefLock();
 
-  private final LongSupplier ids;
+  private final LongSupplier lineages;
   private final BooleanSupplier superseded;
   private final Places places = new Places();
   private final Seniority seniority = new Seniority();
@@ -57,8 +59,11 @@ public final class Locks {
   private final Lines lines = new Lines(this);
   private final Claims claims = new Claims(this, keys);
 
-  /** See {@link LockTrace}. No other writer grants under it meanwhile. */
-  private long tenure;
+  /** For its tenure, see {@link LockTrace}. No other writer grants under that meanwhile. */
+  private Revocations revocations;
+
+  /** Whoever gets a lock from now on builds on every commit up to this position. */
+  private long followedThrough;
 
   /** No commit that kept writers off the table is known to have come after this position. */
   private volatile long lockedUntil;
@@ -73,11 +78,14 @@ public final class Locks {
   /** Whether it has retired before its successor asked, and has its locks still to pass on. */
   private boolean outdated;
 
-  /** {@code superseded} asks the catalog whether the table has moved on to another writer. */
-  public Locks(LongSupplier ids, BooleanSupplier superseded) {
-    this.ids = ids;
+  /**
+   * {@code lineages} gives the first tenure of a new one. {@code superseded} asks the catalog
+   * whether the table has moved on to another writer.
+   */
+  public Locks(LongSupplier lineages, BooleanSupplier superseded) {
+    this.lineages = lineages;
     this.superseded = superseded;
-    this.tenure = ids.getAsLong();
+    this.revocations = Revocations.none(lineages.getAsLong());
   }
 
   public Places places() {
@@ -109,7 +117,7 @@ public final class Locks {
   public long tenureOf(Holder holder) {
     try (var _ = guard.hold()) {
       requireOpen(holder);
-      return tenure;
+      return revocations.tenure();
     }
   }
 
@@ -542,9 +550,32 @@ public final class Locks {
   public void revoke(Holder holder) {
     try (var _ = guard.hold()) {
       if (!holder.ended && (holder.holdsKeys || !holder.kept.isEmpty())) {
-        endTenure();
+        RevokedLocks taken = Revocations.locksOf(holder, claims.anyOf(holder), followedThrough);
+        broken = true;
+        if (revocations.hasRoomFor(taken)) {
+          revocations = revocations.then(taken);
+        } else {
+          endTenure();
+        }
       }
       end(holder, 0);
+    }
+  }
+
+  /** For when the writer has caught up with a read point, which shows this history. */
+  public void noteFollowed(long position, LockHistory history) {
+    try (var _ = guard.hold()) {
+      noteLockedUntil(position);
+      followedThrough = Math.max(followedThrough, position);
+      revocations = revocations.after(history);
+    }
+  }
+
+  /** Notes what the history shows, and returns what is known then. */
+  public Revocations revocationsAfter(LockHistory history) {
+    try (var _ = guard.hold()) {
+      revocations = revocations.after(history);
+      return revocations;
     }
   }
 
@@ -552,15 +583,15 @@ public final class Locks {
   public void endTenure() {
     try (var _ = guard.hold()) {
       broken = true;
-      tenure = ids.getAsLong();
+      revocations = Revocations.none(lineages.getAsLong());
     }
   }
 
   /** For when every lock of the last writer has been granted here. */
-  public void continueTenure(long inherited) {
+  public void continueTenure(Revocations inherited) {
     try (var _ = guard.hold()) {
       if (!broken) {
-        tenure = inherited;
+        revocations = inherited;
       }
     }
   }
@@ -637,7 +668,7 @@ public final class Locks {
           new EngineProtocol.TableLocks(
               epoch,
               definedAt,
-              tenure,
+              revocations.tenure(),
               lockedUntil,
               holders.stream()
                   .filter(holder -> !holder.kept.isEmpty())
@@ -649,7 +680,8 @@ public final class Locks {
                           holder.hasLapsed(),
                           List.copyOf(holder.kept)))
                   .toList(),
-              places.handOver().stream().map(Places.Place::toGive).toList());
+              places.handOver().stream().map(Places.Place::toGive).toList(),
+              revocations.revoked());
       // Otherwise each flip would leave another copy of an open transaction's locks behind.
       holders.forEach(holder -> release(holder, 0, Integer.MAX_VALUE));
       return given;

@@ -7,17 +7,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import turntable.catalog.api.Lineage;
 import turntable.catalog.api.LockHistory;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.ReadPoint;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.LockedKeys;
 import turntable.engine.write.lock.Locks;
+import turntable.engine.write.lock.Revocations;
 import turntable.engine.write.lock.Waiting;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.rows.Version;
 import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.RevokedLocks;
 import turntable.engineapi.StagedPart;
 
 /** Grants a transaction the locks of its staged parts again: after a flip, or after a failure. */
@@ -74,6 +78,15 @@ public final class Regrant {
     return LockedKeys.decode(requireNonNull(part.grant()).keys(), writer.layout());
   }
 
+  private Map<Long, List<LockMode>> modesByHash() {
+    return parts.stream()
+        .flatMap(part -> keysOf(part).entrySet().stream())
+        .collect(
+            Collectors.groupingBy(
+                key -> key.getKey().hash(),
+                Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+  }
+
   /**
    * Whether a conflicting holder may have committed since the locks were last known to be held, at
    * this version. The read point must have been taken after they were granted again.
@@ -83,8 +96,24 @@ public final class Regrant {
     if (!history.any().otherAfter(held.tenure(), held.since())) {
       return false;
     }
+    Revocations revocations = writer.locks().revocationsAfter(history);
+    boolean exposed = true;
+    if (Lineage.isShared(revocations.tenure(), history.any().tenure())
+        && point.lineageSince(held.tableId()) <= held.since()
+        && revocations.spared(holder, held.tenure(), parts)) {
+      // All who committed heeded these locks, but for those from whom they had been taken.
+      List<RevokedLocks> former = revocations.against(parts, modesByHash());
+      if (former.isEmpty()) {
+        return false;
+      }
+      exposed =
+          former.stream()
+              .anyMatch(locks ->
+                  Math.min(locks.lastChance(), history.any().position())
+                      > Math.max(locks.seenThrough(), held.since()));
+    }
     // Which keys a rival locked and did not write is not recorded, so any such lock counts.
-    if (history.beyondRows().otherAfter(held.tenure(), held.since())
+    if ((exposed && history.beyondRows().otherAfter(held.tenure(), held.since()))
         || parts.stream().anyMatch(this::keepsWritersOff)) {
       return true;
     }

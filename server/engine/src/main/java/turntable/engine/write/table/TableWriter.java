@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Lineage;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -66,7 +67,7 @@ public final class TableWriter {
     this.layout = new Layout(definition);
     this.changes = new Changes(services.tables(), tableId, layout);
     this.epoch = target.head().route().epoch();
-    this.locks = new Locks(services.ids()::next, () -> isSuperseded(services));
+    this.locks = new Locks(() -> Lineage.begin(services.ids()), () -> isSuperseded(services));
     this.head = new Head(services, layout, changes, Version.of(target), this::noteLostLinks);
   }
 

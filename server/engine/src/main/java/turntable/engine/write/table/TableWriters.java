@@ -23,6 +23,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Places;
+import turntable.engine.write.lock.Revocations;
 import turntable.engine.write.lock.Waiting;
 import turntable.engine.write.rows.Version;
 import turntable.engineapi.EngineProtocol;
@@ -231,7 +232,7 @@ public final class TableWriters {
         if (locks.epoch() == writer.epoch()) {
           catchUp(writer);
         }
-        writer.locks().continueTenure(locks.tenure());
+        writer.locks().continueTenure(new Revocations(locks.tenure(), locks.revoked()));
         return redefined ? target.position() : locks.lockedUntil();
       }
     }

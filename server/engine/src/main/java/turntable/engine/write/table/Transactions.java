@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.LockHistory;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.engine.run.AgainException;
@@ -324,13 +325,20 @@ public final class Transactions {
             services
                 .catalog()
                 .readPoint(
-                    followers.stream().mapToLong(TableWriter::tableId).toArray(),
+                    followers.stream()
+                        .mapToLong(TableWriter::tableId)
+                        .map(ReadPoint::withLocks)
+                        .toArray(),
                     Services.catalogDeadline()));
     followers.stream()
         .filter(writer -> !writer.locks().retired())
         .forEach(writer -> {
           writer.follow(point);
-          writer.locks().noteLockedUntil(point.position());
+          writer
+              .locks()
+              .noteFollowed(
+                  point.position(),
+                  point.locks().getOrDefault(writer.tableId(), LockHistory.EMPTY));
         });
   }
 
