@@ -75,7 +75,12 @@ public interface Environment {
 
   /** A service that only some nodes have, such as the proxy's view of the system catalogs. */
   default <T> T service(Class<T> type) {
-    throw SqlException.unsupported("a session or system catalog function in this context");
+    throw noSession();
+  }
+
+  /** What an engine says to a function that only a proxy can run. */
+  static SqlException noSession() {
+    return SqlException.unsupported("a session or system catalog function in this context");
   }
 
   /** An environment that is another one, but for the methods that it overrides. */

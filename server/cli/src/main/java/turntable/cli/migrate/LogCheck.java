@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import turntable.client.Endpoint;
 import turntable.client.Progress;
@@ -136,7 +137,10 @@ final class LogCheck {
     try (PreparedStatement call =
         connection.prepareStatement("CALL turntable.check_statement(?, ?, ?, ?)")) {
       applySettings(connection, logged.place().settings());
-      call.setString(1, logged.text());
+      call.setString(
+          1,
+          Stream.concat(logged.before().stream(), Stream.of(logged.text()))
+              .collect(Collectors.joining("\n;")));
       call.setString(2, logged.caller().role());
       call.setString(3, logged.caller().application());
       call.setLong(4, logged.count());
@@ -144,7 +148,7 @@ final class LogCheck {
       for (ResultSet rows = call.executeQuery(); rows.next(); ) {
         verdicts.add(rows.getString("verdict"));
       }
-      return verdicts;
+      return verdicts.subList(logged.before().size(), verdicts.size());
     } catch (SQLException e) {
       if (Endpoint.isDoubt(e)) {
         throw e;

@@ -15,6 +15,7 @@ final class LoggedSession {
   static final String SEARCH_PATH = "search_path";
   static final String TIME_ZONE = "timezone";
 
+  final LoggedRelations relations = new LoggedRelations();
   private Map<String, String> lasting = Map.of();
   private Map<String, String> current = Map.of();
   private @Nullable Map<String, String> beforeBlock;
@@ -25,7 +26,7 @@ final class LoggedSession {
   }
 
   boolean isAsNew() {
-    return current.isEmpty() && beforeBlock == null;
+    return current.isEmpty() && beforeBlock == null && relations.isEmpty();
   }
 
   void follow(Statement statement) {

@@ -33,13 +33,16 @@ final class QueryLog {
   private static final int CSVLOG_MESSAGE = 13;
   private static final int CSVLOG_APPLICATION = 22;
 
-  /** {@code text} is the first of those that differ only in their literals. */
-  record Logged(String text, Place place, Caller caller, long count) {}
+  /**
+   * {@code text} is the first of those that differ only in their literals. {@code before} makes the
+   * relations that it needs.
+   */
+  record Logged(List<String> before, String text, Place place, Caller caller, long count) {}
 
   /** What decides a statement's meaning. {@code database} is empty if the log does not say. */
   record Place(String database, Map<String, String> settings) {}
 
-  private record Key(Object shape, Place place, Caller caller) {}
+  private record Key(List<Object> before, Object shape, Place place, Caller caller) {}
 
   private final Map<String, LoggedSession> sessions = new HashMap<>();
 
@@ -106,6 +109,7 @@ final class QueryLog {
               file + " needs a header line with the column \"query\"");
         }
         add(
+            List.of(),
             query,
             new Place(line.getOrDefault("datname", ""), Map.of()),
             new Caller(line.getOrDefault("role", ""), ""),
@@ -123,12 +127,18 @@ final class QueryLog {
     LoggedSession session = sessions.computeIfAbsent(key, _ -> new LoggedSession());
     try {
       for (var statement : Parser.parse(line.group(1), database)) {
-        add(statement.text(), new Place(database, session.settings()), caller, 1);
+        add(
+            session.relations.neededBy(statement.text()),
+            statement.text(),
+            new Place(database, session.settings()),
+            caller,
+            1);
         session.follow(statement.tree());
+        session.relations.follow(statement);
       }
     } catch (SqlException _) {
       // Its check reports the error.
-      add(line.group(1), new Place(database, session.settings()), caller, 1);
+      add(List.of(), line.group(1), new Place(database, session.settings()), caller, 1);
     }
     session.endLine();
     if (session.isAsNew()) {
@@ -136,11 +146,12 @@ final class QueryLog {
     }
   }
 
-  private void add(String text, Place place, Caller caller, long count) {
+  private void add(List<String> before, String text, Place place, Caller caller, long count) {
     statements.merge(
-        new Key(shapeOf(text), place, caller),
-        new Logged(text, place, caller, count),
-        (first, _) -> new Logged(first.text(), place, caller, first.count() + count));
+        new Key(before.stream().map(QueryLog::shapeOf).toList(), shapeOf(text), place, caller),
+        new Logged(before, text, place, caller, count),
+        (first, _) ->
+            new Logged(first.before(), first.text(), place, caller, first.count() + count));
     if (statements.size() > MAX_STATEMENTS) {
       throw new IllegalArgumentException(
           "the log has over " + MAX_STATEMENTS + " different statements; give it in parts");

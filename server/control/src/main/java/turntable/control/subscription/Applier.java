@@ -28,6 +28,8 @@ final class Applier {
   private final Set<Long> newlyDescribed = new HashSet<>();
   private final Set<Long> skipped = new HashSet<>();
   final Set<Long> truncated = new HashSet<>();
+  private final Map<Long, Long> rootsOfWrittenPartitions = new HashMap<>();
+  private long lastDescribed;
   private long beingWritten;
 
   /** Since the last commit. */
@@ -76,12 +78,14 @@ final class Applier {
     switch (message) {
       case Output.Begin begin -> {
         transaction = begin.commitPosition();
+        lastDescribed = 0;
         if (transaction >= progress.position()) {
           announce(usually());
         }
       }
       case Output.Relation relation -> {
         newlyDescribed.add(relation.id());
+        lastDescribed = relation.id();
         if (!relation.equals(relations.put(relation.id(), relation))) {
           flush();
           tables.remove(relation.id());
@@ -89,6 +93,12 @@ final class Applier {
       }
       case Output.Change change -> {
         NetChanges table = tableFor(change.relation());
+        // Before a partition's first change under its root's id, the source describes the
+        // partition.
+        if (table != null && lastDescribed != 0 && lastDescribed != change.relation()) {
+          rootsOfWrittenPartitions.put(lastDescribed, change.relation());
+        }
+        lastDescribed = 0;
         if (table != null && goesOneByOne()) {
           beingWritten = change.relation();
           table.writer.write(change);
@@ -196,6 +206,7 @@ final class Applier {
 
   private void truncate(Output.Truncate truncate) throws SQLException {
     flush();
+    lastDescribed = 0;
     List<String> names = new ArrayList<>();
     boolean inPart = false;
     for (long id : truncate.relations()) {
@@ -237,6 +248,18 @@ final class Applier {
     }
   }
 
+  /** A partition that has come and gone leaves the stamp as it was, and its rows here. */
+  private void doubtRootsOfVanishedPartitions() throws SQLException {
+    for (Map.Entry<Long, Long> each : rootsOfWrittenPartitions.entrySet()) {
+      for (Published root : Published.among(source, List.of(each.getValue()))) {
+        if (!root.relatives().contains(each.getKey()) || progress.doubts(root)) {
+          progress.doubt(target, root);
+        }
+      }
+    }
+    rootsOfWrittenPartitions.clear();
+  }
+
   /** Only between the source's transactions, when all before {@code position} have been taken. */
   void commit(long position, History history) throws SQLException {
     flush();
@@ -247,6 +270,7 @@ final class Applier {
       }
     }
     written.clear();
+    doubtRootsOfVanishedPartitions();
     progress.advance(target, position, history);
     target.connection().commit();
   }

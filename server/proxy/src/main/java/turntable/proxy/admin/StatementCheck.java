@@ -21,6 +21,7 @@ import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Parser;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Zones;
@@ -57,8 +58,11 @@ public record StatementCheck(DriftGuard guard, ControllerClient controller) {
     Caller caller = new Caller(Procedures.text(arguments, 1), Procedures.text(arguments, 2));
     long count = arguments.get(3) instanceof Long given ? given : 1;
     List<@Nullable Object[]> rows = new ArrayList<>();
+    // Each statement sees what those before it would have defined.
+    Entries supposed = null;
     for (var statement : Parser.parse(Procedures.text(arguments, 0))) {
-      Forecast foreseen = session.foresee(statement);
+      Forecast foreseen = session.foresee(statement, supposed);
+      supposed = statement.tree() instanceof SchemaChange ? foreseen.after() : supposed;
       for (Forecast.Gap gap : foreseen.gaps()) {
         if (gap.isRefusal()) {
           throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, gap.describe());

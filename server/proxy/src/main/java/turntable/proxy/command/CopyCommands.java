@@ -171,11 +171,15 @@ final class CopyCommands {
     }
   }
 
-  private String select(QualifiedName name, List<String> columns) {
-    Editor editor = new Editor(workspace());
+  static void requireNoCatalog(QualifiedName name, Editor editor) {
     if (editor.systemRelation(name) != null) {
       throw SqlException.unsupported("COPY of a system catalog without a query");
     }
+  }
+
+  private String select(QualifiedName name, List<String> columns) {
+    Editor editor = new Editor(workspace());
+    requireNoCatalog(name, editor);
     Item item = editor.relation(name);
     if ((item.kind() != Entry.Kind.TABLE && item.partition() == null)
         || item.partitioning() != null) {

@@ -9,6 +9,7 @@ import turntable.proxy.execution.Answer;
 import turntable.proxy.execution.Call;
 import turntable.proxy.execution.Executor;
 import turntable.proxy.execution.ZoneChanges;
+import turntable.proxy.plan.Refusals;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
 import turntable.proxy.planning.Prepared;
@@ -23,8 +24,6 @@ import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
-import turntable.sql.syntax.Modification;
-import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.syntax.Statement;
@@ -74,15 +73,7 @@ public final class CursorCommands {
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     context.portals().requireFree(declare.name());
-    if (Nodes.all(Modification.class, declare.query().tree()).findAny().isPresent()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "DECLARE CURSOR must not contain data-modifying statements in WITH");
-    }
-    if (Nodes.all(Query.class, Spelling.components(declare.query().tree()))
-        .anyMatch(inner -> !inner.locking().isEmpty())) {
-      throw SqlException.unsupported("a locking subquery in a cursor");
-    }
+    Refusals.ofCursor(declare.query().tree());
     Planned query =
         planning.toKeep(
             planning.planToRun(

@@ -18,6 +18,7 @@ import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.execution.RowByRow;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Refusals;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planned.Recipe;
@@ -61,6 +62,10 @@ final class EngineWork {
   private final Session session;
   private final Planning planning;
   private final Entries entries;
+
+  /** Whether the entries have changes that were only tried. */
+  private final boolean supposes;
+
   private final Set<RoutineCall> followed = new HashSet<>();
 
   /** Of triggers and foreign keys. */
@@ -68,15 +73,16 @@ final class EngineWork {
 
   private final List<Forecast.Gap> gaps = new ArrayList<>();
 
-  EngineWork(Session session, Entries entries) {
+  EngineWork(Session session, Entries entries, boolean supposed) {
     this.session = session;
     this.planning = new Planning(session);
     this.entries = entries;
+    supposes = supposed;
   }
 
   Forecast foresee(Sourced<turntable.sql.syntax.Statement> statement) {
-    new UtilityTrial(session, entries).check(statement.tree());
-    return new Forecast(of(statement, List.of()), gaps);
+    Entries after = new UtilityTrial(session, entries).check(statement.tree());
+    return new Forecast(of(statement, List.of()), gaps, after);
   }
 
   /** A trigger function is read once for each trigger that calls it. */
@@ -88,9 +94,10 @@ final class EngineWork {
               .flatMap(relation ->
                   insideTriggers(relation, each -> each.action().functionId() == routine.id()))
               .toList(),
-          gaps);
+          gaps,
+          entries);
     }
-    return new Forecast(inside(new BodyReader(session, planning).callOf(routine)), gaps);
+    return new Forecast(inside(new BodyReader(session, planning).callOf(routine)), gaps, entries);
   }
 
   private List<Statement> inside(RoutineCall call) {
@@ -171,6 +178,7 @@ final class EngineWork {
   private List<Statement> of(
       Sourced<? extends turntable.sql.syntax.Statement> statement, List<SqlType> types) {
     return switch (statement.tree()) {
+      case Plannable _ when supposes -> sent(plan(Recipe.of(statement.text(), types)));
       case Plannable tree -> {
         Planned shared = planning.find(statement.text(), types);
         yield sent(shared != null ? shared : planning.plan(statement.text(), tree, types));
@@ -186,7 +194,10 @@ final class EngineWork {
       case Do block -> inside(RoutineRunner.blockOf(block.body()));
       case CallProcedure call when RoutineCommands.isStored(call) ->
           sent(planning.plan(Recipe.of(RoutineForms.procedureCall(call.text()), types)));
-      case Declare declare -> of(declare.query(), types);
+      case Declare declare -> {
+        Refusals.ofCursor(declare.query().tree());
+        yield of(declare.query(), types);
+      }
       case CopyTo copy when copy.query() != null -> of(copy.query(), types);
       case CopyFrom copy -> {
         Item table = relation(copy.table());
@@ -198,15 +209,18 @@ final class EngineWork {
                     .toList()
                 : copy.columns();
         yield sent(
-            planning.plan(
+            plan(
                 new Recipe(
                     new StatementText.CopyInto(entries.asRelation(table), columns),
                     List.of(),
                     List.of())));
       }
-      case Explain explain
-          when explain.options().stream().anyMatch(option -> option.name().equals("analyze")) ->
-          of(explain.statement(), types);
+      case Explain explain -> {
+        if (explain.statement().tree() instanceof Plannable) {
+          Refusals.ofExplained(plan(Recipe.of(explain.statement().text(), types)));
+        }
+        yield Explanation.check(explain) ? of(explain.statement(), types) : List.of();
+      }
       case SchemaChange.Truncate truncate ->
           truncate.tables().stream()
               .flatMap(name -> firedBy(relation(name), List.of(Trigger.Event.TRUNCATE)))
@@ -249,11 +263,20 @@ final class EngineWork {
     return found;
   }
 
+  private CachedPlan plan(Recipe recipe) {
+    return supposes
+        ? planning.planUnder(recipe, entries)
+        : requireNonNull(planning.plan(recipe).plan());
+  }
+
   private List<Statement> sent(Planned planned) {
     return sent(requireNonNull(planned.plan()));
   }
 
   private List<Statement> sent(CachedPlan whole) {
+    if (whole.writes() || !whole.steps().isEmpty()) {
+      Refusals.ofWrite(whole);
+    }
     Stream<CachedPlan> parts =
         !whole.steps().isEmpty()
             ? whole.steps().stream().map(CachedPlan.Step::plan)
@@ -263,7 +286,8 @@ final class EngineWork {
     return parts.flatMap(plan -> Stream.concat(sentFor(plan), calledBy(plan))).toList();
   }
 
-  private static Stream<Statement> sentFor(CachedPlan part) {
+  private Stream<Statement> sentFor(CachedPlan part) {
+    new PlanTrial(session, entries).check(part);
     return part.sentParts().stream()
         .filter(plan -> plan.writes() || !plan.needsProxy())
         .map(CachedPlan::statement)

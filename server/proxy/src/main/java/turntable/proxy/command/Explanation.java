@@ -62,17 +62,17 @@ final class Explanation {
   }
 
   Answer explain(Statement.Explain explain, List<SqlType> types, Call call) {
-    boolean analyze = analyze(explain.options());
+    boolean analyze = check(explain);
     Planned statement;
     Call inner = call;
     if (explain.statement().tree() instanceof Statement.Execute execute) {
       SessionCommands commands = new SessionCommands(context);
       statement = commands.prepared(execute);
       inner = commands.callOf(execute, statement, call);
-    } else if (explain.statement().tree() instanceof Statement.Plannable tree) {
-      statement = planning.planToRun(explain.statement().text(), tree, types);
     } else {
-      throw SqlException.unsupported("EXPLAIN of a statement that is not a query or a write");
+      statement =
+          planning.plan(
+              explain.statement().text(), (Statement.Plannable) explain.statement().tree(), types);
     }
     Confirmed confirmed = executor.authorize(statement, inner.place());
     describe(confirmed, executor.engines().arguments(statement, confirmed, inner.parameters()));
@@ -237,6 +237,16 @@ final class Explanation {
     session.services().dispatcher().ranPlans(profile).forEach(this::add);
     add("Result: " + tag);
     add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
+  }
+
+  /** Refuses what cannot be explained, and returns whether the statement is to run. */
+  static boolean check(Statement.Explain explain) {
+    boolean analyze = analyze(explain.options());
+    Statement inner = explain.statement().tree();
+    if (!(inner instanceof Statement.Execute || inner instanceof Statement.Plannable)) {
+      throw SqlException.unsupported("EXPLAIN of a statement that is not a query or a write");
+    }
+    return analyze;
   }
 
   private static boolean analyze(List<Statement.Option> options) {

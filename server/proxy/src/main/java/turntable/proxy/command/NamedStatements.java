@@ -32,12 +32,13 @@ public record NamedStatements(PreparedStatements statements, Portals portals)
 
   @Override
   public Forecast foresee(Item routine, Session session, Entries entries) {
-    return new EngineWork(session, entries).foresee(routine);
+    return new EngineWork(session, entries, false).foresee(routine);
   }
 
   @Override
-  public Forecast foresee(Sourced<Statement> statement, Session session, Entries entries) {
-    return new EngineWork(session, entries).foresee(statement);
+  public Forecast foresee(
+      Sourced<Statement> statement, Session session, Entries entries, boolean supposed) {
+    return new EngineWork(session, entries, supposed).foresee(statement);
   }
 
   public record Carried(

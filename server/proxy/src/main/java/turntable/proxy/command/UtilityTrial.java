@@ -11,7 +11,6 @@ import turntable.proxy.ddl.access.AccessChanges;
 import turntable.proxy.ddl.edit.ClusterSettings;
 import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.ddl.edit.TableLocks;
-import turntable.proxy.planning.Planning;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.SessionRoles;
 import turntable.proxy.session.SessionSettings;
@@ -47,15 +46,19 @@ public record UtilityTrial(Session session, Entries entries) {
           SqlState.UNDEFINED_TABLE,
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
 
-  public void check(Statement statement) {
+  /** Returns the definitions as it would leave them. */
+  public Entries check(Statement statement) {
     try {
-      check(statement, new Editor(new TrialWorkspace(session, entries)));
+      Editor editor = new Editor(new TrialWorkspace(session, entries));
+      check(statement, editor);
+      return editor.entries();
     } catch (SqlException refusal) {
       if (!MADE_ALREADY.contains(refusal.state())
           && !(removesName(statement) && GONE_ALREADY.contains(refusal.state()))) {
         throw refusal;
       }
     }
+    return entries;
   }
 
   private static boolean removesName(Statement statement) {
@@ -97,15 +100,17 @@ public record UtilityTrial(Session session, Entries entries) {
       case Statement.Reset(String name) when name != null -> checkSetting(name, List.of());
       case Statement.Show(String name) when name != null -> checkSetting(name, List.of());
       case Statement.CopyFrom copy -> checkCopy(copy.options(), true, copy.table(), editor);
-      case Statement.CopyTo copy -> checkCopy(copy.options(), false, copy.table(), editor);
-      case Statement.Explain explain
-          when explain.statement().tree() instanceof Statement.Plannable tree ->
-          new Planning(session).plan(explain.statement().text(), tree, List.of());
+      case Statement.CopyTo copy -> {
+        if (copy.table() != null) {
+          CopyCommands.requireNoCatalog(copy.table(), editor);
+        }
+        checkCopy(copy.options(), false, copy.table(), editor);
+      }
+      case Statement.Explain explain -> Explanation.check(explain);
       case Statement.Plannable _,
           Statement.CallProcedure _,
           Statement.Do _,
           Statement.SubscriptionChange _,
-          Statement.Explain _,
           Statement.TransactionControl _,
           Statement.SessionCommand _,
           Statement.CursorCommand _ -> {}

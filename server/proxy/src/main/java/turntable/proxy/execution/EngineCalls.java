@@ -21,6 +21,7 @@ import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Refusals;
 import turntable.proxy.plan.Shortcut;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.planning.Planning;
@@ -166,9 +167,7 @@ public final class EngineCalls {
   /** The values of all the plan's parameters. Throws if one of its constants fails with them. */
   public List<@Nullable Object> arguments(
       Planned statement, Confirmed confirmed, List<@Nullable Object> parameters) {
-    if (!confirmed.plan().steps().isEmpty()) {
-      throw SqlException.unsupported("explaining a statement with several writes");
-    }
+    Refusals.ofExplained(confirmed.plan());
 
     List<@Nullable Object> own = statement.arguments(parameters);
     confirmed.plan().constantErrors().raise(own);

@@ -17,6 +17,7 @@ import turntable.proxy.dispatch.call.Runner;
 import turntable.proxy.dispatch.result.HeldResult;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Refusals;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.session.Nesting;
@@ -80,9 +81,7 @@ public final class StepRunner {
 
   /** The keys are checked once all steps have run, as at the end of any statement. */
   public Result run(AfterWrites.Queue queue, Call call) {
-    if (confirmed.plan().steps().stream().anyMatch(step -> step.plan().readsSystemView())) {
-      throw SqlException.unsupported("reading a system view in a write");
-    }
+    Refusals.ofWrite(confirmed.plan());
     confirmed.plan().steps().forEach(step -> step.plan().constantErrors().raise(parameters));
     try (CallerSnapshot snapshot = new CallerSnapshot(session.transaction())) {
       Confirmed whole =

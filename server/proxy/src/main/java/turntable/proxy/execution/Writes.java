@@ -12,6 +12,7 @@ import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Refusals;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.Session;
@@ -152,9 +153,7 @@ final class Writes {
       session.transaction().modes().requireWritable("nextval()");
     }
     if (plan.bound().program() instanceof Program.Write<Plan> write) {
-      if (plan.readsSystemView()) {
-        throw SqlException.unsupported("reading a system view in a write");
-      }
+      Refusals.ofWrite(plan);
       if (!plan.bound().relations().get(write.target()).schema().startsWith(Scope.TEMP)) {
         session
             .transaction()

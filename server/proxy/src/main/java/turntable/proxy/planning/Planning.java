@@ -192,6 +192,11 @@ public final class Planning {
     return locks.takeFor(names.lookups(), entries, session.cancellation());
   }
 
+  /** For a dry run, under definitions that are not the session's. */
+  public CachedPlan planUnder(Recipe recipe, Entries entries) {
+    return bind(recipe, null, entries, true);
+  }
+
   public Planned plan(Recipe recipe) {
     return new Planned("", recipe, List.of(), bind(recipe, null));
   }

@@ -94,7 +94,7 @@ public record BodyReader(Session session, Planning planning) {
         session,
         call.routine().settings(),
         () ->
-            new BodyWalk(call.name(), frame, new Meanings(session, planning, code, frame), visitor)
+            new BodyWalk(call, frame, new Meanings(session, planning, code, frame), visitor)
                 .over(code));
   }
 

@@ -1,16 +1,19 @@
 package turntable.proxy.routine;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.execution.NestedRows;
+import turntable.proxy.plan.Refusals;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.plan.RoutineCode.Meaning;
 import turntable.proxy.spi.Forecast;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Variables;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.type.RowShape;
@@ -22,11 +25,14 @@ final class BodyWalk {
   private final Frame frame;
   private final Meanings meanings;
   private final Consumer<Meaning> visitor;
+  private final Map<Variable, Meaning> declaredQueries = new HashMap<>();
   private final List<Forecast.Gap> gaps = new ArrayList<>();
+  private final boolean isVolatile;
   private int line;
 
-  BodyWalk(String routine, Frame frame, Meanings meanings, Consumer<Meaning> visitor) {
-    this.routine = routine;
+  BodyWalk(RoutineCall call, Frame frame, Meanings meanings, Consumer<Meaning> visitor) {
+    this.routine = call.name();
+    this.isVolatile = call.routine().isVolatile();
     this.frame = frame;
     this.meanings = meanings;
     this.visitor = visitor;
@@ -58,12 +64,11 @@ final class BodyWalk {
         case Procedural.Run run -> shape(run.into(), plan(run.source()));
         case Procedural.EachRow each -> shape(each.targets(), plan(each.query()));
         case Procedural.EachFetched each -> {
-          walk(each.cursor());
+          walk(each.cursor().arguments());
           RowShape rows = frame.variable(each.cursor().cursor()).rows;
           frame.declare(each.variable(), Value.RECORD, false).shape = rows;
         }
-        case Procedural.Open open when open.query() != null ->
-            frame.variable(open.cursor()).rows = plan(open.query());
+        case Procedural.Open open -> open(open);
         case Procedural.Fetch fetch -> shape(fetch.into(), frame.variable(fetch.cursor()).rows);
         case Map<?, ?> options -> options.values().forEach(this::walk);
         case null, default -> Nodes.children(node).forEach(this::walk);
@@ -115,7 +120,21 @@ final class BodyWalk {
           () -> {
             cursor.parameters().forEach(frame::declare);
             declared.rows = plan(cursor.query());
+            declaredQueries.put(declared, meanings.of(cursor.query()));
           });
+    }
+  }
+
+  private void open(Procedural.Open open) {
+    Variable cursor = frame.variable(open.cursor());
+    walk(open.arguments());
+    Meaning query = declaredQueries.get(cursor);
+    if (open.query() != null) {
+      cursor.rows = plan(open.query());
+      query = open.query().dynamic() ? null : meanings.of(open.query().sql());
+    }
+    if (query != null) {
+      Refusals.ofCursor(query.tree());
     }
   }
 
@@ -139,6 +158,10 @@ final class BodyWalk {
   private @Nullable RowShape plan(Procedural.Sql sql) {
     meanings.session().checkCancelled();
     Meaning meaning = meanings.of(sql);
+    Refusals.ofRoutine(meaning.tree());
+    if (!isVolatile) {
+      Refusals.ofStableRoutine(meaning.tree(), meaning.plan());
+    }
     visitor.accept(meaning);
     return meaning.plan() == null ? null : NestedRows.shapeOf(meaning.plan().fields());
   }

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.execution.NestedRows;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Refusals;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
@@ -49,10 +50,11 @@ record Cursors(RoutineRunner routines, Frame frame, SqlRunner sql) {
 
   void open(Variable variable, String scroll, SqlRunner.Ready query) {
     if (!(query.tree() instanceof Query)) {
-      throw query.plan() != null && !query.plan().fields().isEmpty()
-          ? SqlException.unsupported("a cursor over a write")
-          : new SqlException(
-              SqlState.INVALID_CURSOR_DEFINITION, "cannot open this statement as cursor");
+      if (query.plan() != null && !query.plan().fields().isEmpty()) {
+        Refusals.ofCursor(query.tree());
+      }
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_DEFINITION, "cannot open this statement as cursor");
     }
     if (query.plan() != null && query.plan().writes()) {
       sql.requireVolatile("SELECT FOR UPDATE");

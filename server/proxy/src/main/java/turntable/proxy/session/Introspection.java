@@ -16,5 +16,6 @@ public interface Introspection {
 
   Forecast foresee(Item routine, Session session, Entries entries);
 
-  Forecast foresee(Sourced<Statement> statement, Session session, Entries entries);
+  Forecast foresee(
+      Sourced<Statement> statement, Session session, Entries entries, boolean supposed);
 }

@@ -43,8 +43,10 @@ public final class SessionView implements SessionInfo {
   }
 
   @Override
-  public Forecast foresee(Sourced<Statement> statement) {
-    return session.introspection().foresee(statement, session, entries());
+  public Forecast foresee(Sourced<Statement> statement, @Nullable Entries supposed) {
+    return session
+        .introspection()
+        .foresee(statement, session, supposed == null ? entries() : supposed, supposed != null);
   }
 
   @Override

@@ -2,6 +2,7 @@ package turntable.proxy.spi;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -11,8 +12,9 @@ import turntable.sql.SqlState;
  *
  * @param sent what it would send to engines
  * @param gaps the statements in routines' bodies that could not be planned
+ * @param after the definitions as it would leave them
  */
-public record Forecast(List<Statement> sent, List<Gap> gaps) {
+public record Forecast(List<Statement> sent, List<Gap> gaps, Entries after) {
   /** With no error, the statement is put together at run time. */
   public record Gap(String routine, int line, @Nullable SqlException error) {
     /** Any other error may be gone by then: an earlier line may make a table, say. */

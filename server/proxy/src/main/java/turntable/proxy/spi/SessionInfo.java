@@ -83,7 +83,7 @@ public interface SessionInfo {
    * What this session would send to engines for a statement, planned as if a client had sent it.
    * Nothing is run. Throws the error with which the statement would be refused.
    */
-  Forecast foresee(Sourced<Statement> statement);
+  Forecast foresee(Sourced<Statement> statement, @Nullable Entries supposed);
 
   /** The same for any call of a routine. Its refusals are among the gaps. */
   Forecast foresee(Item routine);

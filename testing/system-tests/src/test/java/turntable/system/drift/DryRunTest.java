@@ -278,4 +278,22 @@ class DryRunTest {
     assertThat(sql.run("SELECT engine FROM turntable.routes WHERE table_name = 'twice'"))
         .isEqualTo("a");
   }
+
+  @Test
+  void aJobsStatementsAreCheckedOnTheTablesThatItMakes() throws Exception {
+    String[] job = {
+      "CREATE TEMP TABLE due AS SELECT id FROM kept",
+      "ALTER TABLE due ADD paid bool",
+      "CREATE UNIQUE INDEX ON due (id)",
+      "CREATE TEMP VIEW unpaid AS SELECT id FROM due WHERE NOT paid",
+      "INSERT INTO due VALUES (1, true) ON CONFLICT (id) DO NOTHING",
+      "UPDATE kept SET n = 0 WHERE id IN (TABLE unpaid)"
+    };
+    assertThat(migrate("--to=b", "--dry-run", "--tables=kept", logOf("", job)).output())
+        .contains("3 passed")
+        .doesNotContain("Not checked");
+    job[job.length - 1] = "SELECT missing FROM due";
+    assertThat(migrate("--to=b", "--dry-run", "--tables=kept", logOf("", job)).output())
+        .contains("Not checked (42703)");
+  }
 }

@@ -4,17 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.EmbeddedCluster;
 import turntable.system.ToleratesPauses;
 
 /** What the tools of a move say must be true. */
 @ToleratesPauses
 class MoveReportsTest {
+
+  private static final String REFUSED = "error 0A000";
 
   private EmbeddedCluster cluster;
   private Sql sql;
@@ -45,7 +47,6 @@ class MoveReportsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "lenient-dry-run", withExceptions = AssertionError.class)
   void aRoutineThatNoCallCanRunIsRefused() throws SQLException {
     sql.run(
         """
@@ -103,5 +104,75 @@ class MoveReportsTest {
       assertThat(sql.run("SELECT pg_try_advisory_lock(42)")).isEqualTo("f");
       assertThat(leader.answer("INSERT INTO t VALUES (1)")).isEqualTo("1");
     }
+  }
+
+  @Test
+  void theChecksRefuseExactlyWhatACallDoes() throws SQLException {
+    sql.run(
+        "CREATE SEQUENCE ids START 2; CREATE SEQUENCE other; CREATE TABLE jobs (id int PRIMARY KEY, title text)");
+    sql.run("INSERT INTO jobs VALUES (1); SELECT nextval('ids'), nextval('other')");
+    sql.run("CREATE FUNCTION same(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END'");
+    SoftAssertions all = new SoftAssertions();
+    for (String statement :
+        """
+        SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id) LIMIT 1
+        SELECT same(id) FROM jobs WHERE pg_try_advisory_xact_lock(id) LIMIT 1
+        SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id) LIMIT 1 FOR UPDATE
+        SELECT (SELECT pg_try_advisory_xact_lock(id) FROM jobs WHERE id = 1)
+        SELECT pg_try_advisory_xact_lock(id) FROM jobs
+        UPDATE jobs SET title = '' WHERE pg_try_advisory_xact_lock(id)
+        UPDATE jobs SET title = set_config('a.b', id::text, true)
+        UPDATE jobs SET title = current_user
+        UPDATE jobs SET title = (SELECT min(relname) FROM pg_class)
+        WITH gone AS (DELETE FROM jobs WHERE id < 0 RETURNING id) SELECT count(*) FROM gone, pg_class
+        INSERT INTO jobs VALUES (nextval('ids'), lastval())
+        INSERT INTO jobs VALUES (nextval('ids'), currval('other'))
+        SELECT nextval('ids'), currval('ids') FROM jobs
+        SELECT nextval('ids'), currval('ids')
+        DECLARE c CURSOR FOR SELECT * FROM (SELECT * FROM jobs FOR UPDATE) s
+        DECLARE c CURSOR FOR SELECT * FROM jobs FOR UPDATE
+        EXPLAIN (FORMAT json) TABLE jobs
+        EXPLAIN CREATE TABLE copy AS TABLE jobs
+        EXPLAIN WITH gone AS (DELETE FROM jobs RETURNING id) INSERT INTO jobs TABLE gone
+        EXPLAIN TABLE jobs
+        COPY pg_class TO STDOUT
+        """
+            .lines()
+            .toList()) {
+      String checked =
+          sql.answer("CALL turntable.check_statement($$" + statement + "$$, '', '', 1)");
+      all.assertThat(checked.equals(REFUSED))
+          .as(statement + ": " + checked)
+          .isEqualTo(isRefused(statement));
+    }
+    for (String body :
+        """
+        AS $$ DECLARE c refcursor; BEGIN OPEN c FOR DELETE FROM jobs RETURNING id; END $$
+        AS $$ DECLARE c refcursor; BEGIN OPEN c FOR SELECT * FROM (TABLE jobs FOR UPDATE) s; END $$
+        AS $$ DECLARE c CURSOR FOR SELECT * FROM (TABLE jobs FOR UPDATE) s; BEGIN OPEN c; END $$
+        AS $$ DECLARE c CURSOR FOR DELETE FROM jobs RETURNING id; BEGIN FOR r IN c LOOP END LOOP; END $$
+        AS $$ DECLARE s text = 'ids'; BEGIN INSERT INTO jobs VALUES (nextval(s)); END $$
+        AS $$ DECLARE s text = 'ids'; BEGIN INSERT INTO jobs VALUES (same(nextval(s)::int)); END $$
+        AS $$ BEGIN SAVEPOINT s; END $$
+        AS $$ BEGIN COPY jobs TO STDOUT; END $$
+        STABLE AS $$ BEGIN DELETE FROM jobs; END $$
+        STABLE AS $$ BEGIN CREATE TABLE more (id int); END $$
+        STABLE AS $$ BEGIN PERFORM FROM jobs; END $$
+        """
+            .lines()
+            .toList()) {
+      sql.run("CREATE OR REPLACE FUNCTION f() RETURNS void LANGUAGE plpgsql " + body);
+      all.assertThat(sql.run("CALL turntable.check_routines()").contains("|refused|"))
+          .as(body)
+          .isEqualTo(isRefused("SELECT f()"));
+    }
+    all.assertAll();
+  }
+
+  private boolean isRefused(String statement) throws SQLException {
+    sql.run("BEGIN");
+    String answer = sql.answer(statement);
+    sql.run("ROLLBACK");
+    return answer.equals(REFUSED);
   }
 }

@@ -276,6 +276,18 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
   }
 
   @Test
+  void aSourceThatLogsItsSchemaChangesCanBeCutOver() throws Exception {
+    onBoth(TABLE + "; CREATE TABLE u (id int)");
+    run(
+        source,
+        "CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.t DEFAULT VALUES; END'",
+        "CREATE EVENT TRIGGER note ON ddl_command_end EXECUTE FUNCTION note()");
+    follow("ALL TABLES");
+    run(cluster, CUT_OVER);
+    assertSameRows("TABLE t");
+  }
+
+  @Test
   void aDropThatFailsLeavesItEnabled() throws Exception {
     follow("ALL TABLES");
     run(cluster, "ALTER SUBSCRIPTION s CONNECTION '" + connection() + " dbname=missing'");

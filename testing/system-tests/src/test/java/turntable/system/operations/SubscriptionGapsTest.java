@@ -72,6 +72,16 @@ class SubscriptionGapsTest extends SubscriptionFixture {
   }
 
   @Test
+  void aPartitionThatComesAndGoesBetweenTwoLooksIsNoticed() throws Exception {
+    onBoth(TABLE + " PARTITION BY LIST (id)");
+    String partition = "CREATE TABLE t1 PARTITION OF t DEFAULT";
+    run(cluster, partition);
+    follow("TABLE t WITH (publish_via_partition_root)");
+    run(source, partition + "; INSERT INTO t VALUES (1); DROP TABLE t1");
+    awaitStop("public.t must be empty");
+  }
+
+  @Test
   void commandsThatLoseNothingDoNotStopIt() throws Exception {
     onBoth(TABLE);
     follow("ALL TABLES");
