@@ -106,6 +106,9 @@ final class RoutineCalls {
       }
       if (PseudoType.isPolymorphic(parameter.type())
           && type.kind() != TypeKind.RECORD
+          // A written cast to a domain would cut a string that is too long for it.
+          && !type.isDomain()
+          && !type.element().isDomain()
           && !given.get(i).type().ownUnmodified().equals(type.ownUnmodified())) {
         promoted.put(i, type);
       }

@@ -50,6 +50,7 @@ public final class SerialSeeds {
 
   private void transact(Client client) {
     SerialHistory.Attempt attempt = history.begin();
+    boolean hasSavepoint = false;
     try {
       client.run("ROLLBACK");
       client.run("BEGIN ISOLATION LEVEL " + level);
@@ -59,12 +60,14 @@ public final class SerialSeeds {
           add(client, list, attempt.id);
         } else {
           boolean undone = world.oneIn(6);
+          hasSavepoint |= undone;
           client.run(undone ? "SAVEPOINT s" : "");
           read(client, list)
               .forEach((id, items) -> attempt.reads.add(new SerialHistory.Read(id, items)));
           client.run(undone ? "ROLLBACK TO s" : "");
         }
       }
+      hasSavepoint = false;
       client.run("COMMIT");
       attempt.end = SerialHistory.End.COMMITTED;
       storm.journal.count("committed");
@@ -76,6 +79,10 @@ public final class SerialSeeds {
           failure.getMessage().contains("dependencies") ? "stale reads" : failure.state);
       if (storm.calm ? !conflict : !refused && !failure.state.matches("08...|57P03")) {
         storm.complain(failure.state + " " + failure.getMessage());
+      }
+      // As in PostgreSQL it keeps its earlier locks, and this may have been its last turn.
+      if (hasSavepoint) {
+        client.logOut();
       }
     }
   }

@@ -97,8 +97,6 @@ final class Storm {
             chore.work().accept(client);
           }
         }
-        // After an error inside a savepoint it still has its earlier locks, as in PostgreSQL.
-        client.logOut();
         working.remove(process);
       });
     }
