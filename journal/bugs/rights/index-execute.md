@@ -6,8 +6,10 @@ Found by a model tester of rights in routines.
 
 **Cause.** An index holds a copy of the body, so no call was bound.
 
-**Fix.** An insert needs the right, and so does an update that sets a column which the call reads. `CREATE INDEX` needs it only if the table has rows.
+**Fix.** An insert needs the right, unless the call is a key of a partial index. `CREATE INDEX` needs it only if the table has rows.
 
-**Cost.** Such a write needs the right even if it changes no row. An update of other columns never does, though in PostgreSQL that depends on where the new row fits. These writes share no template.
+**Failed try.** Asking it of every update that sets such a column, and for partial indexes, refused writes that PostgreSQL takes. Only the writer knows which rows get a new entry, so these stay open (`index-execute`). The body is one expression that any role can read and compute.
+
+**Cost.** An insert needs the right even if it adds no row. These writes share no template.
 
 **Test.** `cases/owners-code.txt`.

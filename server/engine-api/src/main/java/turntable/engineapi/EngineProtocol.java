@@ -221,7 +221,12 @@ public final class EngineProtocol {
       long nanosLeft) {}
 
   public record Holding(
-      long transaction, Address caller, long keptNanos, boolean lapsed, List<StagedPart> parts) {}
+      long transaction,
+      Address caller,
+      long keptNanos,
+      boolean lapsed,
+      List<StagedPart> parts,
+      boolean borrowed) {}
 
   public record Forwarded(Successor to, Freeing freeing) {}
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +151,7 @@ final class Slots {
     uses.add(
         new Use(relation.id(), openViews.isEmpty() ? own : openViews.getLast().id(), privilege));
     if (privilege == Privilege.INSERT) {
-      needIndexedCalls(relation, _ -> true);
+      needIndexedCalls(relation);
     }
   }
 
@@ -162,11 +161,10 @@ final class Slots {
         new Use(routine.id(), named ? 0 : inCheck ? Use.OF_CHECK : Use.UNNAMED, Privilege.EXECUTE));
   }
 
-  /** An index holds only a copy of a function's body, but its writers need the right to call it. */
-  void needIndexedCalls(Relation written, Predicate<StoredTree> computed) {
+  /** An index holds only a copy of a function's body, but an insert needs the right to call it. */
+  private void needIndexedCalls(Relation written) {
     if (written.definition() instanceof Definition.Table table) {
       table.indexedCalls().stream()
-          .filter(computed)
           .flatMap(StoredTree::routines)
           .forEach(id -> uses.add(new Use(id, Use.UNNAMED, Privilege.EXECUTE)));
     }

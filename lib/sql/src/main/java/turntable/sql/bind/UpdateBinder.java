@@ -114,8 +114,6 @@ final class UpdateBinder {
       for (int i = 0; i < clause.columns().size(); i++) {
         int index = target.indexOf(clause.columns().get(i));
         target.noteSet(index);
-        int id = target.columns().get(index).id();
-        target.binding().slots().needIndexedCalls(target.relation(), tree -> tree.names(id));
         Definition.TableColumn column = target.columns().get(index);
         Expression written = clause.parenthesized() ? part(clause, i) : clause.value();
         Expression replicated = replicated(written, scope);

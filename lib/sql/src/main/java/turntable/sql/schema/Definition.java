@@ -47,13 +47,15 @@ public sealed interface Definition {
       return new Table(columns, primaryKey, uniqueKeys, checks, nextColumnId, others);
     }
 
-    /** The parts of its indexes that hold a copy of a stored function. */
+    /** The parts of its indexes that hold a copy of a stored function, and that every row meets. */
     public List<StoredTree> indexedCalls() {
       return Stream.concat(indexes.stream(), uniqueKeys.stream().map(Key::index))
           .flatMap(index ->
               Stream.concat(
                   Stream.ofNullable(index.where()),
-                  index.parts().stream().flatMap(part -> Stream.ofNullable(part.expression()))))
+                  index.parts().stream()
+                      .filter(_ -> index.where() == null)
+                      .flatMap(part -> Stream.ofNullable(part.expression()))))
           .filter(tree -> tree.olderText() == null && tree.routines().findAny().isPresent())
           .toList();
     }

@@ -42,6 +42,12 @@ public final class Sessions {
 
   record Listing(List<Activity> sessions) {}
 
+  record OfRole(long roleId) {}
+
+  record Found(List<Integer> processIds) {}
+
+  private static final Method<OfRole, Found> OF_ROLE =
+      Method.of("proxy.sessions-of-role", OfRole.class, Found.class);
   private static final Method<Signal, Delivered> SIGNAL =
       Method.of("proxy.signal", Signal.class, Delivered.class);
   private static final Method<Method.Nothing, Listing> LIST =
@@ -60,7 +66,7 @@ public final class Sessions {
   private final Map<Integer, Session> byProcessId = new ConcurrentHashMap<>();
 
   /** Guarded by this. */
-  private final Map<Long, Integer> countByRole = new HashMap<>();
+  private final Map<Long, Set<Integer>> idsByRole = new HashMap<>();
 
   /** Guarded by this. */
   private boolean stopping;
@@ -75,6 +81,7 @@ public final class Sessions {
     this.settings = settings;
     transport.serve(
         SIGNAL, signal -> CompletableFuture.completedFuture(new Delivered(deliver(signal))));
+    transport.serveBlocking(OF_ROLE, asked -> new Found(idsOf(asked.roleId())));
     transport.serveBlocking(LIST, _ -> new Listing(local().toList()));
     transport.serveBlocking(
         ControlProtocol.MAKES_TABLES_ON_A,
@@ -111,7 +118,31 @@ public final class Sessions {
     byProcessId.values().forEach(Session::terminate);
   }
 
-  public synchronized void add(Session session, Item role) {
+  /** As in PostgreSQL, two logins that race for a role's last place may both be refused. */
+  public void add(Session session, Item role) {
+    admit(session, role);
+    if (role.role().connectionLimit() < 0 || role.role().administrator()) {
+      return;
+    }
+    try {
+      // A session that is moving is at two proxies.
+      Set<Integer> others = new HashSet<>(idsOf(role.id()));
+      askPeers(OF_ROLE, new OfRole(role.id())).stream()
+          .flatMap(Optional::stream)
+          .forEach(found -> others.addAll(found.processIds()));
+      others.remove(session.processId());
+      DatabaseRights.requireRoom(role, others.size());
+    } catch (RuntimeException refusal) {
+      remove(session, role);
+      throw refusal;
+    }
+  }
+
+  private synchronized List<Integer> idsOf(long roleId) {
+    return List.copyOf(idsByRole.getOrDefault(roleId, Set.of()));
+  }
+
+  private synchronized void admit(Session session, Item role) {
     if (stopping) {
       throw Session.proxyIsStopping();
     }
@@ -121,7 +152,7 @@ public final class Sessions {
         >= settings.maxConnections() + (administrator ? RESERVED_CONNECTIONS : 0)) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
-    DatabaseRights.requireRoom(role, countByRole.getOrDefault(role.id(), 0));
+    DatabaseRights.requireRoom(role, idsByRole.getOrDefault(role.id(), Set.of()).size());
     enter(session, role);
   }
 
@@ -142,7 +173,7 @@ public final class Sessions {
   }
 
   private void enter(Session session, Item role) {
-    countByRole.merge(role.id(), 1, Integer::sum);
+    idsByRole.computeIfAbsent(role.id(), _ -> new HashSet<>()).add(session.processId());
     byProcessId.put(session.processId(), session);
   }
 
@@ -155,7 +186,7 @@ public final class Sessions {
 
   public synchronized void remove(Session session, Item role) {
     byProcessId.remove(session.processId());
-    countByRole.merge(role.id(), -1, Integer::sum);
+    idsByRole.getOrDefault(role.id(), new HashSet<>()).remove(session.processId());
   }
 
   public boolean signal(Signal signal) {

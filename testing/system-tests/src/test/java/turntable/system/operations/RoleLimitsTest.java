@@ -160,6 +160,37 @@ class RoleLimitsTest {
   }
 
   @Test
+  void aConnectionLimitCountsOnAllProxies() throws SQLException {
+    Endpoint single = role("single", "work_mem = 4096");
+    asAdministrator("ALTER ROLE single CONNECTION LIMIT 1");
+    List<Endpoint> proxies =
+        CLUSTER.description().nodes().stream()
+            .filter(node -> node.name().startsWith("proxy"))
+            .map(node -> single.at(List.of("127.0.0.1:" + node.sqlPort())))
+            .toList();
+    try (Connection _ = proxies.getFirst().connect()) {
+      assertThatThrownBy(proxies.getLast()::connect)
+          .hasFieldOrPropertyWithValue("SQLState", "53300");
+      asAdministrator("ALTER ROLE single CONNECTION LIMIT 2");
+      proxies.getLast().connect().close();
+    }
+  }
+
+  @Test
+  void noStringReachesTheLog() throws SQLException {
+    PrintStream standard = System.err;
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (Connection connection = role("discreet", "turntable.trace = on").connect()) {
+      answer(connection, "SELECT md5('opensesame') FROM limited");
+      answer(connection, "SELECT md5($$opensesame$$) FROM limited");
+    } finally {
+      System.setErr(standard);
+    }
+    assertThat(log.toString(UTF_8)).contains("SELECT md5(...").doesNotContain("opensesame");
+  }
+
+  @Test
   void aTracedStatementIsLoggedByEachNodeUnderOneName() throws SQLException {
     PrintStream standard = System.err;
     ByteArrayOutputStream log = new ByteArrayOutputStream();

@@ -315,6 +315,7 @@ class ClusterSimulationTest {
     assertThat(simulate(PieceReads.class, 0, 2))
         .containsExactly(
             "a transfer and a flip: total 0",
+            "a lock and a flip: total 0, locked",
             "an update under EXCLUSIVE: stored 7",
             "a delete under EXCLUSIVE: stored -1");
   }

@@ -1,6 +1,7 @@
 package turntable.system.simulation;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import turntable.catalog.api.Engine;
 import turntable.net.Address;
 
@@ -11,7 +12,10 @@ public final class PieceReads {
   private PieceReads() {}
 
   public static void main(String[] arguments) {
-    Scenarios.play(arguments, "a transfer and a flip", PieceReads::addUpBesideFlip);
+    Scenarios.play(
+        arguments, "a transfer and a flip", bed -> addUpBesideFlip(bed, PieceReads::transfer));
+    Scenarios.play(
+        arguments, "a lock and a flip", bed -> addUpBesideFlip(bed, PieceReads::lockAtOnce));
     Scenarios.play(
         arguments,
         "an update under EXCLUSIVE",
@@ -20,8 +24,29 @@ public final class PieceReads {
         arguments, "a delete under EXCLUSIVE", bed -> readAfterExclusive(bed, "DELETE FROM rates"));
   }
 
-  /** The partner's table flips and a transfer commits while the partner's answer is on its way. */
-  private static String addUpBesideFlip(Testbed bed) {
+  private static String transfer(Client mover) {
+    mover.run("BEGIN");
+    mover.run("UPDATE checking SET n = n + 100 WHERE k = 1");
+    mover.run("UPDATE savings SET n = n - 100 WHERE k < 2");
+    mover.run("COMMIT");
+    return "";
+  }
+
+  /** No reader is in the way of this lock. */
+  private static String lockAtOnce(Client mover) {
+    mover.run("BEGIN");
+    try {
+      mover.run("LOCK savings IN EXCLUSIVE MODE NOWAIT");
+      return ", locked";
+    } catch (Client.Failure failure) {
+      return ", " + failure.state;
+    } finally {
+      mover.run("ROLLBACK");
+    }
+  }
+
+  /** The partner's table flips, and another client uses it, while its answer is on its way. */
+  private static String addUpBesideFlip(Testbed bed, Function<Client, String> use) {
     Client adder = bed.client(1);
     Client mover = bed.client(2);
     mover.run("CREATE TABLE checking (k integer PRIMARY KEY, n bigint, total bigint)");
@@ -46,11 +71,8 @@ public final class PieceReads {
         });
     bed.pause(20);
     mover.run("ALTER TABLE savings SET ENGINE a");
-    mover.run("BEGIN");
-    mover.run("UPDATE checking SET n = n + 100 WHERE k = 1");
-    mover.run("UPDATE savings SET n = n - 100 WHERE k < 2");
-    mover.run("COMMIT");
-    return stored.join();
+    String seen = use.apply(mover);
+    return stored.join() + seen;
   }
 
   /** The commit is acknowledged before the table's writer has heard of it. */

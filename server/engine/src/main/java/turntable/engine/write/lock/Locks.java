@@ -678,7 +678,8 @@ public final class Locks {
                           holder.caller,
                           holder.keptNanos(),
                           holder.hasLapsed(),
-                          List.copyOf(holder.kept)))
+                          List.copyOf(holder.kept),
+                          holder.borrowed))
                   .toList(),
               places.handOver().stream().map(Places.Place::toGive).toList(),
               revocations.revoked());

@@ -296,6 +296,9 @@ public final class TableWriters {
     try {
       Holder holder = transaction.holderIn(writer);
       holder.noteKeptFor(holding.keptNanos());
+      if (holding.borrowed()) {
+        holder.borrow();
+      }
       boolean granted = new Regrant(writer, holder, parts).grant(Waiting.NEVER);
       if (holding.lapsed()) {
         lapse.accept(holding.transaction());
