@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +24,14 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import turntable.bench.faults.inject.Disks;
 import turntable.blob.BlobException;
+import turntable.blob.ClaimedStore;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalSize;
 import turntable.cli.cluster.Node;
 import turntable.cli.cluster.S3Access;
+import turntable.net.Deadline;
 import turntable.s3.Bucket;
 import turntable.s3.S3Store;
 import turntable.system.EmbeddedCluster;
@@ -186,13 +189,32 @@ final class S3ClusterTest {
   }
 
   @Test
-  void aCopiedDirectoryDoesNotStartBesideItsOriginal() throws IOException {
+  void aCopiedDirectoryDoesNotStartBesideItsOriginal() throws Exception {
     create(KEY, "original", true, "up", "--detach").checked();
     turntable(Map.of(), "original", "down").checked();
     Disks.copy(root.resolve("original"), root.resolve("copy"));
     ClusterDirectory copy = new ClusterDirectory(root.resolve("copy"));
     try (Node node = new Node(copy, "catalog-1", transport -> transport)) {
       assertThatThrownBy(node::start).hasMessageContaining("is a copy of");
+    }
+
+    // As on another machine, where only the bucket can tell.
+    Files.delete(copy.root().resolve("s3-home"));
+    try (S3Store store =
+        new S3Store(
+            new S3Access(copy, requireNonNull(copy.description().s3())).folder(), SeaweedFs.KEY)) {
+      for (String name : List.of("original", "copy")) {
+        assertThat(ClaimedStore.isShared(store)).isFalse();
+        List<String> marks = store.list("marks/", 1);
+        try (EmbeddedCluster _ = new EmbeddedCluster(root.resolve(name))) {
+          for (Deadline patience = Deadline.after(Duration.ofMinutes(1));
+              store.list("marks/", 1).equals(marks) && !ClaimedStore.isShared(store);
+              Thread.sleep(50)) {
+            assertThat(patience.passed()).isFalse();
+          }
+        }
+      }
+      assertThat(ClaimedStore.isShared(store)).isTrue();
     }
   }
 
