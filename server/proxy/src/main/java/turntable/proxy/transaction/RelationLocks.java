@@ -160,7 +160,10 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     } else {
       work.lockLoosely(lockable(item, entries), LockMode.ACCESS_SHARE, nowait, known, cancellation);
     }
-    transaction.view().reads().noteLocked(item.id());
+    // The holder that it waited for may have dropped the relation, which it then never reads.
+    if (!outdated || RetryBudget.waitFor(cluster.mirror()::confirmed).byId(item.id()) != null) {
+      transaction.view().reads().noteLocked(item.id());
+    }
     return outdated;
   }
 
@@ -172,9 +175,12 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     Item item = today.byId(id);
     if (item != null && hasReaders(item, today)) {
       takeLoosely(item, today, LockMode.ACCESS_SHARE, nowait, cancellation);
-      RelationsRead reads = transaction.view().reads();
-      reads.noteLocked(id);
-      reads.noteReadAt(RetryBudget.waitFor(cluster.mirror()::confirmed).definitionsAt());
+      Entries granted = RetryBudget.waitFor(cluster.mirror()::confirmed);
+      if (granted.byId(id) != null) {
+        RelationsRead reads = transaction.view().reads();
+        reads.noteLocked(id);
+        reads.noteReadAt(granted.definitionsAt());
+      }
     }
   }
 
