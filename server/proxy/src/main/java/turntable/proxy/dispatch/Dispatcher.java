@@ -105,4 +105,7 @@ public interface Dispatcher extends Runner {
 
   /** Whether an engine may still ask here about the locks of a session that has moved away. */
   boolean isForwarding();
+
+  /** Without it, a transaction is refused after a flip of a table that it has locked. */
+  void followFlips(boolean follow);
 }

@@ -493,4 +493,9 @@ public final class FleetDispatcher implements Dispatcher {
   public boolean isForwarding() {
     return links.open().isForwarding();
   }
+
+  @Override
+  public void followFlips(boolean follow) {
+    links.nodes().followFlips(follow);
+  }
 }

@@ -63,6 +63,7 @@ public final class Dismissal {
       turns = 0;
       decided = false;
       toGo.clear();
+      services.dispatcher().followFlips(true);
       return;
     }
     long start = System.nanoTime();
@@ -71,7 +72,10 @@ public final class Dismissal {
             .catalog()
             .readPoint(new long[0], Deadline.after(TimeLimits.SILENCE))
             .whenComplete((_, _) -> trips.add(System.nanoTime() - start));
-    if (++turns <= TURNS_WATCHED || !trips.read().standsOutFrom(0)) {
+    boolean staysSlow = ++turns > TURNS_WATCHED && trips.read().standsOutFrom(0);
+    // One flip after another could overtake a commit, which would keep its locks and its session.
+    services.dispatcher().followFlips(!staysSlow);
+    if (!staysSlow) {
       return;
     }
     if (!decided) {

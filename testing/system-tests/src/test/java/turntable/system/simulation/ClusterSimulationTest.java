@@ -166,6 +166,12 @@ class ClusterSimulationTest {
         });
   }
 
+  /** Flips overtake its commits for long in only about one seed of five. */
+  @Test
+  void transactionsLeaveAProxyThatStaysSlow() throws Exception {
+    assertBriefStalls(simulate(Drills.class, 0, 10, "SLOW_LINKS ZONE_AND_PROXY"));
+  }
+
   /** A wait for that node at a flip shows in only about one seed of five. */
   @Test
   void writesLeaveAnEngineNodeThatStutters() throws Exception {

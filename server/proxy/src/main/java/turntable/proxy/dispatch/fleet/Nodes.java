@@ -115,6 +115,7 @@ public final class Nodes {
   private final HotTables hot = new HotTables();
   private final Address self;
   private volatile Census census;
+  private volatile boolean followsFlips = true;
 
   public Nodes(Transport transport, Catalog catalog, Address self) {
     this.self = self;
@@ -344,6 +345,15 @@ public final class Nodes {
   private CompletableFuture<?> probe(Member node, Deadline deadline) {
     return transport.call(
         node.address(), EngineProtocol.PROBE, new EngineProtocol.Probe(0, 0, false), deadline);
+  }
+
+  /** Whether a transaction goes on after a flip of a table that it has locked. */
+  public boolean followsFlips() {
+    return followsFlips;
+  }
+
+  public void followFlips(boolean follow) {
+    followsFlips = follow;
   }
 
   public boolean isSuspect(Member node) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Tenures;
@@ -77,6 +78,9 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
       ReadPoint point = links.readPoint(ids, budget);
       // Leases need only outlast the point, however long it takes to go through the tables.
       long at = System.nanoTime();
+      if (!ofKeeper && !links.nodes().followsFlips()) {
+        requireSameRoutes(locked, point);
+      }
       renewals.awaitThoseDueAt(at);
       if (locked.stream().allMatch(table -> confirm(table, point, at, budget))) {
         return point;
@@ -85,6 +89,15 @@ public record LockCheck(Links links, LockOwner owner, StagedWork work) {
         links.moveKeeperOfLocks(locked.getFirst().target().head(), budget);
       }
       budget.backOff("the transaction's locks could not be confirmed in time");
+    }
+  }
+
+  private static void requireSameRoutes(List<StagedTable> locked, ReadPoint point) {
+    for (StagedTable table : locked) {
+      TableHead head = point.tables().get(table.id());
+      if (head != null && head.route().epoch() > table.target().head().route().epoch()) {
+        throw RetryBudget.refusal("the proxy is too slow to follow a table to its new engine");
+      }
     }
   }
 
