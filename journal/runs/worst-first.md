@@ -8,4 +8,4 @@
 A model tester ran the promise check on fd38b102. Seeds 11001 and 11002 held, and 11006 [failed P62](../bugs/statements/open-finds-of-clients.md).
 
 Not done: the full rolling upgrade from fd38b102, the demo in a fresh clone, timing against fd38b102, and recording the new cases' reference answers.
-A new model tester tried some of the SQL fixes, and found [regressions](../bugs/triggers/open-regressions.md). The fixes of subscriptions and storage were only read.
+A new model tester tried some of the SQL fixes, and found six regressions, such as [a false `27000`](../bugs/triggers/false-27000.md). The fixes of subscriptions and storage were only read.

@@ -2,12 +2,12 @@
 
 B175. Found by a model tester of applications.
 
-**Showed.** `to_jsonb` stored `f1` and `f2`.
+**Showed.** `to_jsonb` stored `f1` and `f2`. A row with an enum got `22P03`, also as a binary parameter.
 
-**Cause.** The row passes through the binary form, which has no names.
+**Cause.** Rows reached a routine in the client's binary form, which has no names, and whose reader knew only built-in types.
 
-**Fix.** A row of a named type gets its type's names as it is decoded. Plain records, and rows with an enum, are still open.
+**Fix.** Routines get values on every path. A binary parameter is read with its row type's fields.
 
-**Cost.** None measured.
+**Cost.** None.
 
-**Test.** `cases/routine-values.txt`.
+**Test.** `cases/routine-values.txt`, `cases/routine-rows.txt`.

@@ -1,13 +1,12 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.plan.CallOrder;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -62,33 +61,8 @@ final class LateItems {
     return new Plan.Project(takeOffLimit(input), early);
   }
 
-  /** PostgreSQL reads a table in the order of its key with no sort, and so row by row. */
   private Plan afterKeyOrder(Plan rows) {
-    if (!(rows instanceof Plan.Sort(Plan.Project(Plan input, var items), var keys))
-        || !ties().isEmpty()
-        || !((input instanceof Plan.Filter filter ? filter.input() : input)
-            instanceof Plan.Scan scan)) {
-      return rows;
-    }
-    Map<Integer, Expr> values = new HashMap<>();
-    items.forEach(it -> values.put(it.column().id(), it.value()));
-    Plan.Sort sort =
-        (Plan.Sort)
-            Plans.mapExpressions(new Plan.Sort(input, keys), key -> Exprs.substitute(key, values));
-    List<Integer> key = binding.slots().sources().get(scan.slot()).key();
-    boolean byKey =
-        sort.keys().stream()
-            .map(it ->
-                it.value() instanceof Expr.Reference(Column column)
-                    ? scan.fields().get(scan.output().indexOf(column))
-                    : -1)
-            .toList()
-            .equals(key.subList(0, Math.min(key.size(), keys.size())));
-    return byKey
-            && items.stream()
-                .noneMatch(it -> Exprs.any(it.value(), node -> Exprs.subquery(node) != null))
-        ? new Plan.Project(sort, items)
-        : rows;
+    return ties().isEmpty() ? CallOrder.sortedFirst(rows, binding.slots().sources()) : rows;
   }
 
   private Plan takeOffLimit(Plan plan) {

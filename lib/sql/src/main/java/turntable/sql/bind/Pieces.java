@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.CallOrder;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
@@ -30,7 +31,7 @@ import turntable.sql.type.SqlType;
  * <p>After the statement's own parameters, each piece has those of {@code steady}, then an array of
  * rows of changes, and then the name of a check that they break.
  *
- * @param steady operands of conditions that have one value in the whole statement
+ * @param steady literals, and operands of conditions, that have one value in the whole statement
  * @param here what the proxy computes. A write's queries are null where an engine runs them.
  * @param saved the queries that the proxy runs once for all of {@code here}; see {@link
  *     SavedSources}
@@ -128,7 +129,8 @@ public record Pieces(
     }
 
     Pieces make() {
-      Program<Plan> divided = whole.program().map(this::withSteadyOperands);
+      Program<Plan> divided =
+          whole.program().map(query -> CallOrder.forEachRow(withSteadyOperands(query)));
       List<Plan> saved =
           divided instanceof Program.Write<Plan> write
               ? write.saved().stream().map(query -> cutter.cut(query, STORED)).toList()
@@ -163,12 +165,16 @@ public record Pieces(
     }
 
     /** PostgreSQL works these out while it plans, so they may fail even if no row needs them. */
-    private Plan withSteadyOperands(Plan plan) {
+    private Plan withSteadyOperands(Plan written) {
+      Plan plan =
+          division == Division.FIRST
+              ? written
+              : CallOrder.testedAfterSort(written, whole.sources());
       UnaryOperator<Expr> inTurn = RoutineCall.inTurnAmong(Plans.expressions(plan));
       Plan node =
           Plans.mapExpressions(
               Plans.mapChildren(plan, this::withSteadyOperands),
-              expr -> inTurn.apply(inSubqueries(expr)));
+              expr -> inTurn.apply(withSteadyLiterals(inSubqueries(expr))));
       boolean overTable =
           (node instanceof Plan.Filter || node instanceof Plan.Join)
               && IntStream.range(0, whole.sources().size())
@@ -181,6 +187,19 @@ public record Pieces(
     private Expr inSubqueries(Expr expr) {
       return Exprs.mapSubquery(
           Exprs.mapChildren(expr, this::inSubqueries), this::withSteadyOperands);
+    }
+
+    /** An engine has one time zone for a run: the one that the statement's triggers have left. */
+    private Expr withSteadyLiterals(Expr expr) {
+      if (division == Division.FIRST || whole.program().fires() == null) {
+        return expr;
+      }
+      return expr instanceof Expr.Call(var read, var operands)
+              && read.parameters().equals(List.of(SqlType.UNKNOWN))
+              && operands.getFirst() instanceof Expr.Constant
+              && !SessionValues.isSessionCall(expr)
+          ? asParameter(expr)
+          : Exprs.mapChildren(expr, this::withSteadyLiterals);
     }
 
     private Expr inCondition(Expr condition) {
@@ -196,6 +215,10 @@ public record Pieces(
       if (!Exprs.any(value, SessionValues::isSessionCall) || Exprs.any(value, Maker::varies)) {
         return value;
       }
+      return asParameter(value);
+    }
+
+    private Expr asParameter(Expr value) {
       if (!steady.contains(value)) {
         steady.add(value);
       }

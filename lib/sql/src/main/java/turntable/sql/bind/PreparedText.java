@@ -13,6 +13,7 @@ import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.TokenEdits;
+import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Statement;
@@ -54,9 +55,16 @@ public final class PreparedText {
     return Map.copyOf(values);
   }
 
-  /** Null if no literal could ever be read otherwise. */
+  /**
+   * Null if no literal could ever be read otherwise. A cursor also keeps what its {@code names}
+   * mean.
+   */
   public static @Nullable PreparedText of(
-      String text, List<SqlType> declared, Namespace namespace, Environment session) {
+      String text,
+      List<SqlType> declared,
+      Namespace namespace,
+      Environment session,
+      boolean names) {
     Statement.Plannable tree = (Statement.Plannable) Parser.parseStatement(text);
     Runnable binding =
         WriteSteps.areNeeded(tree, namespace, declared)
@@ -66,13 +74,18 @@ public final class PreparedText {
     Literals.of(tree, binding)
         .forEach((literal, types) -> {
           SqlType type = types.getFirst();
-          if (literal.kind() == Expression.LiteralKind.STRING && mayChange(literal.text(), type)) {
+          if (literal.kind() == Expression.LiteralKind.STRING
+              && (mayChange(literal.text(), type) || (names && isName(type)))) {
             prepared.values.put(
                 literal.position(),
                 new Value(Types.codec(type).fromText(literal.text(), session), type));
           }
         });
     return prepared.values.isEmpty() ? null : prepared;
+  }
+
+  private static boolean isName(SqlType type) {
+    return !type.array() && SessionValues.NAMES.contains(type.kind());
   }
 
   private static boolean mayChange(String literal, SqlType type) {
@@ -91,7 +104,9 @@ public final class PreparedText {
         edits.put(
             position,
             Identifiers.literal(
-                Types.codec(current.apply(kept.type())).toText(kept.value(), shown)));
+                isName(kept.type())
+                    ? kept.value().toString()
+                    : Types.codec(current.apply(kept.type())).toText(kept.value(), shown)));
       } catch (SqlException _) {
         // The label has gone, so it is read as it was written.
       }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +84,14 @@ public record RoutineCall(
 
   /** A subquery's expressions are computed apart, and only as far as they are read. */
   public static Expr inTurn(Expr written) {
-    Expr node = Exprs.mapChildren(written, RoutineCall::inTurn);
-    return node instanceof Expr.Call call && is(node, Routine.Volatility.STABLE)
+    return inTurn(written, _ -> true);
+  }
+
+  static Expr inTurn(Expr written, Predicate<Expr> chosen) {
+    Expr node = Exprs.mapChildren(written, child -> inTurn(child, chosen));
+    return node instanceof Expr.Call call
+            && is(node, Routine.Volatility.STABLE)
+            && chosen.test(node)
         ? new Expr.Call(((RoutineCall) call.function().body()).function(true), call.arguments())
         : node;
   }

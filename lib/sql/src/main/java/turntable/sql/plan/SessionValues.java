@@ -46,7 +46,7 @@ public record SessionValues(BoundStatement statement, List<Expr> calls, List<Exp
           "lastval",
           "pg_get_serial_sequence");
 
-  private static final Set<TypeKind> NAMES =
+  public static final Set<TypeKind> NAMES =
       Set.of(
           TypeKind.REGCLASS,
           TypeKind.REGTYPE,

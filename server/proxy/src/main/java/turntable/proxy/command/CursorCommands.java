@@ -75,7 +75,7 @@ public final class CursorCommands {
     context.portals().requireFree(declare.name());
     Refusals.ofCursor(declare.query().tree());
     Planned query =
-        planning.toKeep(
+        planning.forCursor(
             planning.planToRun(
                 declare.query().text(), declare.query().tree(), written.parameters()),
             written.parameters());

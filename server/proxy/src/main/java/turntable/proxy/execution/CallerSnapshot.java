@@ -21,6 +21,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.schema.Routine;
 import turntable.sql.type.Environment;
 
 /**
@@ -40,6 +41,7 @@ public final class CallerSnapshot implements AutoCloseable {
   private final TransactionState transaction;
   private final @Nullable Supplier<QueryView> given;
   private @Nullable QueryView view;
+  private final StableResults results = new StableResults();
 
   /** It is taken by the first statement that needs it. */
   public CallerSnapshot(TransactionState transaction) {
@@ -67,7 +69,9 @@ public final class CallerSnapshot implements AutoCloseable {
     try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
       CallerSnapshot snapshot = outer != null ? outer : own;
       if (!snapshot.isTaken()
-          && anyCall(queries, CallerSnapshot::writesOrWaits)
+          && (anyCall(queries, CallerSnapshot::writesOrWaits)
+              || (session.transaction().entries().hasMarks()
+                  && anyCall(queries, CallerSnapshot::isDeclaredStable)))
           && (outer != null || anyCall(queries, CallerSnapshot::isStable))) {
         session.nesting().beforeStatementOn(_ -> true);
         snapshot.view = session.transaction().work().viewOfPresent();
@@ -91,6 +95,12 @@ public final class CallerSnapshot implements AutoCloseable {
         : AdvisoryFunctions.includes(function.name()) || function.name().startsWith("pg_sleep");
   }
 
+  /** Its first read may wait for a table that another has marked. */
+  private static boolean isDeclaredStable(ScalarFunction function) {
+    return function.body() instanceof RoutineCall call
+        && call.routine().traits().volatility() == Routine.Volatility.STABLE;
+  }
+
   private static boolean isStable(ScalarFunction function) {
     return function.body() instanceof RoutineCall call && !call.routine().isVolatile();
   }
@@ -102,6 +112,10 @@ public final class CallerSnapshot implements AutoCloseable {
         : transaction
             .work()
             .viewFor(statement.plan().statement(), requireNonNull(statement.point()));
+  }
+
+  public StableResults results() {
+    return results;
   }
 
   public boolean isTaken() {
@@ -122,7 +136,9 @@ public final class CallerSnapshot implements AutoCloseable {
     } else if (!transaction.modes().repeatable()) {
       for (long id : read.plan().statement().tableIds()) {
         TableHead head = point.tables().get(id);
-        if (head != null && head.definedAt() > view.position()) {
+        if (head != null
+            && head.definedAt() > view.position()
+            && !transaction.view().suitsRowsAt(view.position(), read.plan())) {
           throw Conflicts.definitionChanged();
         }
       }

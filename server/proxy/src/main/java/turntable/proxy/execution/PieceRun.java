@@ -94,8 +94,7 @@ final class PieceRun implements AutoCloseable {
       return;
     }
     started = true;
-    if (confirmed.plan().firesTriggers() && confirmed.plan().literals().readAtEachRun().isEmpty()) {
-      // An engine has one zone, which the literals would be read in too.
+    if (confirmed.plan().firesTriggers()) {
       begun = engines.invocation(List.of(), List.of(), null).forValues();
     }
     List<@Nullable Object> given = new ArrayList<>(arguments);

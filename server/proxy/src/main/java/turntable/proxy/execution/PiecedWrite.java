@@ -124,10 +124,15 @@ final class PiecedWrite {
     this.program = (Program.Write<Plan>) confirmed.plan().bound().program();
     this.target = confirmed.plan().bound().sources().get(program.target());
     this.table = requireNonNull(confirmed.plan().statement().target());
-    this.rowByRow = Pieces.returnsRowByRow(program) || returnsWhatRowsChange();
+    this.rowByRow =
+        Pieces.returnsRowByRow(program)
+            || (!program.enclosed()
+                && !program.command().locksOnly()
+                && mindsItsTurn(here.returning()));
     this.upsertsInLots =
         program.fires() == null
             && here.violations() == null
+            && !mindsItsTurn(here.onConflict())
             && program.strength() == Program.Strength.NO_KEY_UPDATE
             && table.definition() instanceof Definition.Table stored
             && stored.uniqueKeys().stream().allMatch(key -> key.computed() == null);
@@ -167,14 +172,11 @@ final class PiecedWrite {
     }
   }
 
-  /** Whether RETURNING reads or changes a sequence or a setting, as the next row's routines may. */
-  private boolean returnsWhatRowsChange() {
-    Plan returning = here.returning();
-    return returning != null
-        && !program.enclosed()
-        && !program.command().locksOnly()
+  /** Whether it reads or changes a sequence or a setting, as making the next row may. */
+  private static boolean mindsItsTurn(@Nullable Plan query) {
+    return query != null
         && Plans.anyExpression(
-            returning,
+            query,
             node ->
                 node instanceof Expr.Call(var function, _)
                     && function.runsEveryTime()

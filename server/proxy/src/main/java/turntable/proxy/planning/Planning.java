@@ -203,6 +203,15 @@ public final class Planning {
 
   /** A statement that is kept under a name, with its times and labels as they are read now. */
   public Planned toKeep(Planned statement, List<SqlType> declared) {
+    return toKeep(statement, declared, false);
+  }
+
+  /** A cursor is never bound again, so it also keeps the objects that its literals name. */
+  public Planned forCursor(Planned query, List<SqlType> declared) {
+    return toKeep(query, declared, true);
+  }
+
+  private Planned toKeep(Planned statement, List<SqlType> declared, boolean names) {
     String text = statement.text();
     if (!statement.mayReadLiteralsAgain() || !STRING.matcher(text).find()) {
       return statement;
@@ -211,7 +220,11 @@ public final class Planning {
     Entries entries = transaction.view().confirmedEntries();
     PreparedText prepared =
         PreparedText.of(
-            text, declared, session.names(entries, List.of()), new StatementContext(session));
+            text,
+            declared,
+            session.names(entries, List.of()),
+            new StatementContext(session),
+            names);
     if (prepared == null) {
       statement.noteLiteralsFixedUnder(entries);
       return statement;

@@ -92,7 +92,7 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
   private boolean goesByFetches(SqlRunner.Ready query, Procedural.Loop loop, boolean shared) {
     CachedPlan plan = query.plan();
     return plan != null
-        && (shared || plan.writes() || plan.hasEffects())
+        && (shared || plan.writes() || (plan.hasEffects() && plan.needsProxy()))
         && plan.steps().isEmpty()
         && query.tree() instanceof Query
         && !has(query.tree(), Modification.class)

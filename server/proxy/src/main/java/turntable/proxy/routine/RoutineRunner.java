@@ -95,16 +95,14 @@ public final class RoutineRunner implements Nesting.Routines {
     if (call.routine().isVolatile()) {
       return run(call, code, arguments, null, false);
     }
+    if (caller instanceof CallerSnapshot.Around(_, CallerSnapshot snapshot)
+        && session.transaction().view().sight() == Sight.ISOLATED) {
+      return snapshot
+          .results()
+          .of(call, arguments, session, () -> run(call, code, arguments, snapshot, false));
+    }
     try (CallerSnapshot own = new CallerSnapshot(session.transaction())) {
-      return run(
-          call,
-          code,
-          arguments,
-          caller instanceof CallerSnapshot.Around around
-                  && session.transaction().view().sight() == Sight.ISOLATED
-              ? around.snapshot()
-              : own,
-          false);
+      return run(call, code, arguments, own, false);
     }
   }
 

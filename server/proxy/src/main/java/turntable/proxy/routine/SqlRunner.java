@@ -32,8 +32,10 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
+import turntable.sql.plan.RowsInStep;
 import turntable.sql.syntax.Procedural;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
@@ -90,7 +92,20 @@ final class SqlRunner {
         meaning.plan() == null || types.equals(rewritten.types())
             ? meaning.plan()
             : routines.planning.plan(Planned.Recipe.of(rewritten.text(), types)).plan();
+    noteEffectsOf(plan);
     return new Ready(rewritten.text(), meaning.tree(), types, arguments, plan);
+  }
+
+  private void noteEffectsOf(@Nullable CachedPlan plan) {
+    if (snapshot != null
+        && plan != null
+        && (plan.hasEffects()
+            || plan.readsSystemView()
+            || plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE
+            || plan.sessionValues().statement().program().queries().stream()
+                .anyMatch(query -> Plans.anyExpression(query, RowsInStep::isLastValue)))) {
+      session.nesting().noteEffect();
+    }
   }
 
   private boolean allowsNull(SqlType domain) {
@@ -154,6 +169,7 @@ final class SqlRunner {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + plan.parameters().size());
     }
+    noteEffectsOf(plan);
     return new Ready(text, statement.tree(), types, arguments, plan);
   }
 
@@ -278,6 +294,7 @@ final class SqlRunner {
     }
     RetryBudget.current().goOnToNext();
     session.nesting().beforeStatementOn(_ -> true);
+    session.nesting().noteEffect();
     boolean asValues = statement.tree() instanceof Statement.Execute;
     try (Answer answer =
         routines.commands.run(

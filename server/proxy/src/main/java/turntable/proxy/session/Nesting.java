@@ -40,6 +40,7 @@ public final class Nesting implements RoutineCall.Runner {
 
   private long calls;
   private long statements;
+  private long effects;
 
   public void runRoutinesWith(Routines routines) {
     runner = routines;
@@ -94,6 +95,15 @@ public final class Nesting implements RoutineCall.Runner {
    */
   public long calls() {
     return calls;
+  }
+
+  public void noteEffect() {
+    effects++;
+  }
+
+  /** Counts what stable functions have done that a second call would do again, or otherwise. */
+  public long effects() {
+    return effects;
   }
 
   /** Counts the statements that routines have run on tables. */

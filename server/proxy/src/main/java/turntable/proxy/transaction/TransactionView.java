@@ -171,6 +171,16 @@ public final class TransactionView {
         : error;
   }
 
+  /**
+   * Whether a plan may read the rows of an older snapshot, though its tables have changed since.
+   */
+  public boolean suitsRowsAt(long position, CachedPlan plan) {
+    return RetryBudget.waitFor(deadline -> cluster.mirror().asAt(position, deadline))
+        .filter(
+            then -> new SnapshotDefinitions(position, then).suit(plan, cluster.mirror().current()))
+        .isPresent();
+  }
+
   public boolean readsSuit(CachedPlan plan) {
     return plan.statement().tableIds().length == 0 || readsAreIntact();
   }

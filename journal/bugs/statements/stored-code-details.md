@@ -1,0 +1,13 @@
+# Small differences in stored code
+
+B181. Found by model testers of stored code and of applications.
+
+**Showed.** `RETURNING currval()` under a trigger, a cursor over `EXECUTE`, `PG_CONTEXT`, nested objects in `jsonb_to_record`, `use_variable`, `date()` beside an overload, a view's unused column, and `CONSTANT` in `CALL` and `OPEN`.
+
+**Cause.** Each had its own.
+
+**Fix.** All of those follow PostgreSQL. `RETURN QUERY` still drops the rows from before a caught error; no fix was tried.
+
+**Cost.** A `RETURNING` that reads a sequence or a setting under triggers goes row by row.
+
+**Test.** `cases/routine-rows.txt`, `cases/triggered-writes.txt`.
