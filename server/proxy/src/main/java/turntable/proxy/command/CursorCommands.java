@@ -146,23 +146,24 @@ public final class CursorCommands {
     if (fetch.move()) {
       return Answer.done("MOVE " + rows.count());
     }
-    if (call.firstRows() != Long.MAX_VALUE) {
-      // A row limit on the FETCH itself does not cut its move short.
-      rows = RowSource.held(rows, session.services().memory().open("the rows of this FETCH"));
-    }
     // A Bind message's formats outrank the cursor's own.
     List<Field> wanted =
         Call.inFormats(
             asText(stored),
             call.formats() == null ? List.of(portal.declaredBinary()) : call.formats());
-    boolean values = cursor.leavesRecords();
+    rows = cursor.zones().withRecordsAs(wanted, rows);
+    if (call.firstRows() != Long.MAX_VALUE) {
+      // A row limit on the FETCH itself does not cut its move short.
+      rows = RowSource.held(rows, session.services().memory().open("the rows of this FETCH"));
+    }
+
     if (!wanted.equals(stored)) {
       rows =
-          values
+          cursor.zones().keepsRecordsAsValues()
               ? converted(rows, ZoneChanges.carrying(stored), ZoneChanges.carrying(wanted), session)
               : converted(rows, stored, wanted, session);
     }
-    return new Answer(wanted, rows, sent -> "FETCH " + sent, values);
+    return new Answer(wanted, rows, sent -> "FETCH " + sent, cursor.zones().leavesRecords());
   }
 
   public static List<Field> asText(List<Field> fields) {

@@ -75,8 +75,8 @@ public final class Cursor {
     return answer;
   }
 
-  public boolean leavesRecords() {
-    return zones.leavesRecords();
+  public ZoneChanges zones() {
+    return zones;
   }
 
   public boolean mayShowLabels() {

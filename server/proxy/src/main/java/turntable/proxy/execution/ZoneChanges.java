@@ -1,6 +1,7 @@
 package turntable.proxy.execution;
 
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
 import turntable.proxy.dispatch.result.Result.Chunk;
 import turntable.proxy.rows.RowFormat;
+import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.wire.Replies.Field;
@@ -28,6 +30,9 @@ public final class ZoneChanges {
   private final boolean hasValues;
   private final ZoneId first;
   private boolean changed;
+
+  /** During a fetch, its columns. Records that are kept as values are shown in their formats. */
+  private @Nullable List<Field> fetched;
 
   /** The zone in which a cursor began, and whether its session has had another since. */
   public record Carried(String first, boolean changed) {}
@@ -116,7 +121,29 @@ public final class ZoneChanges {
     if (showsRecords) {
       restoreRecords(rows, fields, labels(session));
     }
-    return format(shownFields(), showsRecords).encode(rows);
+    List<Field> shown = new ArrayList<>(shownFields());
+    for (int i = 0; showsRecords && fetched != null && i < shown.size(); i++) {
+      if (isRecord(shown.get(i))) {
+        shown.set(i, fetched.get(i));
+      }
+    }
+    return format(shown, showsRecords).encode(rows);
+  }
+
+  /** The same rows of this cursor, with their records in the formats of these fields. */
+  public RowSource withRecordsAs(List<Field> wanted, RowSource rows) {
+    return () -> {
+      fetched = wanted;
+      try {
+        return rows.next();
+      } finally {
+        fetched = null;
+      }
+    };
+  }
+
+  public boolean keepsRecordsAsValues() {
+    return hasValues;
   }
 
   public boolean mayShowLabels() {

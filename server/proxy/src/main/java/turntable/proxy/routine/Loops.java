@@ -93,6 +93,7 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
     CachedPlan plan = query.plan();
     return plan != null
         && (shared || plan.writes() || (plan.hasEffects() && plan.needsProxy()))
+        && (shared || Meanings.onlyValue(plan) == null)
         && plan.steps().isEmpty()
         && query.tree() instanceof Query
         && !has(query.tree(), Modification.class)
