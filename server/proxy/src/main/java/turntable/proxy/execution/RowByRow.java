@@ -80,7 +80,7 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
   /** With {@code forCursor}, records are left for {@link ZoneChanges} to show. */
   private Function<List<@Nullable Object[]>, Chunk> encoding(
       List<Field> fields, Call call, boolean forCursor) {
-    return lot ->
+    return (List<@Nullable Object[]> lot) ->
         call.asValues()
             ? ValueRows.encode(lot, null)
             : forCursor

@@ -7,19 +7,15 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.api.Member;
 import turntable.cli.cluster.LocalCluster;
-import turntable.client.Endpoint;
 import turntable.controlapi.Subscription;
 import turntable.net.Address;
 import turntable.net.Deadline;
-import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 
 /** A cutover that succeeds has everything, and a command that fails has no effect. */
@@ -105,7 +101,7 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
       try (Connection setting = holdTheFreeze();
           Running running = new Running(CUT_OVER)) {
         awaitHeldFreeze();
-        try (Connection job = Endpoint.fromEnvironment(otherDatabase(source)).connect()) {
+        try (Connection job = inDatabase(source, "other").connect()) {
           job.createStatement().execute("BEGIN; SELECT txid_current()");
           setting.rollback();
           awaitWaitingSlot();
@@ -299,7 +295,7 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
   void itsDatabaseAndItsOwnerCannotBeDropped() throws Exception {
     run(source, "CREATE PUBLICATION p");
     run(cluster, "CREATE DATABASE other", "CREATE ROLE keeper SUPERUSER LOGIN");
-    try (Connection other = Endpoint.fromEnvironment(otherDatabase(cluster)).connect();
+    try (Connection other = inDatabase(cluster, "other").connect();
         Statement statement = other.createStatement()) {
       statement.execute("SET ROLE keeper");
       statement.execute(
@@ -314,12 +310,6 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
     run(cluster, "DROP SUBSCRIPTION s", "DROP DATABASE other", "DROP ROLE keeper");
   }
 
-  private static Map<String, String> otherDatabase(Server server) {
-    Map<String, String> environment = new HashMap<>(server.environment());
-    environment.put("PGDATABASE", "other");
-    return environment;
-  }
-
   private Connection holdTheFreeze() throws SQLException {
     return begin(source, "LOCK pg_db_role_setting IN SHARE MODE");
   }
@@ -327,7 +317,7 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
   /** Lets the freeze go on, and keeps the cutover in its pause until the result is closed. */
   private Connection holdThePause(Connection freeze) throws Exception {
     awaitHeldFreeze();
-    Connection job = Endpoint.fromEnvironment(otherDatabase(source)).connect();
+    Connection job = inDatabase(source, "other").connect();
     job.createStatement().execute("BEGIN; SELECT txid_current()");
     freeze.rollback();
     awaitWaitingSlot();

@@ -8,7 +8,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,7 +72,21 @@ abstract class SubscriptionFixture {
 
   /** A new slot waits for each transaction that is open on the source's server. */
   void awaitWaitingSlot() throws Exception {
-    await(source, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid'", "1");
+    // A cutover ends the sessions of the source's own database.
+    await(
+        inDatabase(source, "template1"),
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid'",
+        "1");
+  }
+
+  static Server inDatabase(Server server, String name) {
+    Map<String, String> variables = new HashMap<>(server.environment());
+    variables.put("PGDATABASE", name);
+    record View(@Override Map<String, String> environment) implements Server {
+      @Override
+      public void close() {}
+    }
+    return new View(variables);
   }
 
   void disable() throws Exception {
