@@ -10,8 +10,13 @@ A term that may fail is left out if it could then run before its guard, or befor
 
 **Failed try.** Leaving out the columns that the write does not read hid an error that PostgreSQL raises: an `UPDATE` keeps each joined row whole.
 
-**Open (`guard-outside-distinct`).** A term that may itself fail, such as a regular expression, does not pass a `DISTINCT` or a `UNION`, in a write or a read. So it cannot guard their select lists, as it does in PostgreSQL's plan.
-Letting it pass was tried and undone. It sank below the subquery's joins and failed on rows that they drop: a tester found 12 of 792 shapes that PostgreSQL answers, and 30 more that the last release does.
+**Guards from outside.** A term that may itself fail, such as a regular expression, did not pass a `DISTINCT`, `GROUP BY` or `UNION`, and so could not guard their select lists.
+It now passes them and stops above their `FROM` (`NodePlanner.planGuarded`). It does so only if all the other terms can too, and something below may fail. It is then computed for each row, not each group.
+Of 2,646 combined statements, those that fail only here fell from 195 to 63, with no new one. Those that differ in any way fell from 782 to 668, though 48 that shared PostgreSQL's error no longer do.
+
+**Failed tries.** Letting it sink as other terms do made it fail on rows that the subquery's joins drop. Keeping the written order put `code::int > 0` before the `n > 1` that had guarded it.
+
+**Open (`guard-outside-distinct`).** It does not pass `DISTINCT ON`, or a subquery's own `HAVING`.
 
 **Test.** `cases/guarded-sources.txt`.
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.aggregate.Aggregation;
@@ -60,6 +61,7 @@ final class GroupPlanner {
   Planned aggregate(Plan.Aggregate aggregate, Demand demand) {
     List<Expr> here = new ArrayList<>(demand.filters());
     List<Expr> pushed = aggregate.sets().isEmpty() ? pushThroughKeys(aggregate, here) : List.of();
+    boolean guarded = here.isEmpty() && demand.filters().stream().anyMatch(Terms::mayFail);
     BitSet wanted = Terms.with(demand.columns(), here);
     List<AggregateCall> calls =
         aggregate.calls().stream().filter(call -> wanted.get(call.output().id())).toList();
@@ -68,7 +70,10 @@ final class GroupPlanner {
     List<Expr> keys = aggregate.keys().stream().map(Assignment::value).toList();
     BitSet read = Terms.with(new BitSet(), arguments);
     Demand below = new Demand(pushed, Terms.with(read, keys), null);
-    Planned input = planner.plan(aggregate.input(), below);
+    Planned input =
+        guarded
+            ? planner.planGuarded(aggregate.input(), below)
+            : planner.plan(aggregate.input(), below);
     if (keys.isEmpty()) {
       Planned decisive =
           calls.size() == 1 ? new OrderPlanner(planner).decisiveRow(input, calls.getFirst()) : null;
@@ -120,8 +125,36 @@ final class GroupPlanner {
     others.andNot(keys);
     Map<Integer, Expr> values = Terms.definitions(exact);
     return Exprs.map(
-        Terms.take(terms, term -> !Terms.mayFail(term) && Terms.readsOnly(term, keys, others)),
+        takeMovable(terms, term -> Terms.readsOnly(term, keys, others), needsGuard(aggregate)),
         term -> Exprs.substitute(term, values));
+  }
+
+  /** A term that may fail moves only as a guard, and only if none stays that could be its own. */
+  private static List<Expr> takeMovable(List<Expr> terms, Predicate<Expr> fits, boolean asGuards) {
+    boolean all =
+        asGuards
+            && terms.stream()
+                .allMatch(
+                    term -> fits.test(term) && !Terms.isVolatile(term) && !Terms.hasSubquery(term));
+    if (!all) {
+      return Terms.take(terms, term -> !Terms.mayFail(term) && fits.test(term));
+    }
+    List<Expr> cheap = Terms.take(terms, GroupPlanner::isCheap);
+    return Terms.concat(cheap, Terms.take(terms, _ -> true));
+  }
+
+  /** One test of plain operands, as a pattern is. PostgreSQL makes those first. */
+  private static boolean isCheap(Expr term) {
+    return term instanceof Expr.Not(Expr test)
+        ? isCheap(test)
+        : Exprs.children(term).stream().noneMatch(Terms::mayFail);
+  }
+
+  /** Volatile calls rule it out, since they would be made for fewer rows. */
+  private static boolean needsGuard(Plan plan) {
+    return Plans.anyExpression(plan, Terms::canFailItself)
+        && !Plans.anyExpression(
+            plan, node -> node instanceof Expr.Call call && Compiler.isVolatile(call));
   }
 
   private Traits traits(Plan.Aggregate aggregate, Traits input) {
@@ -152,13 +185,15 @@ final class GroupPlanner {
     boolean appends = set.kind() == Plan.SetKind.UNION && set.all();
     List<Expr> here = new ArrayList<>(demand.filters());
     List<Expr> pushed =
-        Terms.take(
-            here,
-            term ->
-                !Terms.mayFail(term)
-                    && (appends
+        here.isEmpty()
+            ? List.of()
+            : takeMovable(
+                here,
+                term ->
+                    appends
                         || Exprs.freeColumns(term).stream()
-                            .allMatch(column -> isExact(column.type()))));
+                            .allMatch(column -> isExact(column.type())),
+                set.kind() == Plan.SetKind.UNION && needsGuard(set));
     BitSet needed = Terms.with(demand.columns(), here);
     // Grouped by nothing, no rows would still make a group. So rows of no columns get a constant.
     List<Column> columns =
@@ -207,7 +242,7 @@ final class GroupPlanner {
       assignments.add(new Assignment(planner.catalogue().newColumn(SqlType.BOOL), tag));
     }
     return planner.project(
-        planner.plan(
+        planner.planGuarded(
             side,
             new Demand(Exprs.map(filters, term -> Exprs.substitute(term, values)), read, null)),
         assignments);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -101,7 +102,7 @@ public final class NodePlanner {
     return switch (plan) {
       case Plan.Scan scan -> new ScanPlanner(this, scan).plan(demand);
       case Plan.Filter filter -> planFilter(filter, demand);
-      case Plan.Project project -> planProject(project, demand);
+      case Plan.Project project -> planProject(project, demand, this::plan);
       case Plan.Join join -> new JoinPlanner(this).plan(join, demand);
       case Plan.Aggregate aggregate -> new GroupPlanner(this).aggregate(aggregate, demand);
       case Plan.SetOperation set -> new GroupPlanner(this).setOperation(set, demand);
@@ -124,6 +125,25 @@ public final class NodePlanner {
       case Plan.SharedScan scan -> {
         Scope.Shared shared = requireNonNull(scope.shared(scan.id()));
         yield leaf(shared.rows(), plan, shared.estimatedRows(), demand);
+      }
+    };
+  }
+
+  /**
+   * As {@link #plan}, but terms that may fail pass only select lists. Further down they could meet
+   * rows that a join drops.
+   */
+  Planned planGuarded(Plan plan, Demand demand) {
+    if (demand.filters().stream().noneMatch(Terms::mayFail)) {
+      return plan(plan, demand);
+    }
+    return switch (plan) {
+      case Plan.Project project -> planProject(project, demand, this::planGuarded);
+      case Plan.Aggregate _, Plan.SetOperation _ -> plan(plan, demand);
+      default -> {
+        List<Expr> here = new ArrayList<>(demand.filters());
+        List<Expr> pushed = Terms.take(here, term -> !Terms.mayFail(term));
+        yield filter(plan(plan, demand.below(pushed, here)), here, demand.columns(), true);
       }
     };
   }
@@ -161,10 +181,11 @@ public final class NodePlanner {
         : result.over(new Gate(result.operator(), compiler(List.of()).compile(Exprs.and(gates))));
   }
 
-  private Planned planProject(Plan.Project project, Demand demand) {
+  private Planned planProject(
+      Plan.Project project, Demand demand, BiFunction<Plan, Demand, Planned> below) {
     Plan joined = Decorrelator.aggregatesToJoins(project, catalogue);
     if (joined != null) {
-      return plan(joined, demand);
+      return below.apply(joined, demand);
     }
     List<Expr> here = new ArrayList<>(demand.filters());
     List<Expr> pushed = here.isEmpty() ? List.of() : pushThrough(project.assignments(), here);
@@ -172,7 +193,7 @@ public final class NodePlanner {
     List<Assignment> assignments = new ArrayList<>(project.assignments());
     assignments.removeIf(it -> !needed.get(it.column().id()) && !Terms.isVolatile(it.value()));
     BitSet read = Terms.with(new BitSet(), assignments.stream().map(Assignment::value).toList());
-    Planned input = plan(project.input(), new Demand(pushed, read, demand.firstBy()));
+    Planned input = below.apply(project.input(), new Demand(pushed, read, demand.firstBy()));
     if (here.isEmpty()) {
       return project(input, assignments);
     }
