@@ -12,6 +12,7 @@ import turntable.proxy.ddl.edit.Editor;
 import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.Statement;
 
@@ -119,5 +120,13 @@ public final class Vacuums {
       Editor.ofKind(item, Entry.Kind.TABLE);
     }
     editor.rights().requireOwner(item);
+    Item table =
+        item.object() instanceof StoredObject.Index index ? editor.get(index.tableId()) : item;
+    editor
+        .workspace()
+        .lock(
+            PartitionTree.of(table, editor.entries()).table(),
+            reindex.concurrently() ? LockMode.SHARE_UPDATE_EXCLUSIVE : LockMode.SHARE,
+            false);
   }
 }
