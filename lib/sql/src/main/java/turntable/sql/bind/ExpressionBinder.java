@@ -211,6 +211,7 @@ final class ExpressionBinder {
     if (comparison != null) {
       return ComparisonBinder.compare(binding, comparison, operands.getFirst(), operands.getLast());
     }
+    ExtensionOperators.refuse(symbol, operands, binding.slots().namespace());
     return CallBinder.apply(
         binding, Functions.operator(symbol, Coercions.types(operands)), operands);
   }

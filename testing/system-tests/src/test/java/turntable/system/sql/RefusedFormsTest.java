@@ -19,6 +19,9 @@ class RefusedFormsTest {
   @ValueSource(
       strings = {
         "SELECT ctid FROM t",
+        "CREATE EXTENSION pg_trgm; SELECT tags[1] % 'a' FROM t",
+        "CREATE EXTENSION pg_trgm; SELECT 'a' <<-> 'b'",
+        "CREATE EXTENSION pgcrypto; SELECT pgp_sym_encrypt_bytea('a', 'key')",
         "SELECT min(ctid) FROM t",
         "SELECT * FROM (SELECT ctid FROM t) s",
         "SELECT s FROM (SELECT ctid FROM t) s",
