@@ -128,8 +128,8 @@ public final class Collations {
   }
 
   /**
-   * For a value that rows are sorted or grouped by. A column without a collation can be grouped, as
-   * the check of a unique index's keys does.
+   * For a value that rows are sorted or grouped by. A column without a collation fails only once a
+   * row is grouped.
    */
   void requireSortable(Expr value, boolean ordering) {
     Derivation collation = of(value);
@@ -201,10 +201,17 @@ public final class Collations {
     bound.put(
         written,
         result.type().equals(SqlType.TEXT) ? of(result) : of(result).meet(Derivation.DEFAULT));
-    return input.isKnown() || !needsOne(written)
-        ? result
-        : new Expr.Call(
-            Functions.scalar("pg_without_collation", List.of(value.type())), List.of(result));
+    return input.isKnown() || !needsOne(written) ? result : failing(result);
+  }
+
+  /** A value that is compared under this collation. Without one, it fails for each row. */
+  static Expr comparedUnder(Derivation collation, Expr value) {
+    return collation.isKnown() ? value : failing(value);
+  }
+
+  private static Expr failing(Expr value) {
+    return new Expr.Call(
+        Functions.scalar("pg_without_collation", List.of(value.type())), List.of(value));
   }
 
   private static List<Expression> operandsOf(Expression operation) {

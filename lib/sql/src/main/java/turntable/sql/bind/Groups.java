@@ -172,7 +172,8 @@ final class Groups {
         scope
             .binding()
             .assignment(
-                value instanceof Expr.Reference(var column) ? column.name() : "key", value));
+                value instanceof Expr.Reference(var column) ? column.name() : "key",
+                Collations.comparedUnder(scope.binding().collations().of(value), value)));
     return keys.size() - 1;
   }
 

@@ -30,9 +30,14 @@ import turntable.sql.type.SqlType;
  * @param columns those that it reads
  * @param immutable whether PostgreSQL takes the row alone to decide its value
  * @param canFail whether some row may make it raise an error
+ * @param collated false for a text that is made of columns whose collations differ
  */
 public record RowExpression(
-    Expr value, List<Definition.TableColumn> columns, boolean immutable, boolean canFail) {
+    Expr value,
+    List<Definition.TableColumn> columns,
+    boolean immutable,
+    boolean canFail,
+    boolean collated) {
 
   /** Binds a value, or with {@code condition} a boolean. */
   public static RowExpression of(
@@ -95,7 +100,8 @@ public record RowExpression(
             .map(column -> columns.get(row.indexOf(new Expr.Reference(column))))
             .toList(),
         !anyCall(value, function -> !isImmutable(function) && !isAgeOfInstants(function)),
-        anyCall(value, function -> !function.isTotal()));
+        anyCall(value, function -> !function.isTotal()),
+        scope.binding().collations().of(value).isKnown());
   }
 
   private static boolean isImmutable(ScalarFunction function) {

@@ -163,7 +163,9 @@ final class SubqueryBinder {
               SqlType type =
                   ComparisonBinder.meetingType(binding, comparison, value.type(), column.type());
               left.add(ComparisonBinder.operand(binding, value, type));
-              return ComparisonBinder.operand(binding, column, type);
+              return Collations.comparedUnder(
+                  binding.collations().of(value).meet(binding.collations().of(column)),
+                  ComparisonBinder.operand(binding, column, type));
             });
     return new Expr.CompareSubquery(comparison, all, left, right);
   }

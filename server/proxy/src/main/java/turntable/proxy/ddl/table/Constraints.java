@@ -126,7 +126,11 @@ public final class Constraints {
 
   /** A query that has a row if two of the table's rows share a key. */
   String duplicates(Item table, IndexShape shape) {
-    List<String> values = shape.keys().stream().map(key -> editor.sql(key.value(), table)).toList();
+    List<String> values =
+        shape.keys().stream()
+            .map(key ->
+                editor.sql(key.value(), table) + (key.collation() == null ? "" : " COLLATE \"C\""))
+            .toList();
     List<String> labels = IntStream.range(0, values.size()).mapToObj(i -> "k" + i).toList();
     return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s GROUP BY %4$s HAVING pg_catalog.count(*) > 1 LIMIT 1"
         .formatted(

@@ -288,6 +288,13 @@ public final class Indexes {
   /** The shape as it is to be stored. */
   private IndexShape checked(IndexShape shape, Item table) {
     requireSound(shape, table);
+    if (!shape.keys().stream()
+        .allMatch(key -> key.collation() != null || bind(key.value(), false, table).collated())) {
+      throw new SqlException(
+              SqlState.INDETERMINATE_COLLATION,
+              "could not determine which collation to use for index expression")
+          .with('H', "Use the COLLATE clause to set the collation explicitly.");
+    }
     return resolved(shape, table);
   }
 
