@@ -47,6 +47,7 @@ final class StepBinder {
   private final Map<Long, Integer> touched = new HashMap<>();
   private final List<WriteSteps.Part> parts = new ArrayList<>();
   private final Set<Integer> seen = new HashSet<>();
+  private final Set<Integer> done = new HashSet<>();
 
   StepBinder(Statement.Plannable statement, Query.With with, Scope root) {
     binding = root.binding();
@@ -103,6 +104,10 @@ final class StepBinder {
     return program instanceof Program.Write<Plan> write && write.command().locksOnly();
   }
 
+  static boolean writes(Source part) {
+    return part.program() instanceof Program.Write && !locksOnly(part.program());
+  }
+
   int hiddenParameters() {
     return touched.size() + common.size();
   }
@@ -110,9 +115,7 @@ final class StepBinder {
   /** What the main part needs comes before it, and the writes that nothing reads come after. */
   List<WriteSteps.Part> parts() {
     add(main);
-    common.reversed().stream()
-        .filter(source -> source.program() instanceof Program.Write && !locksOnly(source.program()))
-        .forEach(this::add);
+    common.reversed().stream().filter(StepBinder::writes).forEach(this::add);
     return parts;
   }
 
@@ -195,10 +198,18 @@ final class StepBinder {
             : firstHidden
                 + touched.size()
                 + common.stream().map(Source::id).toList().indexOf(source.id());
-    parts.add(new WriteSteps.Part(program, feeds, touches, output.size()));
     if (feeds >= 0) {
       tables.redefine(source.id(), WriteSteps.rows(feeds, output, binding));
     }
+    Plan probe =
+        locksOnly(program)
+            ? new LockProbes(Stream.concat(common.stream(), Stream.of(main)).toList(), binding)
+                .before(source, done)
+            : null;
+    parts.add(
+        new WriteSteps.Part(
+            program, feeds, touches, output.size(), probe == null ? null : tables.around(probe)));
+    done.add(source.id());
   }
 
   /** In the order in which a plan comes to them. */

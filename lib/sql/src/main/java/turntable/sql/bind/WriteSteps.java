@@ -71,15 +71,29 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
    * @param touches for a table that several steps write, the parameter that gathers the keys of the
    *     rows written, which later steps leave alone; else -1. The keys are its last columns.
    * @param width how many of its columns come before those keys
+   * @param probe for a lock, a query that has no row if the statement never gets to it
    */
-  public record Step(BoundStatement statement, int feeds, int touches, int width) {
+  public record Step(
+      BoundStatement statement, int feeds, int touches, int width, @Nullable BoundStatement probe) {
     boolean locksOnly() {
       return StepBinder.locksOnly(statement.program());
     }
   }
 
   /** A step before its slots are numbered afresh. */
-  record Part(Program<Plan> program, int feeds, int touches, int width) {}
+  record Part(Program<Plan> program, int feeds, int touches, int width, @Nullable Plan probe) {}
+
+  /** The probes are numbered after the steps, whose numbers an older engine node shares. */
+  public int numberOfProbe(int step) {
+    return steps.size() + step;
+  }
+
+  /** A step or a probe. */
+  public BoundStatement statement(int number) {
+    return number < steps.size()
+        ? steps.get(number).statement()
+        : requireNonNull(steps.get(number - steps.size()).probe());
+  }
 
   static final SqlType ROWS = SqlType.of(TypeKind.RECORD).asArray();
 
@@ -172,7 +186,10 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
                     alone(part.program(), whole, parameters),
                     part.feeds(),
                     part.touches(),
-                    part.width()))
+                    part.width(),
+                    part.probe() == null
+                        ? null
+                        : alone(new Program.Read<>(part.probe()), whole, parameters)))
             .toList();
     steps.forEach(step -> LockingSubquery.requireWriterCanPick(step.statement()));
     requireOneSnapshot(steps);

@@ -97,7 +97,7 @@ public record StandInA(Resources resources) implements QueryEngine {
   private static BoundStatement step(
       Statement.Plannable whole, Namespace names, List<SqlType> parameters, int index) {
     return WriteSteps.areNeeded(whole, names, parameters)
-        ? WriteSteps.bind(whole, names, parameters).steps().get(index).statement()
+        ? WriteSteps.bind(whole, names, parameters).statement(index)
         : requireNonNull(RowSteps.bind((Query) whole, names, parameters).steps().get(index));
   }
 

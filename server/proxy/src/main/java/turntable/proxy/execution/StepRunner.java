@@ -26,6 +26,7 @@ import turntable.proxy.session.StatementContext;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Division;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
@@ -45,6 +46,9 @@ public final class StepRunner {
 
   /** About how much larger rows are as objects than as bytes. */
   private static final int DECODED_GROWTH = 6;
+
+  /** A probe may fail on rows that the statement never reads, or be refused by its engine. */
+  private static final Set<String> PROBES_OWN_ERRORS = Set.of("0A", "21", "22", "23", "42", "55");
 
   private final Session session;
   private final EngineCalls engines;
@@ -107,6 +111,9 @@ public final class StepRunner {
     List<CachedPlan.Step> steps = confirmed.plan().steps();
     for (int i = 0; i < steps.size(); i++) {
       CachedPlan.Step step = steps.get(i);
+      if (!isNeeded(step, before, queue)) {
+        continue;
+      }
       if (step.plan().callsRoutines()) {
         runUnseenBy(
             steps.subList(i + 1, steps.size()), before, () -> runStep(step, before, queue, call));
@@ -151,6 +158,28 @@ public final class StepRunner {
                 + table.name()
                 + "\" after a function in another part of the statement has written it");
       }
+    }
+  }
+
+  /**
+   * False for a lock that the statement never gets to. The first division's nodes have no probes.
+   */
+  private boolean isNeeded(CachedPlan.Step step, Runner before, AfterWrites.Queue queue) {
+    CachedPlan probe = step.probe();
+    if (probe == null || session.services().dispatcher().division() == Division.FIRST) {
+      return true;
+    }
+    try (Result result = dispatch(probe, before, queue, List.of(true), Long.MAX_VALUE)) {
+      boolean found = false;
+      for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
+        found |= chunk.rows() > 0;
+      }
+      return found;
+    } catch (SqlException error) {
+      if (!PROBES_OWN_ERRORS.contains(error.state().code().substring(0, 2))) {
+        throw error;
+      }
+      return true;
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -58,7 +59,7 @@ public final class CachedPlan {
   private final ConstantErrors constantErrors;
 
   /** A step of a statement with several writes, and the plan that runs it. */
-  public record Step(WriteSteps.Step step, CachedPlan plan) {}
+  public record Step(WriteSteps.Step step, CachedPlan plan, @Nullable CachedPlan probe) {}
 
   /** Set before the plan is shared. */
   private List<Step> steps = List.of();
@@ -203,15 +204,21 @@ public final class CachedPlan {
     BoundStatement whole = bound.whole();
     // So that it is never taken for a keyed write, and runs early or twice.
     CachedPlan plan = new CachedPlan(new StatementText.Plain(text), whole.asVolatile(), names);
+    IntFunction<CachedPlan> numbered =
+        i ->
+            new CachedPlan(
+                new StatementText.Step(text, whole.parameters().size(), i),
+                bound.statement(i),
+                names);
     plan.steps =
         IntStream.range(0, bound.steps().size())
-            .mapToObj(i ->
-                new Step(
-                    bound.steps().get(i),
-                    new CachedPlan(
-                        new StatementText.Step(text, whole.parameters().size(), i),
-                        bound.steps().get(i).statement(),
-                        names)))
+            .mapToObj(i -> {
+              WriteSteps.Step step = bound.steps().get(i);
+              return new Step(
+                  step,
+                  numbered.apply(i),
+                  step.probe() == null ? null : numbered.apply(bound.numberOfProbe(i)));
+            })
             .toList();
     return plan;
   }
