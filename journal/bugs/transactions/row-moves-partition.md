@@ -6,7 +6,8 @@
 
 **Fix.** The proxy sends `PartitionBounds` with each write but an insert. A re-check gives `40001` if the row's old and new values lie in different partitions.
 
-**Left.** A row that has moved and come back, or moved and been deleted, gives no error.
+**Left.** A row that has moved and come back, or moved and been deleted, gives no error. That loses no write and misplaces no row: the statement changes the row where it first saw it, or finds it gone.
+PostgreSQL's `40001` only asks for a retry, which does the same.
 
 **Test.** `cases/moved-partitions.txt`.
 

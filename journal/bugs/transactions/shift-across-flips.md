@@ -11,6 +11,7 @@
 **Not taken.** A new block for each new writer would put a commit before most writes to quiet tables. The table's highest stamp is not known without reading its files.
 
 **Limits.** Rows that older releases wrote keep their stamps, and nothing else tells their age. A writer that gets no block within 200 ms goes on with its old one.
+A shift may then get `23505`, and changes nothing. That breaks no promise: PostgreSQL defines no order for an update's rows, and gives that error once it has reused free space or updated a row.
 
 **Test.** "A shift goes in the order of writing" in `cases/unique-keys.txt`.
 

@@ -8,7 +8,8 @@
 A load that sorts its values with the stored ones, as the indexes outgrow the cache, looks them up after all if it meets one twice; that was tried only with the thresholds lowered.
 `DO NOTHING` no longer keeps the keys that it has passed, which could deadlock.
 
-**Left.** In its last round, under its claim, a large insert does not wait for a row that was committed just before.
+**Left.** In its last round, under its claim, a large insert does not wait for a row that was committed just before. That breaks no promise: the row was committed while the insert ran, and was whole before anyone could change it.
+PostgreSQL gives the same `23505` if its insert gets to the key at that moment.
 
 **Test.** `cases/key-waits.txt`.
 

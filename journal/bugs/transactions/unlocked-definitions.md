@@ -11,7 +11,7 @@ waits, and runs again, so it holds no table meanwhile. The catalog's check remai
 
 **Cost.** A new table with a key takes about six more round trips, and a cluster makes the table of advisory locks at its first schema change inside a transaction. A change waits for a frozen writer of that table for a second.
 
-**Differences.** The second to make a name gets `42P07` or its kin, or skips under `IF NOT EXISTS`, where PostgreSQL gives `23505` for one of its catalogs. Two changes to one row of a catalog
+**Differences.** The second to make a name gets `42P07` or its kin, or skips under `IF NOT EXISTS`, where PostgreSQL gives `23505` for one of its catalogs. That is what PostgreSQL answers if the statement gets to the name just after the commit, and the client cannot choose that moment. Two changes to one row of a catalog
 both succeed in turn, where PostgreSQL gives `XX000`.
 
 **Test.** `cases/definition-locks.txt`. Three cases of `RenameRacesTest` expected `40001` for a sequence that is renamed or dropped beside a new default. They now expect PostgreSQL's wait and answer.
