@@ -241,6 +241,13 @@ public final class SparkPack {
             && (call.aggrFunc().name().startsWith("pg_agg") || addsFloats(call)));
   }
 
+  /** Whether it is one of the pack's counts, its only aggregates that have a value for no rows. */
+  public static boolean isCount(Expression node) {
+    return node instanceof V2Aggregator<?, ?> call
+        && call.aggrFunc() instanceof SummaryAggregate summary
+        && Signature.parse(summary.name()).name().endsWith("count");
+  }
+
   public static boolean addsFloats(Expression node) {
     return node instanceof V2Aggregator<?, ?>
         && node.children()

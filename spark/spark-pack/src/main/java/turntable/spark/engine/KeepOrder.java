@@ -1,6 +1,7 @@
 package turntable.spark.engine;
 
 import java.util.List;
+import org.apache.spark.sql.catalyst.expressions.Coalesce;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
@@ -187,6 +188,12 @@ final class KeepOrder extends Rule<LogicalPlan> {
   }
 
   private static Expression filtered(Expression value) {
+    if (value instanceof AggregateExpression call
+        && !call.isDistinct()
+        && SparkPack.isCount(call.aggregateFunction())) {
+      // Computed apart, a call that Spark does not know gives NULL for no rows.
+      return new Coalesce(SparkValues.seq(List.of(call, new Literal(0L, call.dataType()))));
+    }
     return value instanceof AggregateExpression call && call.isDistinct() && call.filter().isEmpty()
         ? call.aggregateFunction().toAggregateExpression(true, Option.apply(Literal.TrueLiteral()))
         : value.mapChildren(KeepOrder::filtered);

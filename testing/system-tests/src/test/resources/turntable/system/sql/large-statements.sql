@@ -32,3 +32,4 @@ SELECT id FROM (SELECT id, random() r FROM lines) a WHERE EXISTS (SELECT FROM t 
 SELECT id FROM (SELECT id FROM lines WHERE random() < 0.5 OFFSET 0) a WHERE (SELECT count(*) FROM t WHERE t.id <= a.id + 1) = 0 /* or refused */
 WITH d AS (SELECT a.id, random() r FROM big a JOIN big b ON b.id = a.id + b.h * 0 AND b.s = a.s AND b.w = a.w AND b.g = a.g WHERE a.k < 5) SELECT id > 0 FROM d WHERE r = (SELECT max(r) FROM d) /* or refused */
 SELECT length(m), (SELECT count(*) > 0 FROM t WHERE t.id <= a.g + 1) FROM (SELECT 999 - doc g, max(word) m FROM lines GROUP BY 1 LIMIT 3) a /* or refused */
+SELECT count(DISTINCT doc), regr_count(doc, line), count(f), count(items), sum(f) FROM lines WHERE doc + line = -1
