@@ -35,7 +35,7 @@ record Layout(
     List<String> sent = relation.fields().stream().map(Output.Field::name).toList();
     List<@Nullable String> names =
         theirs != null && isOlder(sent, theirs, ours)
-            ? presentNames(sent, copy.stamp(), theirs)
+            ? new FormerColumns(copy.stamp(), theirs).presentNames(sent)
             : new ArrayList<>(sent);
     for (int i = 0; i < relation.fields().size(); i++) {
       Output.Field field = relation.fields().get(i);
@@ -70,36 +70,6 @@ record Layout(
     return Collections.indexOfSubList(theirs.storedColumns(), sent) != 0
         && (theirs.storedColumns().equals(ours.storedColumns())
             || !ours.columns().keySet().containsAll(sent));
-  }
-
-  /**
-   * Null for a column that the source has dropped since. A change has only names, so the numbers
-   * come from the stamp. A name that is not in it belongs to the next column that was left then.
-   */
-  private static List<@Nullable String> presentNames(
-      List<String> sent, String stamp, Table theirs) {
-    if (sent.stream().allMatch(name -> Published.numberIn(stamp, name) == 0)) {
-      return new ArrayList<>(sent);
-    }
-    Map<Integer, String> present = new TreeMap<>();
-    theirs.columns().values().forEach(column -> present.put(column.number(), column.name()));
-    List<@Nullable String> names = new ArrayList<>();
-    int number = 0;
-    for (String name : sent) {
-      int known = Published.numberIn(stamp, name);
-      number = Math.max(number + 1, known);
-      while (number != known && isNeverSent(number, stamp, theirs)) {
-        number++;
-      }
-      names.add(present.get(number));
-    }
-    return names;
-  }
-
-  private static boolean isNeverSent(int number, String stamp, Table theirs) {
-    return Published.numberIn(stamp, "........pg.dropped." + number + "........") == number
-        || theirs.columns().values().stream()
-            .anyMatch(each -> each.number() == number && each.generated());
   }
 
   private static void requireFit(

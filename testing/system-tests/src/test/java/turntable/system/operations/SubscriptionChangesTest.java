@@ -55,6 +55,23 @@ class SubscriptionChangesTest extends SubscriptionFixture {
   }
 
   @Test
+  void aChangeBetweenTwoDropsKeepsEachValueInItsColumn() throws Exception {
+    onBoth("CREATE TABLE t (id int PRIMARY KEY, amount int, legacy int)");
+    run(source, "INSERT INTO t VALUES (1, 100, 0)");
+    follow("ALL TABLES");
+    for (String migration :
+        List.of(
+            "ALTER TABLE t DROP legacy, ADD net int, ADD fee int, ADD note int;%s ALTER TABLE t DROP amount",
+            "ALTER TABLE t DROP net; ALTER TABLE t RENAME fee TO net;%s ALTER TABLE t DROP note")) {
+      disable();
+      run(cluster, migration.formatted(""));
+      run(source, migration.formatted("UPDATE t SET net = 97, note = 3;"));
+      run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+      assertSame();
+    }
+  }
+
+  @Test
   void anOlderChangeFindsItsColumnsByTheirNumbers() throws Exception {
     onBoth(
         "CREATE TABLE t (id serial, old int, v int DEFAULT 1, next int DEFAULT 200, w int DEFAULT 3); ALTER TABLE t DROP old");
