@@ -191,7 +191,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.5</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss8m</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss16m</argLine>
             <environmentVariables>
               <TURNTABLE_REHEARSAL_SECONDS>0</TURNTABLE_REHEARSAL_SECONDS>
             </environmentVariables>

@@ -22,9 +22,9 @@ public final class NodeLauncher {
           "-XX:ThreadPriorityPolicy=1",
           "-XX:JavaPriority1_To_OSPriority=10",
           "-XX:CompilerThreadPriority=5",
-          // The rewrite of a statement at the limit of nesting is up to three times as deep. A
-          // stack takes memory only as it is used.
-          "-Xss8m",
+          // The rewrite of a statement at the limit of nesting is up to three times as deep, and
+          // routines must nest as deep as PostgreSQL's. A stack takes memory only as it is used.
+          "-Xss16m",
           "--enable-native-access=ALL-UNNAMED",
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
           "--add-opens=java.base/java.time.zone=ALL-UNNAMED",

@@ -56,9 +56,7 @@ record Cursors(RoutineRunner routines, Frame frame, SqlRunner sql) {
       throw new SqlException(
           SqlState.INVALID_CURSOR_DEFINITION, "cannot open this statement as cursor");
     }
-    if (query.plan() != null && query.plan().writes()) {
-      sql.requireVolatile("SELECT FOR UPDATE");
-    }
+    sql.requireVolatility(query);
     if (variable.value == null) {
       variable.requireAssignable();
     }

@@ -17,6 +17,7 @@ import turntable.proxy.execution.Call;
 import turntable.proxy.execution.CallerSnapshot;
 import turntable.proxy.execution.NestedRows;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Refusals;
 import turntable.proxy.plan.RoutineCode;
 import turntable.proxy.plan.RoutineCode.Meaning;
 import turntable.proxy.planning.Planned;
@@ -31,9 +32,7 @@ import turntable.sql.bind.Variables;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
-import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
-import turntable.sql.plan.Program;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.RowsInStep;
 import turntable.sql.syntax.Procedural;
@@ -236,8 +235,8 @@ final class SqlRunner {
     if (statement.tree() instanceof Statement.CallProcedure && plan != null) {
       return call(statement, false);
     }
+    requireVolatility(statement);
     if (plan == null) {
-      requireVolatile("a utility statement");
       LastingCommands.admit(statement.tree(), session.roles());
       return command(statement, most);
     }
@@ -253,9 +252,7 @@ final class SqlRunner {
               NestedRows.here(
                   plan, statement.arguments(), most, environment, session, routines.executor));
     }
-    if (plan.bound().program() instanceof Program.Write<Plan> write) {
-      requireVolatile(write.command().locksOnly() ? "SELECT FOR UPDATE" : write.command().name());
-    }
+
     RetryBudget.current().goOnToNext();
     if (snapshot == null || !snapshot.isTaken()) {
       Entries entries = session.transaction().entries();
@@ -280,18 +277,7 @@ final class SqlRunner {
 
   /** Runs a statement that has no plan, such as a schema change. */
   NestedRows command(Ready statement, long most) {
-    if (statement.tree() instanceof Statement.CopyFrom
-        || statement.tree() instanceof Statement.CopyTo) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "cannot COPY to/from client in a function or a procedure");
-    }
-    if (statement.tree() instanceof Statement.TransactionControl
-        && !(statement.tree() instanceof Statement.SetTransaction)) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "unsupported transaction command in a function or a procedure");
-    }
+    Refusals.ofRoutine(statement.tree());
     RetryBudget.current().goOnToNext();
     session.nesting().beforeStatementOn(_ -> true);
     session.nesting().noteEffect();
@@ -314,7 +300,7 @@ final class SqlRunner {
 
   /** Runs a CALL. Its one row, if it has any, holds the procedure's outputs. */
   NestedRows call(Ready statement, boolean mayCommit) {
-    requireVolatile("CALL");
+    requireVolatility(statement);
     CachedPlan plan = requireNonNull(statement.plan());
     Expr.Call call = RoutineRunner.procedureIn(plan);
     RowValue outputs =
@@ -348,10 +334,9 @@ final class SqlRunner {
     return meanings.code().isParsed() ? new Authority.ParsedBody() : new Authority.CurrentRole();
   }
 
-  void requireVolatile(String command) {
+  void requireVolatility(Ready statement) {
     if (snapshot != null) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, command + " is not allowed in a non-volatile function");
+      Refusals.ofStableRoutine(statement.tree(), statement.plan());
     }
   }
 }
