@@ -39,6 +39,9 @@ public record StandInA(Resources resources) implements QueryEngine {
     }
     BoundStatement bound = SavedSources.split(bind(postgres));
     boolean differs = !PlanHash.of(bound).equals(hash);
+    if (differs && bound.program().fires() != null && postgres.piece() == null) {
+      bound = SavedSources.split(bind(withoutMoveTriggers(postgres)));
+    }
     if (differs && (postgres.outline() == null || !postgres.outline().excuses(bound))) {
       throw new IllegalStateException("the statement means something else here than at the proxy");
     }
@@ -60,6 +63,12 @@ public record StandInA(Resources resources) implements QueryEngine {
   @Override
   public void close() {
     resources.close();
+  }
+
+  /** A proxy of release fd38b102 sends an update that moves rows whole, and fires nothing. */
+  private static StatementText.Postgres withoutMoveTriggers(StatementText.Postgres text) {
+    return new StatementText.Postgres(text.form(), text.searchPath(),
+        text.names().stream().map(each -> each.firesOnlyAtMoves() ? each.triggeredBy(List.of()) : each).toList(), text.parameters());
   }
 
   private static BoundStatement bind(StatementText.Postgres text) {

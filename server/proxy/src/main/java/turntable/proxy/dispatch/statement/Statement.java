@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch.statement;
 
+import turntable.sql.schema.Trigger;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.ZoneId;
@@ -51,6 +52,7 @@ public final class Statement {
   private volatile @Nullable Boolean keyedInTransaction;
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
+  private @Nullable List<Relation> names;
   private volatile @Nullable PlanHash planHash;
   private volatile @Nullable Slots slots;
 
@@ -137,6 +139,7 @@ public final class Statement {
   public Statement piece(Division division, int index, BoundStatement part) {
     Statement statement = new Statement(form, text, searchPath, part);
     statement.piece = new StatementText.Piece(bound.parameters().size(), index, division);
+statement.names = division == Division.FIRST ? namesForFirstDivision(part) : null;
     statement.partitions = partitions;
     return statement;
   }
@@ -282,9 +285,20 @@ public final class Statement {
     return shipped;
   }
 
+  /** Such an engine does not know that an update which moves rows fires other events' triggers. */
+  private List<Relation> namesForFirstDivision(BoundStatement part) {
+    if (!(bound.program() instanceof Program.Write<?> write) || write.fires() == null) {
+      return part.dependencies();
+    }
+    long target = bound.relations().get(write.target()).id();
+    return part.dependencies().stream()
+        .map(each -> each.id() == target && each.firesOnlyAtMoves() ? each.triggeredBy(Stream.concat(each.triggered().stream(), Stream.of(Trigger.Event.UPDATE)).toList()) : each)
+        .toList();
+  }
+
   StatementText postgresText() {
     return new StatementText.Postgres(
-        form, searchPath, bound.dependencies(), bound.parameters(), piece, PlanOutline.of(shipped));
+        form, searchPath, names != null ? names : bound.dependencies(), bound.parameters(), piece, PlanOutline.of(shipped));
   }
 
   public long textId() {
