@@ -118,7 +118,7 @@ public final class Heartbeats {
         .forEach(beat -> carried.put(beat.member().key(), beat));
     Sighting own = link.witness().seen();
     for (Sighting seen : heartbeat.seen()) {
-      if (own == null || seen.fateIn(own) == Sighting.Fate.MISSING) {
+      if (own == null || seen.term() < own.term() || seen.fateIn(own) == Sighting.Fate.MISSING) {
         unaccounted = seen;
       }
     }
@@ -139,7 +139,7 @@ public final class Heartbeats {
 
   private synchronized List<Sighting> takeSightings() {
     List<Sighting> seen =
-        Stream.concat(Stream.ofNullable(link.witness().seen()), Stream.ofNullable(unaccounted))
+        Stream.concat(Stream.ofNullable(link.witness().unchecked()), Stream.concat(Stream.ofNullable(link.witness().seen()), Stream.ofNullable(unaccounted)))
             .toList();
     unaccounted = null;
     return seen;

@@ -13,7 +13,8 @@ import turntable.catalog.protocol.Reply;
 public final class Witness {
   private final Consumer<String> stop;
   private volatile @Nullable Sighting seen;
-  private volatile boolean current;
+  private volatile @Nullable Sighting unchecked;
+private volatile boolean current;
   private volatile boolean caches;
 
   /** {@code stop} is told why this node cannot go on. */
@@ -30,7 +31,12 @@ public final class Witness {
     return Optional.ofNullable(current ? seen : null);
   }
 
-  /** Takes what an earlier process of this node saw. */
+  /** What it saw under an earlier leader, until the present one has answered a heartbeat. */
+@Nullable Sighting unchecked() {
+return unchecked;
+}
+
+/** Takes what an earlier process of this node saw. */
   public synchronized void recall(Sighting earlier) {
     seen = earlier;
   }
@@ -47,6 +53,9 @@ public final class Witness {
     Sighting now = stamped.sighting();
     boolean admitted = now == null || now.equals(seen) || advanceTo(now);
     current = now != null && (admitted || current);
+if (admitted && reply instanceof Reply.Alive) {
+unchecked = null;
+}
     return admitted;
   }
 
@@ -55,12 +64,15 @@ public final class Witness {
     Sighting.Fate fate = before == null ? Sighting.Fate.KEPT : before.fateIn(now);
     if (fate == Sighting.Fate.FOREIGN) {
       stop.accept(
-          "it last worked for another cluster than this catalog's, or on the other side of a restore; if the catalog's disks are right, move this node's data directory aside");
+          "it last worked for another cluster than this catalog's, or on the other side of a restore; put the right disks back, or if all are right, delete the file named seen in this node's data directory");
     } else if (fate == Sighting.Fate.GIVEN_UP && caches) {
       stop.accept("it may hold commits that a forced recovery gave up; start it again");
     } else if (fate != Sighting.Fate.MISSING) {
       if (before == null || now.term() > before.term() || now.index() >= before.index()) {
-        seen = now;
+        if (before != null && now.term() > before.term() && unchecked == null) {
+unchecked = before;
+}
+seen = now;
       }
       return true;
     }

@@ -1,5 +1,9 @@
 package turntable.catalog.raft;
 
+import turntable.catalog.api.Sighting;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.statemachine.StateMachine;
@@ -21,7 +25,12 @@ final class Applier implements StateMachine, InternalCommitAware {
   /** A term in which this member led, and how far it has applied that term's entries. */
   record Reign(int term, long firstIndex, long index) {}
 
-  private final Limits limits;
+  private static final int REMEMBERED_TERMS = 10_000;
+
+/** Where each term begins among the entries that this run has applied. */
+private final NavigableMap<Integer, Long> termStarts = new ConcurrentSkipListMap<>();
+
+private final Limits limits;
   private final RaftThread thread;
   private final Snapshots snapshots;
   private final Supplier<RaftState> raft;
@@ -61,6 +70,18 @@ final class Applier implements StateMachine, InternalCommitAware {
     return reign;
   }
 
+  private void beginTerm(int term, long index) {
+    termStarts.put(term, index);
+    termStarts.headMap(term - REMEMBERED_TERMS).clear();
+    appliedTerm = term;
+  }
+
+  /** Whether a later term is known to have begun short of what was seen. For any thread. */
+  boolean wentOnWithout(Sighting seen) {
+    Map.Entry<Integer, Long> next = termStarts.higherEntry(seen.term());
+    return next != null && next.getValue() <= seen.index();
+  }
+
   private void extendReign(long index) {
     Reign last = reign;
     int term = raft.get().log().getLogEntry(index).getTerm();
@@ -82,7 +103,7 @@ final class Applier implements StateMachine, InternalCommitAware {
             results.add(apply(batch, commands.timeMillis()));
           }
         }
-        case Operation.NewTerm _ -> appliedTerm = raft.get().log().getLogEntry(index).getTerm();
+        case Operation.NewTerm _ -> beginTerm(raft.get().log().getLogEntry(index).getTerm(), index);
         case Operation.Rejoin(long incarnation) -> rejoined.accept(incarnation);
         case Operation.ChangeMembers _ ->
             throw new IllegalStateException("the library applies changes of members");

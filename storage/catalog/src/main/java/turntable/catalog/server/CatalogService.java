@@ -1,5 +1,6 @@
 package turntable.catalog.server;
 
+import turntable.catalog.api.Sighting;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -147,10 +148,15 @@ public final class CatalogService {
     };
   }
 
-  /** A node that is not honoured is answered too, and learns why from the sighting. */
+  /** A node that is not honoured is answered only if the sighting tells it why. */
   private Reply heard(int term, Request.Heartbeat heartbeat) {
-    heartbeat.seen().forEach(seen -> replica.honours(term, seen));
-    return fleet.heard(term, heartbeat, replica.state().edition(), replica.sighting());
+    Sighting now = replica.sighting();
+    for (Sighting seen : heartbeat.seen()) {
+      if (!replica.honours(term, seen) && now != null && seen.fateIn(now) == Sighting.Fate.KEPT) {
+        return UNAVAILABLE;
+      }
+    }
+    return fleet.heard(term, heartbeat, replica.state().edition(), now);
   }
 
   private Reply afterNotices(Request.Submit submit, Reply reply) {

@@ -1,5 +1,6 @@
 package turntable.catalog.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -65,16 +66,18 @@ class OldDisksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theCatalogServesNobodyUntilTheLossIsAccepted(boolean relayed) {
+  @CsvSource({"false, 0", "true, 0", "false, 3"})
+  void theCatalogServesNobodyUntilTheLossIsAccepted(boolean relayed, int laterElections) {
     network.calm();
     seeds.forEach(member -> network.separate(new Address("newcomer", 1), member));
     CatalogClient node = client(proxy, relayed ? seeds : List.of());
     node.join(new Member("proxy", Member.Role.PROXY, proxy, "zone", 1), () -> Long.MAX_VALUE);
     restartAll();
     List<SimulatedDisk> old = members.stream().map(SimulatedMember::backUp).toList();
-    restartAll();
-    restartAll();
+    if (laterElections == 0) {
+// The old disks then have a lower term too.
+restartAll(); restartAll();
+}
     assertThat(create(node, 1)).isInstanceOf(Outcome.Committed.class);
 
     for (int i = 0; i < old.size(); i++) {
@@ -87,8 +90,11 @@ class OldDisksTest {
     for (long table = 2; table < 10; table++) {
       assertThat(create(newcomer, table)).isInstanceOf(Outcome.Committed.class);
     }
-    network.heal();
-    assertThat(finish(node::allTables)).isNull();
+    for (int i = 0; i < laterElections; i++) {
+restartAll();
+}
+network.heal();
+assertThat(finish(node::allTables)).isNull();
     assertThat(finish(newcomer::allTables)).isNull();
     restartAll();
     assertThat(finish(node::allTables)).isNull();
