@@ -24,7 +24,10 @@ public record Relation(
 
   /** Whether an update fires a trigger only if it moves a row to another partition. */
   public boolean firesOnlyAtMoves() {
-    return definition instanceof Definition.Table table && table.isPartitioned() && !triggered.isEmpty() && !triggered.contains(Trigger.Event.UPDATE);
+    return definition instanceof Definition.Table table
+        && table.isPartitioned()
+        && !triggered.isEmpty()
+        && !triggered.contains(Trigger.Event.UPDATE);
   }
 
   public Relation triggeredBy(List<Trigger.Event> events) {

@@ -67,8 +67,13 @@ public record StandInA(Resources resources) implements QueryEngine {
 
   /** A proxy of release fd38b102 sends an update that moves rows whole, and fires nothing. */
   private static StatementText.Postgres withoutMoveTriggers(StatementText.Postgres text) {
-    return new StatementText.Postgres(text.form(), text.searchPath(),
-        text.names().stream().map(each -> each.firesOnlyAtMoves() ? each.triggeredBy(List.of()) : each).toList(), text.parameters());
+    return new StatementText.Postgres(
+        text.form(),
+        text.searchPath(),
+        text.names().stream()
+            .map(each -> each.firesOnlyAtMoves() ? each.triggeredBy(List.of()) : each)
+            .toList(),
+        text.parameters());
   }
 
   private static BoundStatement bind(StatementText.Postgres text) {

@@ -29,8 +29,12 @@ public record Sighting(Origin origin, int term, long leader, long firstIndex, lo
       return Fate.KEPT;
     }
     // Disks from before the draw make another after a forced recovery.
-if (isGivenUpIn(now.term) && !origin.contradicts(new Origin(now.origin.source(), 0))) { return Fate.GIVEN_UP; }
-if (origin.contradicts(now.origin)) { return Fate.FOREIGN; }
+    if (isGivenUpIn(now.term) && !origin.contradicts(new Origin(now.origin.source(), 0))) {
+      return Fate.GIVEN_UP;
+    }
+    if (origin.contradicts(now.origin)) {
+      return Fate.FOREIGN;
+    }
     return now.term > term && now.firstIndex > index ? Fate.KEPT : Fate.MISSING;
   }
 

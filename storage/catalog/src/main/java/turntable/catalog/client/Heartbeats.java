@@ -139,7 +139,10 @@ public final class Heartbeats {
 
   private synchronized List<Sighting> takeSightings() {
     List<Sighting> seen =
-        Stream.concat(Stream.ofNullable(link.witness().unchecked()), Stream.concat(Stream.ofNullable(link.witness().seen()), Stream.ofNullable(unaccounted)))
+        Stream.concat(
+                Stream.ofNullable(link.witness().unchecked()),
+                Stream.concat(
+                    Stream.ofNullable(link.witness().seen()), Stream.ofNullable(unaccounted)))
             .toList();
     unaccounted = null;
     return seen;

@@ -14,7 +14,7 @@ public final class Witness {
   private final Consumer<String> stop;
   private volatile @Nullable Sighting seen;
   private volatile @Nullable Sighting unchecked;
-private volatile boolean current;
+  private volatile boolean current;
   private volatile boolean caches;
 
   /** {@code stop} is told why this node cannot go on. */
@@ -32,11 +32,11 @@ private volatile boolean current;
   }
 
   /** What it saw under an earlier leader, until the present one has answered a heartbeat. */
-@Nullable Sighting unchecked() {
-return unchecked;
-}
+  @Nullable Sighting unchecked() {
+    return unchecked;
+  }
 
-/** Takes what an earlier process of this node saw. */
+  /** Takes what an earlier process of this node saw. */
   public synchronized void recall(Sighting earlier) {
     seen = earlier;
   }
@@ -53,9 +53,9 @@ return unchecked;
     Sighting now = stamped.sighting();
     boolean admitted = now == null || now.equals(seen) || advanceTo(now);
     current = now != null && (admitted || current);
-if (admitted && reply instanceof Reply.Alive) {
-unchecked = null;
-}
+    if (admitted && reply instanceof Reply.Alive) {
+      unchecked = null;
+    }
     return admitted;
   }
 
@@ -70,9 +70,9 @@ unchecked = null;
     } else if (fate != Sighting.Fate.MISSING) {
       if (before == null || now.term() > before.term() || now.index() >= before.index()) {
         if (before != null && now.term() > before.term() && unchecked == null) {
-unchecked = before;
-}
-seen = now;
+          unchecked = before;
+        }
+        seen = now;
       }
       return true;
     }

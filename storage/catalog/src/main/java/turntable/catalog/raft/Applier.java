@@ -1,18 +1,18 @@
 package turntable.catalog.raft;
 
-import turntable.catalog.api.Sighting;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;
@@ -27,10 +27,10 @@ final class Applier implements StateMachine, InternalCommitAware {
 
   private static final int REMEMBERED_TERMS = 10_000;
 
-/** Where each term begins among the entries that this run has applied. */
-private final NavigableMap<Integer, Long> termStarts = new ConcurrentSkipListMap<>();
+  /** Where each term begins among the entries that this run has applied. */
+  private final NavigableMap<Integer, Long> termStarts = new ConcurrentSkipListMap<>();
 
-private final Limits limits;
+  private final Limits limits;
   private final RaftThread thread;
   private final Snapshots snapshots;
   private final Supplier<RaftState> raft;

@@ -445,8 +445,10 @@ public final class Replica {
     if (seen == null
         || now == null
         || now.term() != term
-        || (seen.fateIn(now) == Sighting.Fate.KEPT && !applier.wentOnWithout(seen))) { return witnesses.objection() == null; }
-if (seen.fateIn(now) == Sighting.Fate.MISSING || seen.fateIn(now) == Sighting.Fate.KEPT) {
+        || (seen.fateIn(now) == Sighting.Fate.KEPT && !applier.wentOnWithout(seen))) {
+      return witnesses.objection() == null;
+    }
+    if (seen.fateIn(now) == Sighting.Fate.MISSING || seen.fateIn(now) == Sighting.Fate.KEPT) {
       thread.post(() -> {
         witnesses.doubt(term, seen);
         review();

@@ -1,6 +1,5 @@
 package turntable.catalog.server;
 
-import turntable.catalog.api.Sighting;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.function.Supplier;
 import turntable.catalog.api.Notice;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;

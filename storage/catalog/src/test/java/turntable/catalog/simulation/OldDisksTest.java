@@ -1,6 +1,5 @@
 package turntable.catalog.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.Commits;
 import turntable.catalog.api.CommitId;
@@ -75,9 +74,10 @@ class OldDisksTest {
     restartAll();
     List<SimulatedDisk> old = members.stream().map(SimulatedMember::backUp).toList();
     if (laterElections == 0) {
-// The old disks then have a lower term too.
-restartAll(); restartAll();
-}
+      // The old disks then have a lower term too.
+      restartAll();
+      restartAll();
+    }
     assertThat(create(node, 1)).isInstanceOf(Outcome.Committed.class);
 
     for (int i = 0; i < old.size(); i++) {
@@ -91,10 +91,10 @@ restartAll(); restartAll();
       assertThat(create(newcomer, table)).isInstanceOf(Outcome.Committed.class);
     }
     for (int i = 0; i < laterElections; i++) {
-restartAll();
-}
-network.heal();
-assertThat(finish(node::allTables)).isNull();
+      restartAll();
+    }
+    network.heal();
+    assertThat(finish(node::allTables)).isNull();
     assertThat(finish(newcomer::allTables)).isNull();
     restartAll();
     assertThat(finish(node::allTables)).isNull();

@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch.statement;
 
-import turntable.sql.schema.Trigger;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.ZoneId;
@@ -30,6 +29,7 @@ import turntable.sql.plan.SavedSources;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.PartitionBounds;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.Trigger;
 
 /**
  * A bound query or write, ready to be sent to either engine. Cache it and share it between
@@ -139,7 +139,7 @@ public final class Statement {
   public Statement piece(Division division, int index, BoundStatement part) {
     Statement statement = new Statement(form, text, searchPath, part);
     statement.piece = new StatementText.Piece(bound.parameters().size(), index, division);
-statement.names = division == Division.FIRST ? namesForFirstDivision(part) : null;
+    statement.names = division == Division.FIRST ? namesForFirstDivision(part) : null;
     statement.partitions = partitions;
     return statement;
   }
@@ -292,13 +292,23 @@ statement.names = division == Division.FIRST ? namesForFirstDivision(part) : nul
     }
     long target = bound.relations().get(write.target()).id();
     return part.dependencies().stream()
-        .map(each -> each.id() == target && each.firesOnlyAtMoves() ? each.triggeredBy(Stream.concat(each.triggered().stream(), Stream.of(Trigger.Event.UPDATE)).toList()) : each)
+        .map(each ->
+            each.id() == target && each.firesOnlyAtMoves()
+                ? each.triggeredBy(
+                    Stream.concat(each.triggered().stream(), Stream.of(Trigger.Event.UPDATE))
+                        .toList())
+                : each)
         .toList();
   }
 
   StatementText postgresText() {
     return new StatementText.Postgres(
-        form, searchPath, names != null ? names : bound.dependencies(), bound.parameters(), piece, PlanOutline.of(shipped));
+        form,
+        searchPath,
+        names != null ? names : bound.dependencies(),
+        bound.parameters(),
+        piece,
+        PlanOutline.of(shipped));
   }
 
   public long textId() {
