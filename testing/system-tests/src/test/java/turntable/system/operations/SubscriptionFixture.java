@@ -82,11 +82,15 @@ abstract class SubscriptionFixture {
   static Server inDatabase(Server server, String name) {
     Map<String, String> variables = new HashMap<>(server.environment());
     variables.put("PGDATABASE", name);
-    record View(@Override Map<String, String> environment) implements Server {
+    return new Server() {
+      @Override
+      public Map<String, String> environment() {
+        return variables;
+      }
+
       @Override
       public void close() {}
-    }
-    return new View(variables);
+    };
   }
 
   void disable() throws Exception {
