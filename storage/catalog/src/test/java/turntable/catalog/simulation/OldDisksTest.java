@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.Commits;
 import turntable.catalog.api.CommitId;
@@ -64,18 +66,23 @@ class OldDisksTest {
     world.runFor(LONG);
   }
 
+  @Test
+  @ExpectedToFail(value = "late-witness", withExceptions = AssertionError.class)
+  void aLogThatUsedTheSameTermAndOutgrewTheSightingIsNoticed() {
+    theCatalogServesNobodyUntilTheLossIsAccepted(false, 1, 1);
+  }
+
   @ParameterizedTest
-  @CsvSource({"false, 0", "true, 0", "false, 3"})
-  void theCatalogServesNobodyUntilTheLossIsAccepted(boolean relayed, int laterElections) {
+  @CsvSource({"false, 2, 0", "true, 2, 0", "false, 0, 3"})
+  void theCatalogServesNobodyUntilTheLossIsAccepted(
+      boolean relayed, int lostElections, int laterElections) {
     network.calm();
     seeds.forEach(member -> network.separate(new Address("newcomer", 1), member));
     CatalogClient node = client(proxy, relayed ? seeds : List.of());
     node.join(new Member("proxy", Member.Role.PROXY, proxy, "zone", 1), () -> Long.MAX_VALUE);
     restartAll();
     List<SimulatedDisk> old = members.stream().map(SimulatedMember::backUp).toList();
-    if (laterElections == 0) {
-      // The old disks then have a lower term too.
-      restartAll();
+    for (int i = 0; i < lostElections; i++) {
       restartAll();
     }
     assertThat(create(node, 1)).isInstanceOf(Outcome.Committed.class);
