@@ -125,13 +125,7 @@ final class KeepOrder extends Rule<LogicalPlan> {
   /** Gives the rows in the order of a nested loop. */
   private LogicalPlan join(Join written, Need need) {
     boolean keepsRight = keepsRight(written);
-    boolean inOneTask =
-        switch (need) {
-          case NOTHING, ELEMENTS -> false;
-          case RESULT -> isOrdered(written.left(), true);
-          case ALL -> isOrdered(written.left(), false);
-        };
-    if (!inOneTask && (need == Need.NOTHING || !isOrdered(written, false))) {
+    if (need == Need.NOTHING || !isOrdered(written)) {
       return below(written, Need.NOTHING);
     }
     Position left = new Position();
@@ -148,7 +142,7 @@ final class KeepOrder extends Rule<LogicalPlan> {
         new Sort(
             SparkValues.seq(keepsRight ? List.of(left.key(), right.key()) : List.of(left.key())),
             false,
-            inOneTask ? new Repartition(1, onCluster, rows) : rows,
+            new Repartition(1, onCluster, rows),
             Option.empty()));
   }
 
@@ -161,20 +155,14 @@ final class KeepOrder extends Rule<LogicalPlan> {
     return new Project(position.beside(side.output()), mark(side, Need.RESULT));
   }
 
-  /**
-   * Whether the rows have an order. It is not {@code whole} if it holds only among those that one
-   * row or one branch of a large table gave.
-   */
-  private static boolean isOrdered(LogicalPlan plan, boolean whole) {
+  /** Whether the rows have an order, if only among those that one row or one branch gave. */
+  private static boolean isOrdered(LogicalPlan plan) {
     return switch (plan) {
-      case Sort _, UnionLoop _, CTERelationRef _ -> true;
+      case Sort _, UnionLoop _, CTERelationRef _, Generate _, Union _ -> true;
       case LocalRelation values -> values.data().size() > 1;
       case Aggregate _ -> false;
-      case Join join ->
-          isOrdered(join.left(), whole)
-              || (!whole && keepsRight(join) && isOrdered(join.right(), false));
-      case Generate _, Union _ when !whole || !SinglePartitions.hasPartitionedScan(plan) -> true;
-      default -> plan.children().exists(child -> isOrdered(child, whole));
+      case Join join -> isOrdered(join.left()) || (keepsRight(join) && isOrdered(join.right()));
+      default -> plan.children().exists(KeepOrder::isOrdered);
     };
   }
 

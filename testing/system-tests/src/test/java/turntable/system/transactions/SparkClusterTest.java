@@ -195,6 +195,22 @@ class SparkClusterTest {
   }
 
   @Test
+  void underAutoAJoinKeepsTheOrderOfItsRightSide() {
+    underAuto(
+        "CREATE TABLE days AS SELECT generate_series(0, 9) AS d",
+        "SELECT d, md5(ARRAY(SELECT id FROM (SELECT id FROM t ORDER BY md5(id::text)) z"
+            + " WHERE id % 3000 BETWEEN d AND d + 1)::text) FROM days ORDER BY d");
+  }
+
+  @Test
+  void underAutoAUnionKeepsItsOrderUnderASubquery() {
+    underAuto(
+        "SELECT branch FROM (SELECT id, 1 branch, id * 7 % 800000 ref FROM t"
+            + " UNION ALL SELECT id, 2, id FROM t) u"
+            + " WHERE (id + (SELECT max(length(s)) FROM t WHERE t.id = ref)) % 5000 = 0");
+  }
+
+  @Test
   void underAutoALargeTableCanBeGivenAKey() {
     underAuto("ALTER TABLE t DROP CONSTRAINT t_pkey", "ALTER TABLE t ADD PRIMARY KEY (id)");
   }
