@@ -10,4 +10,4 @@ Found by a model tester of the fix for B232.
 
 **Cost,** not measured. A join with any ordered side, such as `VALUES` or `unnest`, ends in one task, unless what reads it ignores the order.
 
-**Test.** Two in `SparkClusterTest`.
+**Test.** Two in `SparkClusterTest`. Only that of the right side was seen to fail. Two forms of the one for a union passed without the fix too, but the tester's own script now holds.
