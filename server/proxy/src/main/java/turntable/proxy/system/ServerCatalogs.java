@@ -93,7 +93,7 @@ final class ServerCatalogs {
             .with("oid", DatabaseInfo::oid)
             .with("datname", DatabaseInfo::name)
             .with("datdba", DatabaseInfo::owner)
-            .with("datistemplate", database -> database.name().equals(DatabaseRights.TEMPLATE))
+            .with("datistemplate", database -> DatabaseRights.TEMPLATE.equals(database.name()))
             .with("datacl", DatabaseInfo::acl)
             .constant("encoding", UTF8_ENCODING)
             .constant("datlocprovider", 'c')
