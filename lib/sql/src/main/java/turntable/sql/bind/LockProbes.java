@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.bind.StepBinder.Source;
+import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Folding;
@@ -101,14 +102,19 @@ record LockProbes(List<Source> parts, Binding binding) {
   private boolean isKnownBefore(Plan query, Source lock, Set<Integer> done) {
     return !binding.isVolatile(Folding.prune(query))
         && !Plans.anyExpression(
-            query,
-            node -> node instanceof Expr.Call call && call.function().body() instanceof RoutineCall)
+            query, node -> node instanceof Expr.Call call && mayChange(call.function()))
         && !readsWrittenRows(query, done)
         && inputsOf(query)
             .filter(input -> input.id() != lock.id() && !done.contains(input.id()))
             .allMatch(input ->
                 input.program() instanceof Program.Read<Plan>(Plan rows)
                     && isKnownBefore(rows, lock, done));
+  }
+
+  /** The statement's own functions and triggers can change any setting. */
+  private static boolean mayChange(ScalarFunction function) {
+    return function.body() instanceof RoutineCall
+        || function.volatility() != ScalarFunction.Volatility.IMMUTABLE;
   }
 
   /** Those that RETURNING and DO UPDATE are given, or a table that an earlier part has changed. */
