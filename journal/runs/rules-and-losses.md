@@ -38,11 +38,19 @@ The whole CI ran on 0b443472 at five times as much work as cores.
 | `SubscriptionCutoverTest` | [A race in the test](../bugs/checks/poll-ended-by-cutover.md) |
 | The drills and round trips | Out of time. Run again, one drill showed a real stall, which is fixed. One count was back at the release's 2.0, and one mean had fallen from 22.8 to 22.3. |
 | `limits-in-handlers`, once in another run | `WHEN OTHERS` missed endless recursion. Threads now have twice the stack, but that cause is not proved. |
+| A seed's replay, in a draft | Its fingerprint differed twice while `template1` shifted the ids. The cause was not found. |
+| `SystemViewsTest`, in the second whole run | Its stand-in has no database name, which a new column read. Fixed. |
+
+Model testers, as second readers, accepted the changes to the simulated clients, the round trips, two subscription tests, the cutover's poll and `CopiedClusterTest`.
+
+## The upgrade
+
+Under load, a cluster of fd38b102 went to a017a427, back, there again, and was finalised. None of 63,868 statements failed.
 
 ## Not checked
 
-- No second reader has seen `replays-left-out.txt`, or the change to the cutover's test.
-- No tester has tried the fixes that followed the last testers' finds, nor those of locking subqueries, guards, collations and connection limits.
+- The fix for rows that move between partitions during an upgrade has no test. Most tests of old and copied disks were not seen to fail.
+- No tester has tried the fixes that followed the last testers' finds.
 - The tests of `REINDEX`'s lock, of missing extension functions, of the rest of B195 and of six small fixes in stored code were not seen to fail.
 
 ## Leads
@@ -50,5 +58,7 @@ The whole CI ran on 0b443472 at five times as much work as cores.
 - Spark's adaptive execution may drop a top-N `LIMIT`, and a lasting Spark failure may become endless `40001`.
 - A subscription with changed keys and deletes from a table without a key fell minutes behind at 17 transactions a second.
 - Replayed interleavings: seeds 851 and 856 give `0A000`, and 404 took a late snapshot before the last fixes.
+- `to_regclass` misses a table that its statement's function made, and a guard over a correlated `INTERSECT` gives `22012`.
+- `SqlRunner` may still repeat checks that `Refusals` has.
 - A restore of 270 `NOT VALID` checks did not end in 150 s.
 - The design review's six leads, and most of those on Spark and stored code, have not been tried.
