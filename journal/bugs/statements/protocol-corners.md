@@ -13,7 +13,7 @@ These were found by running drivers and reading the protocol's description. `Mes
 Allowing the half-closed socket was not enough: 10 MB of rows were still cut short. The first guess was that closing drops what a full socket has not taken.
 It does, so a session now waits until all is written before it takes its Terminate, but that was not the cause. A stack trace showed it. Netty 4.2.21 removes a socket from
 epoll once it awaits nothing, and later tries to modify that entry, not add it, so the first write that had to wait failed with `ENOENT`. 
-Registering the channel anew was tried: one test still failed, and another hung. So this part is open. Such a client gets what fits in its socket, and then loses the connection.
+Registering the channel anew once was not enough, since it is removed again whenever a write has drained. `HalfClosed` registers it before each flush, and `sendsMuchToAClientThatHasStoppedSending` now passes.
 
 ## Left as they are
 

@@ -508,7 +508,9 @@ public final class Connection {
       if (event instanceof ChannelInputShutdownEvent) {
         stoppedSending = true;
         LockSupport.unpark(server);
-        if (!saidGoodbye) {
+        if (saidGoodbye) {
+          HalfClosed.keepWriting(channel);
+        } else {
           var _ = context.close();
         }
       }

@@ -48,6 +48,7 @@ final class Relay extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
+      HalfClosed.keepWriting(context.channel());
       other
           .writeAndFlush(Unpooled.EMPTY_BUFFER)
           .addListener(_ -> {
