@@ -412,7 +412,7 @@ public sealed interface Definition {
       int columnId, @Nullable StoredTree expression, boolean descending, boolean nullsFirst) {}
 
   record Check(String name, StoredTree expression, @Since(5) List<Trait> traits) {
-    /** As a definition lists them. Every row keeps a check all the same. */
+    /** As a definition lists them. */
     public enum Trait {
       NO_INHERIT,
       NOT_VALID
@@ -441,6 +441,11 @@ public sealed interface Definition {
 
     public Check withExpression(StoredTree changed) {
       return new Check(name, changed, traits);
+    }
+
+    /** False if older rows may break it. */
+    public boolean valid() {
+      return !traits.contains(Trait.NOT_VALID);
     }
 
     public Check validated() {

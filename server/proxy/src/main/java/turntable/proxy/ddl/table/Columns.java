@@ -290,7 +290,10 @@ public final class Columns {
         before,
         draft,
         computed,
-        checks.stream().map(Definition.Check::name).collect(Collectors.toSet()));
+        checks.stream()
+            .filter(Definition.Check::valid)
+            .map(Definition.Check::name)
+            .collect(Collectors.toSet()));
     fieldChecks.forEach(check -> constraints.retest(editor.get(check.item().id()), check.name()));
     new ForeignKeys(editor).recheck(tableId, seen);
   }

@@ -75,11 +75,8 @@ public final class Constraints {
         if (table.partitioning() != null) {
           PartitionUpkeep.requireInherited(check, table);
         }
-        if (isBroken(check, table, written.notValid())) {
-          throw written.notValid()
-              ? SqlException.unsupported("a NOT VALID check that some rows break")
-              : violated(check, table);
-        }
+        workspace.lock(table);
+        requireKept(check, table);
         draft.save();
       }
     }
@@ -199,15 +196,11 @@ public final class Constraints {
         .passOn(item, editor.replace(made, Indexes.index(made).numbered(index.rank())));
   }
 
-  /** With {@code notValid}, a row on which it fails counts as one that breaks it. */
-  private boolean isBroken(Definition.Check check, Item table, boolean notValid) {
-    try {
-      return anyRow(table, "NOT " + editor.sql(check.expression().expression(), table));
-    } catch (SqlException failure) {
-      if (notValid && failure.state().code().startsWith("22")) {
-        return true;
-      }
-      throw failure;
+  private void requireKept(Definition.Check check, Item table) {
+    if (check.valid()
+        && workspace.anyRow(
+            table, rowsWhere(table, "NOT " + editor.sql(check.expression().expression(), table)))) {
+      throw violated(check, table);
     }
   }
 
@@ -232,17 +225,19 @@ public final class Constraints {
     var _ =
         Binder.checkConstraint(
             check.expression().expression(), editor.entries().asRelation(table), workspace.names());
-    if (isBroken(check, table, false)) {
-      throw violated(check, table);
-    }
+    workspace.lock(table);
+    requireKept(check, table);
   }
 
-  /** Its rows were tested when it was added. */
-  public void validate(Item table, String check) {
-    TableDraft draft = TableDraft.of(editor, table);
-    draft.validateChecks(check::equals);
-    if (!draft.definition().checks().equals(table.table().checks())) {
-      draft.save();
+  /** Writers go on meanwhile, since they test their own rows. */
+  public void validate(Item table, String name) {
+    for (Definition.Check check : table.table().checks()) {
+      if (check.name().equals(name) && !check.valid()) {
+        requireKept(check.validated(), table);
+        TableDraft draft = TableDraft.of(editor, table);
+        draft.validateChecks(name::equals);
+        draft.save();
+      }
     }
   }
 
