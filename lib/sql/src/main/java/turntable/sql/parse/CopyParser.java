@@ -2,6 +2,8 @@ package turntable.sql.parse;
 
 import java.util.ArrayList;
 import java.util.List;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Sourced;
@@ -52,13 +54,50 @@ final class CopyParser {
     }
     in.accept("with");
     if (in.at("(")) {
-      options.addAll(in.parenthesizedList(StatementParser::option));
+      options.addAll(in.parenthesizedList(CopyParser::listedOption));
       return options;
     }
     while (!in.atStatementEnd() && !in.at("where")) {
       options.add(keywordOption(in));
     }
     return options;
+  }
+
+  private static Option listedOption(Tokens in) {
+    String name = in.label();
+    if (name.equals("force_quote") && in.accept("*")) {
+      return new Option(name, List.of());
+    }
+    boolean takesColumns = name.matches("force_(quote|null|not_null)");
+    if (in.at("(")) {
+      List<String> words = in.parenthesizedList(CopyParser::word);
+      return new Option(name, takesColumns ? words : List.of(String.join(".", words)));
+    }
+    boolean quoted = in.at(Token.Kind.STRING);
+    List<String> value =
+        in.at(",") || in.at(")")
+            ? List.of()
+            : List.of(
+                in.accept("*")
+                    ? "*"
+                    : in.peek().isLabel() ? word(in) : StatementParser.optionValue(in));
+    if (takesColumns) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "argument to option \"" + name + "\" must be a list of column names");
+    }
+    if (quoted && name.matches("header|freeze") && value.getFirst().matches("[01]")) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, name + " requires a Boolean value");
+    }
+    return new Option(name, value);
+  }
+
+  private static String word(Tokens in) {
+    String keyword = in.peek().symbol();
+    if (Keywords.isReserved(keyword) && !keyword.matches("true|false|on")) {
+      throw in.unexpected();
+    }
+    return in.peek().isLabel() ? in.label() : in.string();
   }
 
   private static Option keywordOption(Tokens in) {
@@ -80,8 +119,10 @@ final class CopyParser {
       case "force" -> {
         String name =
             "force_" + (in.accept("not", "null") ? "not_null" : in.expectAny("quote", "null"));
-        yield new Option(name, in.accept("*") ? List.of("*") : in.list(Tokens::name));
+        yield new Option(
+            name, name.equals("force_quote") && in.accept("*") ? List.of() : in.list(Tokens::name));
       }
+      case "encoding" -> new Option(word, List.of(in.string()));
       default -> {
         in.accept("as");
         yield new Option(word, List.of(in.string()));

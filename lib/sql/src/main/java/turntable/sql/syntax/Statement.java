@@ -29,7 +29,7 @@ public sealed interface Statement
    * An option of COPY, EXPLAIN, VACUUM, a table or a role. Older keyword forms arrive in the newer
    * form, so {@code CSV} is {@code format csv}.
    *
-   * @param values empty for a bare name, several for a list of columns; a star is {@code *}
+   * @param values empty for a bare name or for all columns, and several for a list of them
    */
   record Option(String name, List<String> values) {
     public String valueOrTrue() {

@@ -101,6 +101,9 @@ public record CopyOptions(
       if (given.put(option.name(), option) != null) {
         throw Options.redundant();
       }
+      if (option.name().equals("freeze")) {
+        boolean _ = Options.flag(option);
+      }
     }
     Format format = format(text(given, "format", "text"));
     Header header = header(given.get("header"), loading);
@@ -218,16 +221,22 @@ public record CopyOptions(
   private static BitSet positions(
       Statement.@Nullable Option option, List<String> columns, boolean loading) {
     BitSet positions = new BitSet();
-    for (String name : option == null ? List.<String>of() : option.values()) {
-      if (name.equals("*")) {
-        positions.set(0, columns.size());
-      } else if (columns.contains(name)) {
-        positions.set(columns.indexOf(name));
-      } else {
+    if (option == null) {
+      return positions;
+    }
+    positions.set(0, columns.size(), option.values().isEmpty());
+    for (String name : option.values()) {
+      int position = columns.indexOf(name);
+      if (position < 0) {
         throw new SqlException(
             loading ? SqlState.INVALID_COLUMN_REFERENCE : SqlState.UNDEFINED_COLUMN,
             "column \"" + name + "\" is not among those copied");
       }
+      if (positions.get(position)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+      positions.set(position);
     }
     return positions;
   }
