@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.Column;
@@ -105,9 +106,22 @@ final class RowVersions {
   }
 
   private static @Nullable Expression only(Query query) {
-    return query.body() instanceof Query.Select select && select.items().size() == 1
+    return query.body() instanceof Query.Select select
+            && select.items().size() == 1
+            && !sortsByNumber(query, select)
         ? version(select.items().getFirst().value())
         : null;
+  }
+
+  /** Whether ORDER BY gives a version's place in the select list. */
+  private static boolean sortsByNumber(Query query, Query.Select select) {
+    return IntStream.range(0, select.items().size())
+        .filter(i -> version(select.items().get(i).value()) != null)
+        .anyMatch(i ->
+            query.order().stream()
+                .anyMatch(key ->
+                    key.value() instanceof Expression.Literal number
+                        && number.text().matches("0*" + (i + 1))));
   }
 
   /** None if a whole row, a star in RETURNING or a list of new names might show them. */
@@ -117,6 +131,9 @@ final class RowVersions {
     Nodes.all(FromItem.Named.class, statement)
         .filter(use -> use.name().name().equals(name))
         .flatMap(use -> Stream.ofNullable(use.alias()))
+        .forEach(alias -> names.add(alias.name()));
+    Nodes.all(FromItem.Joined.class, statement)
+        .flatMap(join -> Stream.ofNullable(join.alias()))
         .forEach(alias -> names.add(alias.name()));
     boolean joins =
         Nodes.all(Modification.class, statement)
@@ -139,7 +156,7 @@ final class RowVersions {
                           : names.contains(star.qualifier().getLast());
                   default -> false;
                 });
-    return shown || !(query.body() instanceof Query.Select select)
+    return shown || !(query.body() instanceof Query.Select select) || sortsByNumber(query, select)
         ? List.of()
         : select.items().stream()
             .filter(item -> item.alias() == null && isVersion(item.value()))
