@@ -1,11 +1,11 @@
-# A parameter beside an array of a domain gets its base's type (open)
+# A parameter did not take, or keep to, its domain
 
-**Shows.** `v = $1` gives `42883` if `v` is an array of a domain over `varchar(3)`. And a parameter that breaks its domain's check gives no error if the statement meets no row.
+Found by a model developer, comparing asyncpg's answers with PostgreSQL's.
 
-**Cause.** `CommonTypes.forComparison` drops the domain, but keeps its modifier. A domain is checked where its value is used, whereas PostgreSQL checks it as it arrives.
+**Showed.** `v = $1` gave `42883` if `v` is an array of a domain over `varchar(3)`. A parameter that broke its domain's check gave no error if the statement met no row.
 
-**Tried.** Nothing yet.
+**Cause.** `CommonTypes.forComparison` dropped the domain, but kept its modifier. A domain was checked only where its value was used.
 
-**Test.** `cases/arrays-of-domains.txt`.
+**Fix.** An untyped operand takes the array's own type, and Bind tests each parameter of a domain.
 
-Found by: a model developer, comparing asyncpg's answers with PostgreSQL's.
+**Test.** `cases/arrays-of-domains.txt`, which failed before, and `MessagesTest.parametersOfDomains`.

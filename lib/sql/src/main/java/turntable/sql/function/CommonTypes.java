@@ -90,13 +90,20 @@ final class CommonTypes {
       return null;
     }
     if (common.array()) {
-      return common;
+      // An untyped operand takes the domain of the other's elements too.
+      return left.equals(SqlType.UNKNOWN) && isOfDomain(right)
+          ? right.unmodified()
+          : right.equals(SqlType.UNKNOWN) && isOfDomain(left) ? left.unmodified() : common;
     }
     return Casts.isObjectId(common.kind())
         ? SqlType.OID
         : common.kind() == TypeKind.VARCHAR || common.kind() == TypeKind.UNKNOWN
             ? SqlType.TEXT
             : common;
+  }
+
+  private static boolean isOfDomain(SqlType array) {
+    return array.unmodified().named() instanceof NamedType.Domain;
   }
 
   private static @Nullable SqlType meet(SqlType left, SqlType right) {

@@ -2,6 +2,8 @@ package turntable.proxy.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.command.CursorCommands;
 import turntable.proxy.command.NamedStatements;
@@ -23,8 +25,10 @@ import turntable.proxy.wire.Replies;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.DomainCast;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.Environment;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -393,8 +397,34 @@ final class ExtendedQuery {
           sent == null || types.get(i).kind() == TypeKind.ENUM
               ? sent
               : sent.as(types.get(i), environment));
+      if (types.get(i).named() instanceof NamedType.Domain) {
+        requireInDomain(sent, types.get(i), environment);
+      }
     }
     return values;
+  }
+
+  private void requireInDomain(
+      @Nullable UnreadParameter sent, SqlType type, Environment environment) {
+    Consumer<SqlType> test =
+        domain ->
+            DomainCast.to(domain)
+                .body()
+                .apply(
+                    new @Nullable Object[] {sent == null ? null : sent.as(domain, environment)},
+                    environment);
+    try {
+      test.accept(type);
+    } catch (SqlException _) {
+      // The domain may have changed since the statement was prepared.
+      Optional.ofNullable(
+              session
+                  .transaction()
+                  .view()
+                  .confirmedEntries()
+                  .type(Integer.toUnsignedLong(Types.oid(type))))
+          .ifPresent(test);
+    }
   }
 
   static List<Boolean> readFormats(Message message) {

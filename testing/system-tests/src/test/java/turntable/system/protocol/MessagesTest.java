@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.*;
 import turntable.system.ToleratesPauses;
 
@@ -536,6 +535,24 @@ final class MessagesTest {
             reads));
   }
 
+  @TestFactory
+  Stream<DynamicTest> parametersOfDomains() {
+    byte[] domain =
+        query("BEGIN; CREATE DOMAIN amount AS int NOT NULL CONSTRAINT positive CHECK (VALUE > 0)");
+    byte[] unused = parse("s", "SELECT $1::amount WHERE false");
+    return Stream.of(
+        same("are tested on arrival", domain, unused, bind("", "s", 0, "0"), SYNC),
+        same("and may pass", domain, unused, bind("", "s", 0, "1"), execute("", 0), SYNC),
+        same(
+            "by the checks that are left",
+            domain,
+            unused,
+            query("ALTER DOMAIN amount DROP CONSTRAINT positive"),
+            bind("", "s", 0, "0"),
+            execute("", 0),
+            SYNC));
+  }
+
   @Test
   void answersAClientThatHasStoppedSending() throws Exception {
     sameAfterGoodbye("SELECT pg_sleep(0.1); INSERT INTO t VALUES (4)", true);
@@ -547,7 +564,6 @@ final class MessagesTest {
   }
 
   @Test
-  @ExpectedToFail("half-closed")
   void sendsMuchToAClientThatHasStoppedSending() throws Exception {
     sameAfterGoodbye(LARGE, true);
   }
