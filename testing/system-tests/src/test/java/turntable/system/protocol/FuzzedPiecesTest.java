@@ -20,13 +20,11 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
-import turntable.system.ToleratesPauses;
 
 /**
  * Makes up pipelines that hold whole transactions, with odd and failing messages among them.
  * Reading ahead must never make the replies differ from PostgreSQL's.
  */
-@ToleratesPauses
 final class FuzzedPiecesTest {
   private static final String ADD = "UPDATE t SET n = n + $1 WHERE id = 1";
   private static final String READ = "SELECT n FROM t WHERE id = 1";

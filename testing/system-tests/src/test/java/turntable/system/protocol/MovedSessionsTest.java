@@ -40,10 +40,8 @@ import turntable.proxy.ProxyNode;
 import turntable.proxy.move.Balance;
 import turntable.proxy.settings.ProxySettings;
 import turntable.system.TextRows;
-import turntable.system.ToleratesPauses;
 
 /** Sessions that move between proxies, with real sockets and no engines. */
-@ToleratesPauses
 class MovedSessionsTest {
   private static final String HOST = "127.0.0.1";
   private static final String COUNT =

@@ -10,10 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.RestlessSessions;
-import turntable.system.ToleratesPauses;
 
 /** What a session has fixed through one proxy holds through the other. */
-@ToleratesPauses
 class AcrossProxiesTest extends TappedCluster {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ";
 

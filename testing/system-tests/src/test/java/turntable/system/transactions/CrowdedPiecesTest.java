@@ -14,13 +14,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import turntable.engineapi.Request;
 import turntable.system.Postgres;
-import turntable.system.ToleratesPauses;
 
 /**
  * Three sessions lock, probe and change the rows that a crowd of pieces waits for. All must get the
  * answers that PostgreSQL gives if the pieces reach it only once their rows are free.
  */
-@ToleratesPauses
 class CrowdedPiecesTest extends TappedCluster {
   private static final int SCRIPTS = Integer.getInteger("crowds", 12);
   private static final int CROWD = 6;

@@ -8,10 +8,8 @@ import org.junit.jupiter.api.Test;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.Server;
-import turntable.system.ToleratesPauses;
 
 /** What the workers of a parallel dump rely on. */
-@ToleratesPauses
 class ExportedSnapshotsTest {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ";
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.Server;
-import turntable.system.ToleratesPauses;
 import turntable.system.cases.Case;
 import turntable.system.cases.Play;
 
@@ -21,7 +20,6 @@ import turntable.system.cases.Play;
  * Plays each case of interleavings.txt on PostgreSQL and on both engines, and compares all that the
  * sessions saw.
  */
-@ToleratesPauses
 class InterleavingsTest {
   private static final String WAITING_HERE =
       "SELECT count(*) FROM turntable.lock_waits WHERE table_schema IN (current_schema, 'pg_advisory')";

@@ -22,14 +22,12 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
-import turntable.system.ToleratesPauses;
 
 /**
  * Makes up transactions from what payments do. PostgreSQL, the one-piece path and the path
  * statement by statement must give the same answers and errors, and leave the same rows and serial
  * values.
  */
-@ToleratesPauses
 class PieceAnswersTest {
   private static final int TRANSACTIONS = Integer.getInteger("pieces", 400);
 
