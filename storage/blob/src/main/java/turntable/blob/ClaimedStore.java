@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ public final class ClaimedStore implements BlobStore {
 
   private final BlobStore store;
   private final Supplier<Optional<Sighting>> catalog;
+  private final Predicate<Sighting> inLog;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("store marks").factory());
@@ -45,8 +47,11 @@ public final class ClaimedStore implements BlobStore {
 
   /**
    * {@code catalog} gives a sighting that a majority has just confirmed, if the leader names any.
+   * {@code inLog} asks the leader whether its log has what was seen.
    */
-  public ClaimedStore(BlobStore store, Supplier<Optional<Sighting>> catalog) {
+  public ClaimedStore(
+      BlobStore store, Supplier<Optional<Sighting>> catalog, Predicate<Sighting> inLog) {
+    this.inLog = inLog;
     this.store = store;
     this.catalog = catalog;
   }
@@ -99,10 +104,13 @@ public final class ClaimedStore implements BlobStore {
     return true;
   }
 
-  private static boolean isOwn(String mark, Sighting now) {
-    Sighting.Fate fate =
-        CODEC.fromBytes(HexFormat.of().parseHex(mark.substring(MARKS.length()))).fateIn(now);
-    return fate == Sighting.Fate.KEPT || fate == Sighting.Fate.GIVEN_UP;
+  private boolean isOwn(String mark, Sighting now) {
+    Sighting seen = CODEC.fromBytes(HexFormat.of().parseHex(mark.substring(MARKS.length())));
+    return switch (seen.fateIn(now)) {
+      case KEPT -> seen.isOfSameTermAs(now) || inLog.test(seen);
+      case GIVEN_UP -> true;
+      case MISSING, FOREIGN -> false;
+    };
   }
 
   private synchronized boolean mayDelete() {

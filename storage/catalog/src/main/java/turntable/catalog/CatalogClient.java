@@ -125,6 +125,12 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
             _ -> CompletableFuture.completedFuture(new Protocol.Testimony(witness().seen())));
   }
 
+  /** Whether the leader's log has all of that term that was seen, perhaps by another cluster. */
+  public CompletableFuture<Boolean> holds(Sighting seen, Deadline deadline) {
+    return link.ask(new Request.Account(seen, false), deadline)
+        .thenApply(reply -> seen.index() <= ((Reply.Accounted) reply).end());
+  }
+
   public Witness witness() {
     return link.witness();
   }

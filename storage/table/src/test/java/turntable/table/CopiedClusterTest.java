@@ -46,6 +46,16 @@ class CopiedClusterTest {
   }
 
   @Test
+  void soDoesOneThatHasOutgrownTheOriginalAndChangedItsLeader() {
+    BlobStore store = new MemoryStore();
+    claimed(store, new Sighting(ORIGIN, 1, 71, 1, 500)).renew();
+    store.put("tables/needed", new byte[1]);
+    new ClaimedStore(store, () -> Optional.of(new Sighting(ORIGIN, 3, 73, 600, 900)), _ -> false)
+        .delete("tables/needed");
+    assertThat(store.list("", 10)).contains("tables/needed");
+  }
+
+  @Test
   void aRestartedClusterStillDeletes() {
     BlobStore store = new MemoryStore();
     claimed(store, new Sighting(ORIGIN, 1, 71, 1, 10)).renew();
@@ -55,6 +65,6 @@ class CopiedClusterTest {
   }
 
   private static ClaimedStore claimed(BlobStore store, Sighting now) {
-    return new ClaimedStore(store, () -> Optional.of(now));
+    return new ClaimedStore(store, () -> Optional.of(now), _ -> true);
   }
 }

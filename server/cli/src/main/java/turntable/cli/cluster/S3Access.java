@@ -87,7 +87,8 @@ public record S3Access(ClusterDirectory directory, Bucket bucket) {
             () -> {
               Transport.await(catalog.readPoint(new long[0], Deadline.after(TimeLimits.STATEMENT)));
               return catalog.witness().current();
-            })
+            },
+            seen -> Transport.await(catalog.holds(seen, Deadline.after(TimeLimits.STATEMENT))))
         .renewing();
   }
 

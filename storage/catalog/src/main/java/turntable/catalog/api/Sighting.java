@@ -16,6 +16,7 @@ public record Sighting(Origin origin, int term, long leader, long firstIndex, lo
 
   /** What has become of the commits that were seen. */
   public enum Fate {
+    /** As far as two sightings show. If their leaders differ, only the later one's log can tell. */
     KEPT,
     /** The other leader lacks them. Either it has been deposed, or they are lost. */
     MISSING,
@@ -24,8 +25,12 @@ public record Sighting(Origin origin, int term, long leader, long firstIndex, lo
     FOREIGN
   }
 
+  public boolean isOfSameTermAs(Sighting other) {
+    return leader == other.leader && term == other.term;
+  }
+
   public Fate fateIn(Sighting now) {
-    if (leader == now.leader && term == now.term) {
+    if (isOfSameTermAs(now)) {
       return Fate.KEPT;
     }
     // Disks from before the draw make another after a forced recovery.

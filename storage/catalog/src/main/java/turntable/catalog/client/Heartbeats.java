@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
-import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.FleetUpdate;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.RecentFleets;
@@ -49,7 +48,6 @@ public final class Heartbeats {
   // Guarded by this.
   private final Map<String, Request.Beat> carried = new TreeMap<>();
   private final RecentFleets handedOut = new RecentFleets();
-  private @Nullable Sighting unaccounted;
 
   public Heartbeats(LeaderLink link) {
     this.link = link;
@@ -116,12 +114,6 @@ public final class Heartbeats {
   synchronized Reply carry(Request.Heartbeat heartbeat) {
     Stream.concat(Stream.ofNullable(heartbeat.own()), heartbeat.carried().stream())
         .forEach(beat -> carried.put(beat.member().key(), beat));
-    Sighting own = link.witness().seen();
-    for (Sighting seen : heartbeat.seen()) {
-      if (own == null || seen.term() < own.term() || seen.fateIn(own) == Sighting.Fate.MISSING) {
-        unaccounted = seen;
-      }
-    }
     Fleet known = fleet;
     if (!isInTouch()) {
       return new Reply.Unavailable();
@@ -135,17 +127,6 @@ public final class Heartbeats {
         periodMillis,
         link.edition().newest(),
         link.witness().current().orElse(null));
-  }
-
-  private synchronized List<Sighting> takeSightings() {
-    List<Sighting> seen =
-        Stream.concat(
-                Stream.ofNullable(link.witness().unchecked()),
-                Stream.concat(
-                    Stream.ofNullable(link.witness().seen()), Stream.ofNullable(unaccounted)))
-            .toList();
-    unaccounted = null;
-    return seen;
   }
 
   private synchronized List<Request.Beat> takeCarried() {
@@ -180,8 +161,7 @@ public final class Heartbeats {
                     link.edition().zoneRulesAt()),
             takeCarried(),
             known.version(),
-            view.relay() != null || termOf(known.version()) == view.term() ? null : known,
-            takeSightings());
+            view.relay() != null || termOf(known.version()) == view.term() ? null : known);
     var _ =
         link.attempt(view, heartbeat, link.scheduler().after(MAX_WAIT))
             .thenAccept(reply -> {

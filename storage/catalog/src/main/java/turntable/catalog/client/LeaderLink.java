@@ -204,12 +204,7 @@ public final class LeaderLink {
     if ((relay == null && seen.term() == 0) || closed) {
       return CompletableFuture.completedFuture(UNAVAILABLE);
     }
-    CompletableFuture<Reply> call =
-        transport.call(
-            relay == null ? seen.leader() : relay,
-            Protocol.methodFor(request, relay != null, !sessions),
-            request,
-            atMost(deadline, MAX_ATTEMPT_WAIT));
+    CompletableFuture<Reply> call = call(seen, request, deadline);
     Attempt attempt = new Attempt(scheduler.after(SLOW));
     synchronized (this) {
       if (!Objects.equals(relay, view.relay())) {
@@ -219,20 +214,42 @@ public final class LeaderLink {
       attempts.add(attempt);
     }
     var _ =
-        call.whenComplete((reply, failure) -> {
-          boolean answered =
-              failure == null
-                  && !(reply instanceof Reply.Unavailable)
-                  && witness.admits(reply)
-                  && edition.admits(reply);
-          synchronized (this) {
-            if (attempts.remove(attempt)) {
-              doubted = !answered;
-            }
+        call.whenComplete((reply, _) -> {
+          Request question = witness.questionOn(reply);
+          if (question == null) {
+            end(attempt, reply);
+            return;
           }
-          attempt.reply.complete(answered ? reply : UNAVAILABLE);
+          var _ =
+              call(seen, question, deadline)
+                  .whenComplete((answer, _) -> {
+                    if (answer instanceof Reply.Accounted accounted) {
+                      witness.take(accounted);
+                    }
+                    end(attempt, reply);
+                  });
         });
     return attempt.reply;
+  }
+
+  private CompletableFuture<Reply> call(View way, Request request, Deadline deadline) {
+    return transport.call(
+        Objects.requireNonNullElse(way.relay(), way.leader()),
+        Protocol.methodFor(request, way.relay() != null, !sessions),
+        request,
+        atMost(deadline, MAX_ATTEMPT_WAIT));
+  }
+
+  private void end(Attempt attempt, @Nullable Reply reply) {
+    Reply given = Objects.requireNonNullElse(reply, UNAVAILABLE);
+    boolean answered =
+        !(given instanceof Reply.Unavailable) && witness.admits(given) && edition.admits(given);
+    synchronized (this) {
+      if (attempts.remove(attempt)) {
+        doubted = !answered;
+      }
+    }
+    attempt.reply.complete(answered ? given : UNAVAILABLE);
   }
 
   long remainingNanos(Deadline deadline) {

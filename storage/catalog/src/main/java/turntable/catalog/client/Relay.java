@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
-import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
@@ -63,11 +61,12 @@ public final class Relay {
       case Request.Heads(long[] ids) ->
           readPoints.of(ids, deadline).thenApply(point -> confirmed(only(ids, point)));
       case Request.AllHeads _ -> readPoints.ofAll(deadline).thenApply(this::confirmed);
-      case Request.Submit submit when isGone(submit.seen()) ->
+      case Request.Submit submit when !link.witness().accountsFor(submit.seen()) ->
           CompletableFuture.completedFuture(new Reply.Unavailable());
       case Request.Submit submit -> submit(submit, deadline);
       case Request.Heartbeat heartbeat ->
           CompletableFuture.completedFuture(heartbeats.carry(heartbeat));
+      case Request.Account _ -> link.attempt(link.view(), request, deadline);
       case Request.ReadLog pull -> logs.pull(pull, deadline);
       case Request.EntriesSince _, Request.EntryPage _ -> entries.pull(request, deadline);
       case Request.ReadLogs _,
@@ -87,15 +86,6 @@ public final class Relay {
           Request.AcceptLoss _ ->
           link.ask(request, deadline);
     };
-  }
-
-  /** A node with a later term may only be ahead of this relay. */
-  private boolean isGone(@Nullable Sighting seen) {
-    Sighting now = link.witness().seen();
-    return seen != null
-        && now != null
-        && now.term() >= seen.term()
-        && seen.fateIn(now) != Sighting.Fate.KEPT;
   }
 
   private Reply confirmed(ReadPoint point) {

@@ -86,6 +86,15 @@ public sealed interface Reply {
       @Nullable Sighting sighting)
       implements Reply, Stamped {}
 
+  /**
+   * The log of {@code now} has the entries of the term that was {@code seen} through {@code end}.
+   */
+  record Accounted(Sighting seen, long end, Sighting now) implements Reply {
+    public boolean shows(Sighting earlier, Sighting later) {
+      return seen.isOfSameTermAs(earlier) && earlier.index() <= end && now.isOfSameTermAs(later);
+    }
+  }
+
   record Description(Standing standing, CatalogState.Totals totals) implements Reply {}
 
   /** An operator's request was carried out, unless there is a refusal. */

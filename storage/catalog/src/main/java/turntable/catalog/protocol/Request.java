@@ -82,15 +82,9 @@ public sealed interface Request {
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which
-   * it includes until this leader has answered. {@code seen} has its sighting, and any from behind
-   * it that it cannot account for.
+   * it includes until this leader has answered.
    */
-  record Heartbeat(
-      @Nullable Beat own,
-      List<Beat> carried,
-      long fleetVersion,
-      @Nullable Fleet known,
-      List<Sighting> seen)
+  record Heartbeat(@Nullable Beat own, List<Beat> carried, long fleetVersion, @Nullable Fleet known)
       implements Request {}
 
   record Describe() implements Request {}
@@ -109,6 +103,12 @@ public sealed interface Request {
 
   /** Answered by Log. */
   record FormerLog(long tableId, long position, long minPosition) implements Request {}
+
+  /**
+   * Asks the leader how much it has of the term that was seen. If a node of this cluster is the
+   * {@code witness}, a leader that lacks any of that stops serving.
+   */
+  record Account(Sighting seen, boolean witness) implements Request {}
 
   /** Stored in the log as it is. */
   record Commands(List<Command> list) {

@@ -2,49 +2,51 @@ package turntable.catalog.raft;
 
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
+import io.microraft.model.log.LogEntry;
 import io.microraft.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;
 import turntable.catalog.state.Limits;
 import turntable.catalog.state.StateChunk;
 import turntable.catalog.store.Operation;
+import turntable.catalog.store.Snapshot;
 
 /** Applies committed entries to the catalog's state. */
 final class Applier implements StateMachine, InternalCommitAware {
   /** A term in which this member led, and how far it has applied that term's entries. */
   record Reign(int term, long firstIndex, long index) {}
 
-  private static final int REMEMBERED_TERMS = 10_000;
-
-  /** Where each term begins among the entries that this run has applied. */
-  private final NavigableMap<Integer, Long> termStarts = new ConcurrentSkipListMap<>();
-
+  private final long incarnation;
   private final Limits limits;
   private final RaftThread thread;
   private final Snapshots snapshots;
   private final Supplier<RaftState> raft;
   private final LongConsumer rejoined;
   private volatile CatalogState state;
+  private volatile Reigns reigns;
   private volatile int appliedTerm;
   private volatile @Nullable Reign reign;
 
   Applier(
+      long incarnation,
+      @Nullable Snapshot stored,
       Limits limits,
       RaftThread thread,
       Snapshots snapshots,
       Supplier<RaftState> raft,
       LongConsumer rejoined) {
+    this.incarnation = incarnation;
+    reigns =
+        stored == null
+            ? Reigns.NONE
+            : Reigns.in(stored.chunks(), stored.header().term(), stored.header().index());
     this.limits = limits;
     this.thread = thread;
     this.snapshots = snapshots;
@@ -70,21 +72,17 @@ final class Applier implements StateMachine, InternalCommitAware {
     return reign;
   }
 
-  private void beginTerm(int term, long index) {
-    termStarts.put(term, index);
-    termStarts.headMap(term - REMEMBERED_TERMS).clear();
-    appliedTerm = term;
+  /** Those of the applied entries. For any thread. */
+  Reigns reigns() {
+    return reigns;
   }
 
-  /** Whether a later term is known to have begun short of what was seen. For any thread. */
-  boolean wentOnWithout(Sighting seen) {
-    Map.Entry<Integer, Long> next = termStarts.higherEntry(seen.term());
-    return next != null && next.getValue() <= seen.index();
+  Reigns reignsOfWholeLog() {
+    return reigns.withRestOf(raft.get());
   }
 
-  private void extendReign(long index) {
+  private void extendReign(int term, long index) {
     Reign last = reign;
-    int term = raft.get().log().getLogEntry(index).getTerm();
     if (last != null && last.term() == term) {
       reign = new Reign(term, last.firstIndex(), index);
     } else if (raft.get().leaderState() != null && raft.get().term() == term) {
@@ -96,18 +94,21 @@ final class Applier implements StateMachine, InternalCommitAware {
   public Object runOperation(long index, Object operation) {
     List<List<Command.Result>> results = new ArrayList<>();
     thread.runOrThrow(() -> {
-      extendReign(index);
+      LogEntry entry = raft.get().log().getLogEntry(index);
+      reigns = reigns.with(entry);
+      extendReign(entry.getTerm(), index);
       switch ((Operation) operation) {
         case Operation.Commands commands -> {
           for (byte[] batch : commands.batches()) {
             results.add(apply(batch, commands.timeMillis()));
           }
         }
-        case Operation.NewTerm _ -> beginTerm(raft.get().log().getLogEntry(index).getTerm(), index);
+        case Operation.NewTerm _ -> {}
         case Operation.Rejoin(long incarnation) -> rejoined.accept(incarnation);
         case Operation.ChangeMembers _ ->
             throw new IllegalStateException("the library applies changes of members");
       }
+      appliedTerm = entry.getTerm();
       snapshots.applied(state, index, ((Operation) operation).weight());
     });
     return results;
@@ -136,13 +137,16 @@ final class Applier implements StateMachine, InternalCommitAware {
 
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
-    thread.runOrThrow(() ->
-        state = new CatalogState(limits, chunks.stream().map(StateChunk.class::cast).toList()));
+    thread.runOrThrow(() -> {
+      List<StateChunk> ours = chunks.stream().map(StateChunk.class::cast).toList();
+      state = new CatalogState(limits, ours);
+      reigns = Reigns.in(ours, LibraryModel.termAt(raft.get().log(), index), index);
+    });
     snapshots.installed();
   }
 
   @Override
   public Object getNewTermOperation() {
-    return new Operation.NewTerm();
+    return new Operation.Rejoin(incarnation);
   }
 }

@@ -3,6 +3,7 @@ package turntable.catalog.raft;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import java.util.List;
+import java.util.function.Supplier;
 import turntable.catalog.raft.Message.Append;
 import turntable.catalog.raft.Message.Envelope;
 import turntable.catalog.raft.Message.Offer;
@@ -11,8 +12,10 @@ import turntable.catalog.store.LogRecord;
 /** Checks and adjusts a leader's messages where the library assumes that logs never shrink. */
 final class LogGuard {
   private final RaftState state;
+  private final Supplier<Reigns> reigns;
 
-  LogGuard(RaftState state) {
+  LogGuard(RaftState state, Supplier<Reigns> reigns) {
+    this.reigns = reigns;
     this.state = state;
   }
 
@@ -23,9 +26,29 @@ final class LogGuard {
       return message;
     }
     if (message instanceof Append append) {
+      checkLeadersAgree(append, envelope.previousLeader());
       checkCommittedEntriesAgree(append, envelope.term());
     }
     return message instanceof Offer offer ? prepareFor(offer) : message;
+  }
+
+  /** The library takes entries of one index and term to be the same. */
+  private void checkLeadersAgree(Append append, long previousLeader) {
+    int term = append.previousTerm();
+    checkLeader(term, previousLeader);
+    for (LogRecord.Item entry : append.entries()) {
+      if (entry.term() != term) {
+        term = entry.term();
+        checkLeader(term, Reigns.leaderIn(entry.operation()));
+      }
+    }
+  }
+
+  private void checkLeader(int term, long leader) {
+    if (reigns.get().contradict(term, leader)) {
+      throw new IllegalStateException(
+          "this member's log is of another history than the leader's, since one of them went on from old disks; put every member's right disk back, or if the leader's is right, move this directory aside and start the member empty");
+    }
   }
 
   private void checkCommittedEntriesAgree(Append append, int term) {

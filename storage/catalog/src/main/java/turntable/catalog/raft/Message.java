@@ -23,14 +23,22 @@ sealed interface Message {
   /** What a follower says to its leader. */
   sealed interface Answer extends Message {}
 
-  /** {@code waited} is how long an answer was held back for its sender's disk. */
+  /**
+   * {@code waited} is how long an answer was held back for its sender's disk. {@code
+   * previousLeader} led an Append's previous term.
+   */
   record Envelope(
-      Address from, int term, Message message, LogSyncs.Wait waited, @Nullable Origin origin) {
+      Address from,
+      int term,
+      Message message,
+      LogSyncs.Wait waited,
+      @Nullable Origin origin,
+      long previousLeader) {
     static final Method<Envelope, Method.Nothing> METHOD =
         Method.of("catalog.raft", Envelope.class, Method.Nothing.class);
 
     Envelope(Address from, int term, Message message) {
-      this(from, term, message, LogSyncs.Wait.NONE, null);
+      this(from, term, message, LogSyncs.Wait.NONE, null, Reigns.UNNAMED);
     }
 
     Envelope with(Message other) {

@@ -99,9 +99,22 @@ public final class Replica {
     store = new DurableLog(thread, log, disk);
     snapshots =
         new Snapshots(
-            tuning, period, percent, new SnapshotWriter(thread, log, disk), this::raftState);
-    applier = new Applier(tuning.limits(), thread, snapshots, this::raftState, this::rejoined);
+            tuning,
+            period,
+            percent,
+            new SnapshotWriter(thread, log, disk),
+            this::raftState,
+            this::reigns);
     Snapshot snapshot = stored.snapshot();
+    applier =
+        new Applier(
+            incarnation,
+            snapshot,
+            tuning.limits(),
+            thread,
+            snapshots,
+            this::raftState,
+            this::rejoined);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -126,11 +139,11 @@ public final class Replica {
                 .build();
     state = node.state();
     logEnd = state.log().lastLogOrSnapshotEntry();
-    guard = new LogGuard(state);
+    guard = new LogGuard(state, applier::reignsOfWholeLog);
     suspicion = new Suspicion(incarnation, state);
     // A restored founder starts at index 1.
     kinship = new Kinship(disk, suspicion, logEnd.getIndex() > 1);
-    witnesses = new Witnesses(machine, thread, node, kinship);
+    witnesses = new Witnesses(machine, thread, node, kinship, applier::reignsOfWholeLog);
     elections = new Elections(node, clock, suspicion, witnesses, random);
     resignation = new Resignation(thread.scheduler());
     peers = new Peers(transport, thread, elections::gone);
@@ -140,6 +153,10 @@ public final class Replica {
 
   private RaftState raftState() {
     return state;
+  }
+
+  private Reigns reigns() {
+    return applier.reigns();
   }
 
   private void rejoined(long named) {
@@ -226,8 +243,14 @@ public final class Replica {
 
   private void send(Address to, int term, Message message, LogSyncs.Wait waited) {
     if (!thread.isStopped()) {
+      long previousLeader =
+          message instanceof Message.Append append
+              ? applier.reignsOfWholeLog().leaderOf(append.previousTerm())
+              : Reigns.UNNAMED;
       transport.send(
-          to, Envelope.METHOD, new Envelope(self, term, message, waited, kinship.origin()));
+          to,
+          Envelope.METHOD,
+          new Envelope(self, term, message, waited, kinship.origin(), previousLeader));
     }
   }
 
@@ -439,13 +462,18 @@ public final class Replica {
             kinship.origin(), reign.term(), incarnation, reign.firstIndex(), reign.index());
   }
 
+  /** Through which index the applied log has the entries of the leader that was seen. */
+  public long endOf(Sighting seen) {
+    return reigns().endOf(seen);
+  }
+
   /** Whether this member, as leader of the term, may work for a node that has seen this. */
   public boolean honours(int term, @Nullable Sighting seen) {
     Sighting now = sighting();
     if (seen == null
         || now == null
         || now.term() != term
-        || (seen.fateIn(now) == Sighting.Fate.KEPT && !applier.wentOnWithout(seen))) {
+        || (seen.fateIn(now) == Sighting.Fate.KEPT && seen.index() <= endOf(seen))) {
       return witnesses.objection() == null;
     }
     if (seen.fateIn(now) == Sighting.Fate.MISSING || seen.fateIn(now) == Sighting.Fate.KEPT) {

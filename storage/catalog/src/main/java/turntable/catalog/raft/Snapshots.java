@@ -5,6 +5,7 @@ import io.microraft.impl.state.RaftState;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import turntable.catalog.state.CatalogState;
+import turntable.catalog.state.StateCopy;
 import turntable.net.Method;
 
 /**
@@ -24,6 +25,7 @@ final class Snapshots {
   private final int libraryPeriod;
   private final SnapshotWriter writer;
   private final Supplier<RaftState> raft;
+  private final Supplier<Reigns> reigns;
 
   /** This member's share of the tuning's sizes. */
   private final int percent;
@@ -38,7 +40,9 @@ final class Snapshots {
       int libraryPeriod,
       int percent,
       SnapshotWriter writer,
-      Supplier<RaftState> raft) {
+      Supplier<RaftState> raft,
+      Supplier<Reigns> reigns) {
+    this.reigns = reigns;
     this.tuning = tuning;
     this.libraryPeriod = libraryPeriod;
     this.writer = writer;
@@ -104,12 +108,14 @@ final class Snapshots {
   private OwnSnapshot take(CatalogState state, long index, long keptAfter) {
     RaftLog log = raft.get().log();
     var members = raft.get().committedGroupMembers();
+    StateCopy copy = state.copy();
+    copy.add(reigns.get().toChunk());
     OwnSnapshot snapshot =
         new OwnSnapshot(
             index,
             log.getLogEntry(index).getTerm(),
             LibraryModel.view(members.getLogIndex(), Seat.addressesOf(members.getMembers())),
-            state.copy());
+            copy);
     log.setSnapshot(snapshot, keptAfter);
     return snapshot;
   }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,12 +35,16 @@ final class Witnesses {
   private final RaftThread thread;
   private final RaftNode node;
   private final Kinship kinship;
+  private final Supplier<Reigns> reigns;
   private @Nullable CompletableFuture<List<Sighting>> hearing;
   private @Nullable Sighting newest;
   private boolean confirming;
   private volatile @Nullable Sighting objection;
 
-  Witnesses(Machine machine, RaftThread thread, RaftNode node, Kinship kinship) throws IOException {
+  Witnesses(
+      Machine machine, RaftThread thread, RaftNode node, Kinship kinship, Supplier<Reigns> reigns)
+      throws IOException {
+    this.reigns = reigns;
     this.machine = machine;
     this.thread = thread;
     this.node = node;
@@ -51,7 +56,7 @@ final class Witnesses {
    * Whether the catalog may go on from this member's log. False while the nodes are being asked.
    */
   boolean allowRecovery(Standing self) {
-    if (lacksNewest(self)) {
+    if (newest != null && lacks(self, newest)) {
       return false;
     }
     if (hearing == null) {
@@ -62,23 +67,20 @@ final class Witnesses {
     }
     newest =
         hearing.join().stream()
-            .filter(seen -> !seen.origin().contradicts(kinship.origin()))
+            .filter(seen -> !seen.origin().contradicts(kinship.origin()) && lacks(self, seen))
             .max(NEWEST)
             .orElse(null);
     hearing = null;
-    if (lacksNewest(self)) {
+    if (newest != null) {
       LOG.error(
           "the catalog waits: a node has seen commits that no member's disk holds; {}", ADVICE);
-      return false;
     }
-    newest = null;
-    return true;
+    return newest == null;
   }
 
-  private boolean lacksNewest(Standing self) {
-    return newest != null
-        && !newest.isGivenUpIn(self.term())
-        && (self.lastTerm() < newest.term() || self.lastIndex() < newest.index());
+  private boolean lacks(Standing self, Sighting seen) {
+    return !seen.isGivenUpIn(self.term())
+        && Math.min(self.lastIndex(), reigns.get().endOf(seen)) < seen.index();
   }
 
   /**

@@ -137,7 +137,11 @@ public final class CatalogService {
           replica
               .submit(submit.term(), submit.commands(), submit.hurried())
               .thenApply(reply -> afterNotices(submit, reply));
-      case Request.Heartbeat heartbeat -> completedFuture(asLeader(term -> heard(term, heartbeat)));
+      case Request.Heartbeat heartbeat ->
+          completedFuture(
+              asLeader(term ->
+                  fleet.heard(term, heartbeat, replica.state().edition(), replica.sighting())));
+      case Request.Account asked -> completedFuture(asLeader(term -> account(term, asked)));
       case Request.Describe _ ->
           completedFuture(new Reply.Description(replica.standing(), replica.state().totals()));
       case Request.ChangeMembers change -> replica.changeMembers(change.subject(), change.add());
@@ -148,15 +152,11 @@ public final class CatalogService {
     };
   }
 
-  /** A node that is not honoured is answered only if the sighting tells it why. */
-  private Reply heard(int term, Request.Heartbeat heartbeat) {
+  private Reply account(int term, Request.Account asked) {
     Sighting now = replica.sighting();
-    for (Sighting seen : heartbeat.seen()) {
-      if (!replica.honours(term, seen) && now != null && seen.fateIn(now) == Sighting.Fate.KEPT) {
-        return UNAVAILABLE;
-      }
-    }
-    return fleet.heard(term, heartbeat, replica.state().edition(), now);
+    return now == null || (asked.witness() && !replica.honours(term, asked.seen()))
+        ? UNAVAILABLE
+        : new Reply.Accounted(asked.seen(), replica.endOf(asked.seen()), now);
   }
 
   private Reply afterNotices(Request.Submit submit, Reply reply) {

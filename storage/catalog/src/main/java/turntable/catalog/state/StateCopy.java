@@ -27,7 +27,7 @@ public final class StateCopy {
     uncut.add(() -> runs.stream().map(chunkOf));
   }
 
-  synchronized void add(StateChunk chunk) {
+  public synchronized void add(StateChunk chunk) {
     uncut.add(() -> Stream.of(chunk));
   }
 

@@ -8,10 +8,13 @@ public sealed interface Operation {
   /** Each batch is the bytes of one client's commands. */
   record Commands(long timeMillis, List<byte[]> batches) implements Operation {}
 
-  /** A leader's first entry. Once it is applied, the leader's state holds every earlier commit. */
+  /** The first entry of a leader of an earlier release. */
   record NewTerm() implements Operation {}
 
-  /** Proof for the member with this incarnation that the log has grown since it started. */
+  /**
+   * Proof for the member with this incarnation that the log has grown since it started. A leader's
+   * first entry is one with its own, which names the term.
+   */
   record Rejoin(long incarnation) implements Operation {}
 
   /** The group after one member was added or removed. */

@@ -13,15 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.CatalogClient;
-import turntable.catalog.Commits;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.CatalogStatus;
-import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Outcome.Committed;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.protocol.Standing.Trust;
-import turntable.catalog.raft.Tuning;
 import turntable.net.Address;
 import turntable.net.Deadline;
 
@@ -29,24 +26,7 @@ import turntable.net.Deadline;
  * Sequences of faults that random runs seldom reach, each of which loses a write if one rule is
  * missing.
  */
-class RejoinTest {
-  private static final Duration LONG = Duration.ofSeconds(5);
-
-  private final World world = new World(1);
-  private final SimulatedNetwork network = new SimulatedNetwork(world);
-  private final List<String> crashes = new ArrayList<>();
-  private final List<Address> seeds = Simulation.addresses("member", 3);
-  private final List<SimulatedMember> members =
-      seeds.stream()
-          .map(address ->
-              new SimulatedMember(
-                  address,
-                  world,
-                  network,
-                  seeds,
-                  new Tuning(Simulation.LIMITS, 1000, 1 << 20, 1 << 20),
-                  crashes))
-          .toList();
+class RejoinTest extends ThreeMembers {
   private final Address bystanderAddress = new Address("bystander", 1);
   private final CatalogClient writer = client(new Address("writer", 1));
   private final CatalogClient bystander = client(bystanderAddress);
@@ -54,11 +34,6 @@ class RejoinTest {
   private SimulatedMember forgetful;
   private SimulatedMember other;
   private long tables;
-
-  private CatalogClient client(Address address) {
-    SimulatedProcess process = new SimulatedProcess(world);
-    return CatalogClient.connect(network.attach(address, process), seeds, List.of(), process);
-  }
 
   @BeforeEach
   void start() {
@@ -73,16 +48,6 @@ class RejoinTest {
     assertThat(write(writer)).isInstanceOf(Committed.class);
   }
 
-  private Deadline deadline() {
-    return new Deadline(world.now() + LONG.toNanos());
-  }
-
-  private <T> T finish(CompletableFuture<T> call) {
-    world.runFor(LONG.multipliedBy(2));
-    assertThat(call).isDone();
-    return call.exceptionally(_ -> null).join();
-  }
-
   private void runUntil(BooleanSupplier condition) {
     for (Deadline deadline = deadline();
         !condition.getAsBoolean();
@@ -92,21 +57,11 @@ class RejoinTest {
   }
 
   private Outcome write(Catalog client) {
-    tables++;
-    return finish(client.commit(Commits.createTable(new CommitId(0, tables), tables), deadline()));
+    return create(client, ++tables);
   }
 
   private ReadPoint read(Catalog client) {
     return finish(client.readPoint(new long[] {tables}, deadline()));
-  }
-
-  private void restart(SimulatedMember member) {
-    member.process().kill();
-    member.startIfDown();
-  }
-
-  private void isolate(Address address) {
-    seeds.forEach(member -> network.separate(address, member));
   }
 
   /**
