@@ -16,9 +16,10 @@ Its mode now conflicts only with itself.
 
 **Test.** `QueueOrderTest`, and the last case of `cases/lock-modes.txt`.
 
-**Open.** A long write that waits for one row stands in no queue, so a later write of that row passes it. A `nextval` and an alteration that wait for one sequence poll, and go on in either order.
+**A long write that waited for one row** stood in no queue, so a later write of that row passed it. Putting it in the row's queue failed: it must let that row go before it waits for a second, and meanwhile its claim holds no new writers back.
+Now later requests for that row join its line instead. A line for each obstacle still lost the order in one run of three, when waiters moved between obstacles. So each waiter has one number, and stands back for those with a lower one
+that have just been woken. `QueueOrderTest.largeAndShortWritesOfOneRowTakeTurns` failed before, and then held 82 times of 82. A flip keeps the order among long writes and among short ones, but not between the two.
 
-The long write was made to queue for the row. That kept the order when only one row was in its way. It must let that row go before it waits for a second, or it would deadlock with transfers that take the two in the other order,
-so the order is still lost there. And while it stands in a queue, its claim does not hold new writers back, which is how it gets past busy rows. The try was dropped. The case is in `cases/lock-modes.txt`.
+**Open.** A `nextval` and an alteration that wait for one sequence poll, and go on in either order.
 
 Found by: the tester of the promises.

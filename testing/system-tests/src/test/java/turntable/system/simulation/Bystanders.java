@@ -33,6 +33,13 @@ public final class Bystanders {
     Scenarios.play(arguments, "heir", bed -> new Bystanders(bed).heir());
     Scenarios.play(arguments, "late commit", bed -> new Bystanders(bed).lateCommit());
     Scenarios.play(arguments, "stand-in", bed -> new Bystanders(bed).standIn());
+    Scenarios.play(arguments, "large update", bed -> new Bystanders(bed).largeUpdate(false));
+    Scenarios.play(
+        arguments, "large update and a flip", bed -> new Bystanders(bed).largeUpdate(true));
+    Scenarios.play(
+        arguments, "after a large update", bed -> new Bystanders(bed).afterLargeUpdate());
+    Scenarios.play(arguments, "late large commit", bed -> new Bystanders(bed).lateLargeCommit(1));
+    Scenarios.play(arguments, "late large write", bed -> new Bystanders(bed).lateLargeCommit(500));
   }
 
   private Client holding(int proxy, String sql) {
@@ -79,6 +86,61 @@ public final class Bystanders {
     return holders.stream()
         .map(holder -> outcome(holder, "UPDATE t SET n = n + 1 WHERE k = 9; COMMIT"))
         .collect(Collectors.joining(" "));
+  }
+
+  private Client updatingMany() {
+    other.run("INSERT INTO t SELECT g, 0 FROM generate_series(100, 1200) g");
+    return holding(2, "BEGIN; UPDATE t SET n = n + 1 WHERE k >= 100");
+  }
+
+  private String largeUpdate(boolean flip) {
+    updatingMany();
+    Client holder = holding(1, "BEGIN; SELECT n FROM t WHERE k = 1 FOR UPDATE");
+    Client earlier = holding(1, "BEGIN; UPDATE t SET n = 1 WHERE k = 4");
+    killSecondProxy();
+    other.run("BEGIN; SELECT n FROM t WHERE k = 500 FOR UPDATE");
+    earlier.run("COMMIT");
+    other.run("ROLLBACK; BEGIN; SELECT n FROM t WHERE k = 500 FOR UPDATE");
+    other.run(ADD, 3);
+    other.run("COMMIT");
+    if (flip) {
+      other.run("ALTER TABLE t SET ENGINE b");
+    }
+    return outcome(holder, "UPDATE t SET n = n + 1 WHERE k = 9; COMMIT");
+  }
+
+  /**
+   * It takes another row once the update's are freed, and then sees a commit under the old tenure.
+   */
+  private String afterLargeUpdate() {
+    updatingMany();
+    Client earlier = holding(1, "BEGIN; SELECT n FROM t WHERE k = 1 FOR UPDATE");
+    earlier.run(ADD, 3);
+    killSecondProxy();
+    holding(1, "BEGIN; SELECT n FROM t WHERE k = 500 FOR UPDATE");
+    other.run("BEGIN; SELECT n FROM t WHERE k = 2 FOR UPDATE");
+    return outcome(earlier, "COMMIT")
+        + " "
+        + outcome(other, "UPDATE t SET n = 1 WHERE k = 9; COMMIT");
+  }
+
+  /** As {@link #lateCommit}, of a large update whose transaction has also locked the first row. */
+  private String lateLargeCommit(int wanted) {
+    Client late = updatingMany();
+    late.run("SELECT n FROM t WHERE k = 1 FOR UPDATE");
+    Box writer = bed.writerOf(other, "t", Engine.A);
+    bed.delayToAll(bed.proxy(2), Role.CATALOG, 3_000);
+    var _ = bed.meanwhile(() -> late.run("COMMIT"));
+    bed.pause(50);
+    late.proxy.process.freeze();
+    bed.cluster().wires.cut(bed.proxy(2), writer.address);
+    other.run("BEGIN; SELECT n FROM t WHERE k = " + wanted + " FOR UPDATE");
+    long seen = other.run("SELECT sum(n) FROM t").number();
+    other.run(ADD, 2);
+    bed.pause(3_000);
+    return "saw %d, %s, sum %d"
+        .formatted(
+            seen, outcome(other, "COMMIT"), bed.client(1).run("SELECT sum(n) FROM t").number());
   }
 
   /** Some are in the queue as the tenure ends, and some commit under the old one afterwards. */

@@ -271,7 +271,12 @@ class ClusterSimulationTest {
             "busy: ok",
             "heir: ok ok",
             "late commit: saw 0, 40001, sum 1",
-            "stand-in: 40001");
+            "stand-in: 40001",
+            "large update: ok",
+            "large update and a flip: ok",
+            "after a large update: ok ok",
+            "late large commit: saw 0, 40001, sum 1101",
+            "late large write: saw 0, 40001, sum 1101");
   }
 
   @Test

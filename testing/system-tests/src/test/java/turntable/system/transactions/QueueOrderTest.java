@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
 
@@ -159,6 +160,22 @@ class QueueOrderTest extends TappedCluster {
     }
     two.must("COMMIT");
     assertThat(valueAtTheEnd()).isEqualTo("123456");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; INSERT INTO t VALUES (-%2$d, 0); %1$s; COMMIT"})
+  void largeAndShortWritesOfOneRowTakeTurns(String shortWrite) throws SQLException {
+    one.must("INSERT INTO t SELECT generate_series(3, 1500), 0");
+    two.must("BEGIN", "UPDATE t SET v = 0 WHERE id = 1");
+    for (int place = 1; place <= 7; place++) {
+      String sql =
+          place % 3 == 2
+              ? "UPDATE t SET v = v * 10 + " + place + " WHERE id > 0"
+              : shortWrite.formatted(APPEND.formatted(place), place);
+      awaitWaiters(place, start("proxy-" + (1 + place % 2), sql));
+    }
+    two.must("COMMIT");
+    assertThat(valueAtTheEnd()).isEqualTo("1234567");
   }
 
   @Test

@@ -110,7 +110,7 @@ public final class Claims {
 
   private boolean claim(
       Holder holder, Region region, int step, boolean patient, Waiting waiting, Lines.Visit visit) {
-    for (Duration patience = FIRST_CLAIM_PATIENCE; ; patience = patience.multipliedBy(2)) {
+    for (Duration patience = FIRST_CLAIM_PATIENCE; ; ) {
       Claim claim = new Claim(holder, step, region);
       Claim rival = rivalOrAnnounce(claim, patient ? visit : null, waiting);
       for (;
@@ -122,12 +122,14 @@ public final class Claims {
         return false;
       }
       locks.places().take(waiting.session(), null, Places.CLAIM);
-      visit.moveOn();
       // Claiming a region again replaces the claim. Those who hold keys can then pass, and finish.
       withdraw(each -> each != claim && each.region.equals(region));
       Deadline giveUp = Deadline.after(patience);
       Obstacle obstacle = obstacleOrGrant(claim, waiting);
-      while (obstacle != null && patient && goesInTime(obstacle, holder, giveUp)) {
+      while (obstacle != null
+          && patient
+          && visit.startLine(obstacle.gone())
+          && goesInTime(obstacle, holder, giveUp)) {
         obstacle = obstacleOrGrant(claim, waiting);
       }
       if (obstacle == null) {
@@ -137,6 +139,7 @@ public final class Claims {
       if (!patient) {
         return false;
       }
+      patience = giveUp.passed() ? patience.multipliedBy(2) : patience;
       visit.await(obstacle.gone(), obstacle.holder(), waiting);
     }
   }
@@ -229,8 +232,11 @@ public final class Claims {
     return null;
   }
 
-  boolean anyOf(Holder holder) {
-    return claims.stream().anyMatch(claim -> claim.holder == holder);
+  List<Region> of(Holder holder) {
+    return claims.stream()
+        .filter(claim -> claim.holder == holder)
+        .map(claim -> claim.region)
+        .toList();
   }
 
   private void list(Claim claim) {

@@ -1,13 +1,13 @@
 package turntable.engine.write.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,105 +15,105 @@ import turntable.engine.write.rows.RowKey;
 import turntable.net.Deadline;
 
 /**
- * The order of those who wait in no key's queue: for a claim to end, or with a claim of their own.
- * Once their obstacle has gone, each goes on when the one before it has its lock or waits again.
- * The guard of the table's {@link Locks} covers it.
+ * The order of those who wait in no key's queue: for a claim to end, with a claim of their own, or
+ * for a row that a claim was waiting for before them. Once their obstacle has gone, each goes on
+ * when those who began to wait earlier have their locks or wait again. The guard of the table's
+ * {@link Locks} covers it.
  */
 final class Lines {
-  /** Those who wait for one obstacle. Requests for different keys need no order. */
-  private static final class Line {
-    private final Map<RowKey, CompletableFuture<Void>> lastForKey = new HashMap<>();
-    private CompletableFuture<Void> lastClaim;
-
-    Line(CompletableFuture<Void> gone) {
-      lastClaim = gone;
-    }
-
-    /** Returns the newcomer's turn. A null key stands for a claim. */
-    CompletableFuture<Void> join(@Nullable RowKey key, CompletableFuture<Void> movedOn) {
-      if (key != null) {
-        CompletableFuture<Void> turn = lastForKey.getOrDefault(key, lastClaim);
-        lastForKey.put(key, CompletableFuture.allOf(turn, movedOn));
-        return turn;
-      }
-      CompletableFuture<Void> turn =
-          lastForKey.isEmpty()
-              ? lastClaim
-              : CompletableFuture.allOf(lastForKey.values().toArray(CompletableFuture[]::new));
-      lastForKey.clear();
-      lastClaim = CompletableFuture.allOf(turn, movedOn);
-      return turn;
-    }
-  }
+  private static final long NEWCOMER = Long.MAX_VALUE;
 
   /**
    * One request's waits. It must be closed once that has its lock, is in a queue, or has failed.
    */
   final class Visit implements AutoCloseable {
     private final Places.Place place;
+
+    /** Given at its first wait. */
+    private long number = NEWCOMER;
+
     private @Nullable CompletableFuture<Void> movedOn;
     private @Nullable CompletableFuture<Void> obstacle;
-
-    /** A claim that has been announced must not stand back for those that its withdrawal wakes. */
-    private boolean hadTurn;
 
     private Visit(Places.Place place) {
       this.place = place;
     }
 
-    /** It may return early, so the caller looks for its obstacle again. */
-    @SuppressWarnings("ReferenceEquality")
+    /** The caller then heeds the {@link #earlierTurns}, and looks for its obstacle again. */
     void await(CompletableFuture<Void> gone, Holder blocker, Waiting waiting) {
-      CompletableFuture<Void> left = movedOn;
-      CompletableFuture<Void> earlier;
-      CompletableFuture<Void> turn = gone;
-      try (var _ = locks.guard.hold()) {
-        earlier = earlierTurns();
-        if (earlier == null) {
-          movedOn = new CompletableFuture<>();
-          obstacle = gone;
-          visits.add(this);
-          byObstacle.keySet().removeIf(each -> each != gone && each.isDone());
-          turn = byObstacle.computeIfAbsent(gone, Line::new).join(place.key(), movedOn);
-          locks.places().take(place.session(), place.key(), place.mode());
-        }
-      }
-      if (earlier != null) {
-        standBack(earlier, waiting);
-        return;
-      }
-      if (left != null) {
-        left.complete(null);
-      }
+      standBehind(gone);
       Deadline longWait = Deadline.after(Duration.ofNanos(Lock.LONG_TURN_NANOS));
       locks.await(
           place.holder(),
-          turn,
+          gone,
           () -> new Waiting.Blockers(gone.isDone() ? List.of() : List.of(blocker), List.of()),
           waiting);
       // After a flip the fence would turn one after another away, and they would race.
-      if (turn == gone && longWait.passed() && hasOthers()) {
+      if (longWait.passed() && leadsOthers()) {
         locks.requireCurrent();
       }
     }
 
-    /**
-     * For a newcomer, which has the guard. Completes once those whose wait for its key, or for a
-     * claim, has just ended have gone on. Null if there are none.
-     */
-    @Nullable CompletableFuture<Void> earlierTurns() {
-      if (hadTurn || movedOn != null || visits.isEmpty()) {
-        return null;
+    private boolean leadsOthers() {
+      try (var _ = locks.guard.hold()) {
+        return visits.size() > 1 && earlierTurns() == null;
       }
-      CompletableFuture<Void> last = null;
-      for (Visit other : visits) {
-        if (Objects.equals(place.key(), other.place.key())
-            && other.obstacle != null
-            && other.obstacle.isDone()) {
-          last = other.movedOn;
+    }
+
+    /** Without waiting, takes the first place behind an obstacle. False if another has that. */
+    boolean startLine(CompletableFuture<Void> gone) {
+      return standBehind(gone) == 1;
+    }
+
+    /** Lets the next go, and returns how many now stand there. */
+    private int standBehind(CompletableFuture<Void> gone) {
+      CompletableFuture<Void> left = movedOn;
+      try (var _ = locks.guard.hold()) {
+        if (number == NEWCOMER) {
+          number = ++lastNumber;
+          visits.put(number, this);
+          byKey.computeIfAbsent(place.key(), _ -> new TreeMap<>()).put(number, this);
+        }
+        leaveObstacle();
+        obstacle = gone;
+        movedOn = new CompletableFuture<>();
+        locks.places().take(place.session(), place.key(), place.mode());
+        return lengths.merge(gone, 1, Integer::sum);
+      } finally {
+        if (left != null) {
+          left.complete(null);
         }
       }
-      return last;
+    }
+
+    private void leaveObstacle() {
+      lengths.computeIfPresent(obstacle, (_, length) -> length == 1 ? null : length - 1);
+    }
+
+    /**
+     * For one who has the guard. Completes once the last before it whose obstacle has just gone has
+     * gone on. Null if there is none. Requests for different keys need no order.
+     */
+    @Nullable CompletableFuture<Void> earlierTurns() {
+      if (visits.isEmpty()) {
+        return null;
+      }
+      CompletableFuture<Void> alike = lastWokenAmong(byKey.get(place.key()));
+      // Most newcomers want none of a claim's rows.
+      return alike != null || number == NEWCOMER
+          ? alike
+          : lastWokenAmong(place.key() == null ? visits : byKey.get(null));
+    }
+
+    private @Nullable CompletableFuture<Void> lastWokenAmong(
+        @Nullable NavigableMap<Long, Visit> some) {
+      return some == null
+          ? null
+          : some.headMap(number, false).reversed().values().stream()
+              .filter(other -> requireNonNull(other.obstacle).isDone())
+              .findFirst()
+              .map(other -> other.movedOn)
+              .orElse(null);
     }
 
     /** The wait is short, as nothing is in the way of those others. */
@@ -124,29 +124,28 @@ final class Lines {
 
     @Override
     public void close() {
-      moveOn();
-    }
-
-    /** Lets the next go. It may yet wait again. */
-    void moveOn() {
-      hadTurn = true;
       if (movedOn != null) {
         try (var _ = locks.guard.hold()) {
-          visits.remove(this);
-          if (visits.isEmpty()) {
-            byObstacle.clear();
-          }
+          leaveObstacle();
+          visits.remove(number);
+          requireNonNull(byKey.get(place.key())).remove(number);
+          byKey.remove(place.key(), Map.of());
         }
         movedOn.complete(null);
-        movedOn = null;
       }
     }
   }
 
   private final Locks locks;
-  private final Set<Visit> visits = new LinkedHashSet<>();
-  private final IdentityHashMap<CompletableFuture<Void>, Line> byObstacle =
-      new IdentityHashMap<>(0);
+  private final NavigableMap<Long, Visit> visits = new TreeMap<>();
+
+  /** Claims are under null. */
+  private final Map<@Nullable RowKey, NavigableMap<Long, Visit>> byKey = new HashMap<>(0);
+
+  /** How many stand behind each obstacle. */
+  private final Map<CompletableFuture<Void>, Integer> lengths = new HashMap<>(0);
+
+  private long lastNumber;
 
   Lines(Locks locks) {
     this.locks = locks;
@@ -156,13 +155,16 @@ final class Lines {
     return new Visit(place);
   }
 
-  private boolean hasOthers() {
-    try (var _ = locks.guard.hold()) {
-      return visits.size() > 1;
-    }
+  /** Whether a line stands behind that obstacle. The caller has the guard. */
+  boolean isAwaited(CompletableFuture<Void> gone) {
+    return lengths.containsKey(gone);
+  }
+
+  boolean isEmpty() {
+    return visits.isEmpty();
   }
 
   Stream<Places.Place> places() {
-    return visits.stream().map(visit -> visit.place);
+    return visits.values().stream().map(visit -> visit.place);
   }
 }

@@ -49,6 +49,7 @@ public final class Locks {
   private final LongSupplier lineages;
   private final BooleanSupplier superseded;
   private final Places places = new Places();
+  private final FreedRows freedRows = new FreedRows();
   private final Seniority seniority = new Seniority();
   private final Set<Holder> holders = new LinkedHashSet<>();
   private final Lock table = new Lock(null);
@@ -90,6 +91,10 @@ public final class Locks {
 
   public Places places() {
     return places;
+  }
+
+  public FreedRows freedRows() {
+    return freedRows;
   }
 
   Lines lines() {
@@ -251,10 +256,10 @@ public final class Locks {
     Lock lock;
     Lock.Waiter waiter;
     try (Lines.Visit visit = lines.visit(new Places.Place(waiting.session(), holder, key, mode))) {
-      for (CompletableFuture<Void> earlier = null; ; ) {
-        if (earlier != null) {
-          visit.standBack(earlier, waiting);
-          earlier = null;
+      for (Runnable wait = null; ; ) {
+        if (wait != null) {
+          wait.run();
+          wait = null;
         }
         long version = claims.version();
         Claims.Claim claim = key == null ? null : claims.over(key, mode, holder, apartThrough);
@@ -274,8 +279,8 @@ public final class Locks {
             continue;
           }
           requireOpen(holder);
-          earlier = patient && key != null ? visit.earlierTurns() : null;
-          if (earlier != null) {
+          wait = patient && key != null ? waitInLine(visit, holder, key, mode, waiting) : null;
+          if (wait != null) {
             continue;
           }
           if (claim != null) {
@@ -312,6 +317,24 @@ public final class Locks {
     }
     awaitTurn(lock, waiter, waiting);
     return true;
+  }
+
+  /** What keeps a request for a key behind those who came earlier and stand in no queue, if any. */
+  private @Nullable Runnable waitInLine(
+      Lines.Visit visit, Holder holder, RowKey key, LockMode mode, Waiting waiting) {
+    CompletableFuture<Void> earlier = visit.earlierTurns();
+    if (earlier != null) {
+      return () -> visit.standBack(earlier, waiting);
+    }
+    Lock lock = lines.isEmpty() || holder.borrowed ? null : keys.get(key);
+    // One who strengthens a lock goes first, as the others may be waiting for it.
+    Lock.Hold hold =
+        lock == null || lock.blockedBy(holder) != 0 ? null : lock.obstacle(holder, mode);
+    if (hold == null || !lines.isAwaited(hold.gone())) {
+      return null;
+    }
+    CompletableFuture<Void> gone = hold.gone();
+    return () -> visit.await(gone, hold.holder, waiting);
   }
 
   void awaitPlaces(Holder holder, @Nullable RowKey key, LockMode mode, Waiting waiting) {
@@ -550,7 +573,11 @@ public final class Locks {
   public void revoke(Holder holder) {
     try (var _ = guard.hold()) {
       if (!holder.ended && (holder.holdsKeys || !holder.kept.isEmpty())) {
-        RevokedLocks taken = Revocations.locksOf(holder, claims.anyOf(holder), followedThrough);
+        FreedRows.Rows rows = new FreedRows.Rows(Revocations.keysOf(holder), claims.of(holder));
+        RevokedLocks taken = Revocations.locksOf(holder, rows, followedThrough);
+        if (taken.keys() == null && !holder.borrowed) {
+          freedRows.keep(revocations.tenure(), rows);
+        }
         broken = true;
         if (revocations.hasRoomFor(taken)) {
           revocations = revocations.then(taken);

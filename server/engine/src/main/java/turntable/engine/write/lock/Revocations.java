@@ -3,11 +3,12 @@ package turntable.engine.write.lock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Lineage;
 import turntable.catalog.api.LockHistory;
 import turntable.engineapi.LockMode;
@@ -32,14 +33,17 @@ public record Revocations(long tenure, List<RevokedLocks> revoked) {
   }
 
   /** The caller has the guard. */
-  static RevokedLocks locksOf(Holder holder, boolean hasClaim, long seenThrough) {
-    List<RevokedLocks.Key> keys =
-        holder.uses.stream()
-            .map(Holder.Use::hold)
-            .filter(hold -> hold.lock.key != null)
-            .map(hold -> new RevokedLocks.Key(requireNonNull(hold.lock.key).hash(), hold.mode))
-            .limit(MAX_KEYS + 1)
-            .toList();
+  static List<RevokedLocks.Key> keysOf(Holder holder) {
+    return holder.uses.stream()
+        .map(Holder.Use::hold)
+        .filter(hold -> hold.lock.key != null)
+        .map(hold -> new RevokedLocks.Key(requireNonNull(hold.lock.key).hash(), hold.mode))
+        .toList();
+  }
+
+  /** The caller has the guard. */
+  static RevokedLocks locksOf(Holder holder, FreedRows.Rows rows, long seenThrough) {
+    List<RevokedLocks.Key> keys = rows.keys();
     return new RevokedLocks(
         holder.transaction,
         holder.kept.stream().map(StagedPart::id).toList(),
@@ -50,7 +54,7 @@ public record Revocations(long tenure, List<RevokedLocks> revoked) {
             .distinct()
             .toList(),
         // A batch gives its keys back before its commits apply.
-        hasClaim || holder.borrowed || keys.size() > MAX_KEYS ? null : keys,
+        !rows.claims().isEmpty() || holder.borrowed || keys.size() > MAX_KEYS ? null : keys,
         seenThrough,
         Long.MAX_VALUE);
   }
@@ -88,41 +92,55 @@ public record Revocations(long tenure, List<RevokedLocks> revoked) {
   /** Whether the locks of these parts, last known under that tenure, have never been freed. */
   public boolean spared(Holder holder, long heldUnder, List<StagedPart> parts) {
     boolean ofOneTenure = Lineage.isShared(tenure, heldUnder);
-    Set<Long> ids = parts.stream().map(StagedPart::id).collect(Collectors.toSet());
     return isWhole()
-        && (ofOneTenure
-            || parts.stream()
-                .allMatch(part -> Lineage.isShared(tenure, requireNonNull(part.grant()).tenure())))
-        && revoked.stream()
-            .skip(ofOneTenure ? Lineage.rank(heldUnder) : 0)
-            .noneMatch(locks ->
-                locks.transaction() == holder.transaction
-                    || locks.parts().stream().anyMatch(ids::contains));
+        && (ofOneTenure || grantedAll(parts))
+        && !tookAny(holder, parts, ofOneTenure ? Lineage.rank(heldUnder) : 0);
+  }
+
+  private boolean grantedAll(List<StagedPart> parts) {
+    return parts.stream().allMatch(part -> Lineage.isShared(tenure, tenureOf(part)));
+  }
+
+  private static long tenureOf(StagedPart part) {
+    return requireNonNull(part.grant()).tenure();
+  }
+
+  private boolean tookAny(Holder holder, List<StagedPart> parts, int fromRank) {
+    Set<Long> ids = parts.stream().map(StagedPart::id).collect(Collectors.toSet());
+    return revoked.stream()
+        .skip(fromRank)
+        .anyMatch(locks ->
+            locks.transaction() == holder.transaction
+                || locks.parts().stream().anyMatch(ids::contains));
   }
 
   /**
-   * Those that would have been in the way of these parts.
+   * Those that would have been in the way of these parts, which were {@link #spared}.
    *
-   * @param keys the modes of the parts' keys, by hash
+   * @param meets tells whether freed rows conflict with the parts'. It is given null for all rows.
    */
-  public List<RevokedLocks> against(List<StagedPart> parts, Map<Long, List<LockMode>> keys) {
+  public List<RevokedLocks> against(
+      Holder holder,
+      List<StagedPart> parts,
+      FreedRows freed,
+      Predicate<FreedRows.@Nullable Rows> meets) {
     List<LockMode> onTable =
         parts.stream().map(part -> requireNonNull(part.grant()).table()).distinct().toList();
-    boolean claims = parts.stream().anyMatch(part -> part.kind() == StagedPart.Kind.BULK);
-    return revoked.stream()
-        .filter(locks ->
-            locks.onTable().stream().anyMatch(mode -> conflicts(mode, onTable))
-                || (locks.keys() == null
-                    ? claims || !keys.isEmpty()
-                    : locks.keys().stream()
-                        .anyMatch(key ->
-                            claims
-                                || conflicts(
-                                    key.mode(), keys.getOrDefault(key.hash(), List.of())))))
+    // Locks that were held side by side have no conflict, whichever rows they were on.
+    int sideBySideFrom =
+        grantedAll(parts) && !tookAny(holder, parts, 0)
+            ? parts.stream().mapToInt(part -> Lineage.rank(tenureOf(part))).max().orElse(0)
+            : revoked.size();
+    long first = tenure - revoked.size();
+    return IntStream.range(0, Math.min(sideBySideFrom, revoked.size()))
+        .filter(rank ->
+            revoked.get(rank).onTable().stream().anyMatch(mode -> conflicts(mode, onTable))
+                || meets.test(freed.of(revoked.get(rank), first + rank)))
+        .mapToObj(revoked::get)
         .toList();
   }
 
-  private static boolean conflicts(LockMode mode, List<LockMode> others) {
+  public static boolean conflicts(LockMode mode, List<LockMode> others) {
     return others.stream().anyMatch(other -> mode.blocks(other) || other.blocks(mode));
   }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import turntable.catalog.api.Lineage;
 import turntable.catalog.api.LockHistory;
 import turntable.catalog.api.LockTrace;
@@ -78,15 +77,6 @@ public final class Regrant {
     return LockedKeys.decode(requireNonNull(part.grant()).keys(), writer.layout());
   }
 
-  private Map<Long, List<LockMode>> modesByHash() {
-    return parts.stream()
-        .flatMap(part -> keysOf(part).entrySet().stream())
-        .collect(
-            Collectors.groupingBy(
-                key -> key.getKey().hash(),
-                Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
-  }
-
   /**
    * Whether a conflicting holder may have committed since the locks were last known to be held, at
    * this version. The read point must have been taken after they were granted again.
@@ -102,7 +92,9 @@ public final class Regrant {
         && point.lineageSince(held.tableId()) <= held.since()
         && revocations.spared(holder, held.tenure(), parts)) {
       // All who committed heeded these locks, but for those from whom they had been taken.
-      List<RevokedLocks> former = revocations.against(parts, modesByHash());
+      List<RevokedLocks> former =
+          revocations.against(
+              holder, parts, writer.locks().freedRows(), new HeldRows(writer, parts)::meet);
       if (former.isEmpty()) {
         return false;
       }

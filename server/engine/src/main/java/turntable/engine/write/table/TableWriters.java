@@ -365,6 +365,7 @@ public final class TableWriters {
     givenAway.values().removeIf(given -> given.until().passed());
     current.forEach((id, writer) -> {
       writer.locks().places().expire();
+      writer.locks().freedRows().expire();
       if (writer.retireIfIdle()) {
         drop(id, writer);
       }
