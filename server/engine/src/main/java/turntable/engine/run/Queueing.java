@@ -33,7 +33,7 @@ public final class Queueing {
     excusedNanos += nanos;
   }
 
-  synchronized boolean isWaiting() {
+  public synchronized boolean isWaiting() {
     return waiters > 0;
   }
 

@@ -108,6 +108,15 @@ public final class LockedRows {
     return taken;
   }
 
+  /** Null if the transaction has the table to itself. */
+  @Nullable Locking locking() {
+    return locking;
+  }
+
+  boolean has(RowKey key) {
+    return slots.containsKey(key);
+  }
+
   public Head.Sight sight() {
     return newest.sight();
   }

@@ -15,9 +15,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
+import turntable.engine.write.lock.RightOfWay;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.Proposal;
 import turntable.engine.write.rows.RowKey;
+import turntable.engine.write.table.Locking;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Input;
 import turntable.engineapi.LockMode;
@@ -285,9 +287,19 @@ final class ProposalLocks {
    * rows. The others keep the places that they had at the read point.
    */
   List<Proposal> lockPicked(List<Proposal> atReadPoint) {
+    Locking locking = rows.locking();
+    RightOfWay order = locking == null ? new RightOfWay() : locking.writer().rightOfWay();
+    try (RightOfWay.Picker picker = order.of(run.request().call().hash(), run.job())) {
+      return lockPicked(atReadPoint, picker);
+    }
+  }
+
+  private List<Proposal> lockPicked(List<Proposal> atReadPoint, RightOfWay.Picker picker) {
+    DroppedRows dropped = new DroppedRows(run, rows);
     boolean skips = command == Program.Command.LOCK_SKIP_LOCKED;
     Snapshot table = run.view().own();
     for (List<Proposal> proposals = atReadPoint; ; proposals = run.changesOver(table)) {
+      picker.giveWay();
       Set<RowKey> hidden = lockEach(proposals);
       List<Proposal> revised = revise(proposals);
       if (!stale.isEmpty()) {
@@ -311,6 +323,9 @@ final class ProposalLocks {
         // Each was locked at some time during this statement, and so may be skipped. Meeting them a
         // few at a time, it would never catch up with the other workers on a queue.
         hidden.addAll(rows.busyKeys(run.strength()));
+      } else {
+        picker.noteLoss();
+        hidden.addAll(dropped.in(table));
       }
       table = run.without(hidden, table);
     }

@@ -15,6 +15,7 @@ import turntable.engine.run.Services;
 import turntable.engine.write.chain.Gate;
 import turntable.engine.write.chain.Head;
 import turntable.engine.write.lock.Locks;
+import turntable.engine.write.lock.RightOfWay;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Expectations;
 import turntable.engine.write.rows.Layout;
@@ -43,6 +44,7 @@ public final class TableWriter {
   private final Changes changes;
   private final Head head;
   private final Locks locks;
+  private final RightOfWay rightOfWay = new RightOfWay();
   private final Gate gate = new Gate();
 
   /** Completes once it has the locks of the writer before it. */
@@ -184,6 +186,10 @@ public final class TableWriter {
 
   void touch() {
     lastUsed = System.nanoTime();
+  }
+
+  public RightOfWay rightOfWay() {
+    return rightOfWay;
   }
 
   boolean retireIfIdle() {
