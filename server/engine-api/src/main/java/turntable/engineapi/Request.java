@@ -217,9 +217,16 @@ public record Request(
    * node can tell.
    *
    * @param version up to which they are known to be unchanged, or {@link Call.Table#AT_POSITION}
+   * @param conditional so many of the first regions have conditions, which the proxy tests. A
+   *     change to those fails nothing, and is a {@link ChangedRow} of the reply.
    */
   public record CheckReads(
-      Target target, Definition.Table definition, long position, long version, byte[] regions)
+      Target target,
+      Definition.Table definition,
+      long position,
+      long version,
+      byte[] regions,
+      int conditional)
       implements Work {
     public static SqlException conflict() {
       return new SqlException(

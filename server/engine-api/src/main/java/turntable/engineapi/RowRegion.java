@@ -17,10 +17,14 @@ import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
- * Some columns of those rows of a table, present or not, that meet all of some terms. Columns are
- * named by id.
+ * Some columns of those rows of a table, present or not, that meet all of some terms and
+ * conditions. Columns are named by id. Conditions are not encoded: they stay in the proxy.
  */
-public record RowRegion(List<Term> terms, Set<Integer> columnIds) {
+public record RowRegion(List<Term> terms, List<RowCondition> conditions, Set<Integer> columnIds) {
+  public RowRegion(List<Term> terms, Set<Integer> columnIds) {
+    this(terms, List.of(), columnIds);
+  }
+
   /** Stands for a column that differs after any write to its row. */
   public static final int STAMP = -1;
 
@@ -45,7 +49,7 @@ public record RowRegion(List<Term> terms, Set<Integer> columnIds) {
         };
   }
 
-  /** Without the terms that mean nothing under this definition, which only adds rows. */
+  /** Without what means nothing under this definition, which only adds rows. */
   public RowRegion under(Definition.Table table) {
     return new RowRegion(
         terms.stream()
@@ -54,6 +58,7 @@ public record RowRegion(List<Term> terms, Set<Integer> columnIds) {
                     .anyMatch(column ->
                         column.id() == term.columnId() && familyOf(column.type()) == term.family()))
             .toList(),
+        conditions.stream().filter(condition -> condition.suits(table)).toList(),
         columnIds);
   }
 

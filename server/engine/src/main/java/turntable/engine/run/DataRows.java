@@ -13,6 +13,7 @@ import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.pack.FixedZone;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
@@ -38,8 +39,21 @@ public final class DataRows implements AutoCloseable {
   private int row;
 
   DataRows(BatchStream stream, List<SqlType> types, Call call, Environment session) {
-    List<Boolean> formats = call.binary();
-    this.asValues = call.asValues();
+    this(stream, types, call.binary(), call.asValues(), session);
+  }
+
+  /** For rows that are for the proxy itself. */
+  public static DataRows asValues(BatchStream stream, List<SqlType> types) {
+    return new DataRows(stream, types, List.of(), true, FixedZone.UTC);
+  }
+
+  private DataRows(
+      BatchStream stream,
+      List<SqlType> types,
+      List<Boolean> formats,
+      boolean asValues,
+      Environment session) {
+    this.asValues = asValues;
     this.stream = stream;
     this.session = session;
     this.codecs = new TypeCodec[types.size()];

@@ -19,10 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import turntable.catalog.state.Limits;
 import turntable.system.EmbeddedCluster;
-import turntable.system.ToleratesPauses;
 
 /** Each way of reading conflicts with a change to what it read, and not with one next to that. */
-@ToleratesPauses
 class SerializableTest extends TwoClients {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL SERIALIZABLE";
   private static final String WRITE = "INSERT INTO notes VALUES (1)";
@@ -187,14 +185,27 @@ class SerializableTest extends TwoClients {
   }
 
   @Test
-  void aCheckThatWouldTakeTooLongAsksForARetry() {
+  void manyRangesAreCheckedAgainstManyRows() {
     String ranges =
         IntStream.range(0, 300)
-            .mapToObj(i -> "(SELECT n FROM t WHERE id < -%d)".formatted(i))
+            .mapToObj(
+                i -> "(SELECT n FROM t WHERE id > -%d AND id < -%d)".formatted(3 * i + 2, 3 * i))
             .collect(Collectors.joining(", ", "SELECT ", ""));
-    String load = "INSERT INTO t SELECT generate_series(10, 20000)";
-    assertThat(commitAfter(ranges, load, false)).isEqualTo(REFUSED);
-    assertThat(commitAfter(ranges, "DELETE FROM t WHERE id > 19000", false)).isEqualTo(COMMITTED);
+    String load =
+        "INSERT INTO t SELECT generate_series(10, 20000); INSERT INTO t VALUES (-300), (-302)";
+    assertThat(commitAfter(ranges, load, false)).isEqualTo(COMMITTED);
+    assertThat(
+            commitAfter(ranges, "DELETE FROM t WHERE id > 9; INSERT INTO t VALUES (-301)", false))
+        .isEqualTo(REFUSED);
+  }
+
+  @Test
+  void aConditionMeetsALabelThatItDoesNotKnow() {
+    other.must("CREATE TYPE mood AS ENUM ('a', 'c', 'd')", "CREATE TABLE moods (m mood)");
+    String read = "SAVEPOINT s; SELECT FROM moods WHERE m < 'c'; ROLLBACK TO s";
+    assertThat(commitAfter(read, "INSERT INTO moods VALUES ('d')", false)).isEqualTo(COMMITTED);
+    String change = "ALTER TYPE mood ADD VALUE 'e' BEFORE 'c'; INSERT INTO moods VALUES ('e')";
+    assertThat(commitAfter(read, change, false)).isEqualTo(REFUSED);
   }
 
   @Test

@@ -6,13 +6,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.table.Change;
 import turntable.table.ChangeWriter;
@@ -122,16 +122,22 @@ public final class Changes {
   }
 
   private boolean anyChangeBetween(long after, Version through, Predicate<Change> test) {
-    for (long from = after; from < through.number(); from += VERSIONS_AT_ONCE) {
-      long to = Math.min(through.number(), from + VERSIONS_AT_ONCE);
-      for (Change change :
-          tables.changesBetween(tableId, from, to, through.position(), layout.definition())) {
-        if (test.test(change)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return slicesBetween(after, through).anyMatch(test);
+  }
+
+  /** The rows written after one version through another. */
+  public WrittenRows between(long after, Version through) {
+    return new WrittenRows(tables, layout, slicesBetween(after, through).iterator());
+  }
+
+  private Stream<Change> slicesBetween(long after, Version through) {
+    return LongStream.iterate(
+            after, from -> from < through.number(), from -> from + VERSIONS_AT_ONCE)
+        .mapToObj(from -> {
+          long to = Math.min(through.number(), from + VERSIONS_AT_ONCE);
+          return new Change.Several(
+              tables.changesBetween(tableId, from, to, through.position(), layout.definition()));
+        });
   }
 
   /**
@@ -160,17 +166,8 @@ public final class Changes {
   }
 
   private boolean anyInFiles(Change.Files files, Predicate<Row> test) {
-    try (BatchStream stream = tables.read(files, layout.definition())) {
-      for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
-        for (int i = 0; i < batch.size(); i++) {
-          if (test.test(
-              layout.row(
-                  batch, i, Boolean.TRUE.equals(batch.columns()[layout.columns() + 2].get(i))))) {
-            return true;
-          }
-        }
-      }
-      return false;
+    try (WrittenRows rows = new WrittenRows(tables, layout, List.<Change>of(files).iterator())) {
+      return Stream.generate(rows::next).takeWhile(Objects::nonNull).anyMatch(test);
     }
   }
 

@@ -1,105 +1,74 @@
 package turntable.engine.write.seal;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableHead;
+import turntable.engine.run.DataRows;
 import turntable.engine.run.Job;
 import turntable.engine.write.rows.Changes;
 import turntable.engine.write.rows.Layout;
-import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.rows.Version;
+import turntable.engine.write.rows.WrittenRows;
 import turntable.engineapi.Call;
+import turntable.engineapi.ChangedRow;
+import turntable.engineapi.RegionIndex;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.RowRegion;
-import turntable.sql.plan.Expr;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
 import turntable.sql.schema.Definition;
-import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeCodec;
-import turntable.sql.type.Types;
 import turntable.table.Row;
 import turntable.table.Snapshot;
 import turntable.table.Tables;
 
-/** Looks through a stretch of a table's history for a change to what a transaction has read. */
-public final class ReadValidation {
-  /** A region with more keys is tested against every changed row. */
-  private static final int MOST_KEYS = 1_000;
+/**
+ * Looks through a stretch of a table's history for a change to what a transaction has read. It
+ * fails at one, and yields those which only the proxy's conditions can judge.
+ */
+public final class ReadValidation implements BatchStream {
+  private static final int BATCH_BYTES = 256 << 10;
 
-  /** To test each changed row against so many regions costs about as much as to read it. */
-  private static final int FEW_REGIONS = 16;
-
-  /**
-   * Past so many further tests, a retry is cheaper than the answer, for which other commits wait.
-   */
-  private static final long MOST_TESTS = 5_000_000;
-
-  private record Term(int place, TypeCodec codec, Expr.Comparison comparison, List<Object> sorted) {
-    boolean isMetBy(Row row) {
-      Object value = row.values()[place];
-      if (value == null) {
-        return false;
-      }
-      return comparison == Expr.Comparison.EQUAL
-          ? Collections.binarySearch(sorted, value, codec::compare) >= 0
-          : sorted.stream().anyMatch(bound -> comparison.holds(codec.compare(value, bound)));
-    }
-  }
-
-  private record Region(List<Term> onKey, List<Term> others, boolean anyWrite, int[] places) {
-    boolean hasKeyOf(Row row) {
-      return onKey.stream().allMatch(term -> term.isMetBy(row));
-    }
-
-    /** For two states of a key that it has. */
-    boolean tellsApart(@Nullable Row old, Row written) {
-      if (old == null || !has(old)) {
-        return has(written);
-      }
-      return anyWrite
-          || !has(written)
-          || Arrays.stream(places)
-              .anyMatch(place -> !Objects.deepEquals(old.values()[place], written.values()[place]));
-    }
-
-    private boolean has(Row row) {
-      return !row.deleted() && others.stream().allMatch(term -> term.isMetBy(row));
-    }
-  }
-
+  private final Job job;
   private final Layout layout;
   private final Changes changes;
   private final Version from;
-  private final List<Integer> columnIds;
-  private final Map<Long, List<Region>> byKey = new HashMap<>();
-  private final List<Region> wider = new ArrayList<>();
-  private @Nullable Snapshot old;
-  private long tests;
+  private final RegionIndex whole;
+  private final RegionIndex conditional;
 
-  private ReadValidation(Tables tables, Request.CheckReads request, Version from) {
+  /** Spares looking up the old state of a row that no read can have. */
+  private final RegionIndex keys;
+
+  private final int[] placesToSend;
+  private final WrittenRows written;
+  private @Nullable Snapshot old;
+
+  private ReadValidation(Tables tables, Job job, Request.CheckReads request, Version from) {
     Definition.Table table = request.definition();
+    this.job = job;
     this.layout = new Layout(table);
     this.changes = new Changes(tables, request.target().head().id(), layout);
     this.from = from;
-    this.columnIds = table.columns().stream().map(Definition.TableColumn::id).toList();
-    for (RowRegion read : RowRegion.decode(request.regions())) {
-      Region region = compile(read);
-      long[] keys = read.keyHashes(table, MOST_KEYS);
-      if (keys == null) {
-        wider.add(region);
-      } else {
-        for (long key : keys) {
-          byKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(region);
-        }
-      }
+    List<RowRegion> reads = RowRegion.decode(request.regions());
+    List<RowRegion> first = reads.subList(0, request.conditional());
+    this.conditional = new RegionIndex(table, first);
+    this.whole = new RegionIndex(table, reads.subList(first.size(), reads.size()));
+    this.keys = new RegionIndex(table, reads.stream().map(this::keysOf).distinct().toList());
+    Set<Integer> ids = new HashSet<>();
+    for (RowRegion read : first) {
+      ids.addAll(read.columnIds());
+      read.terms().forEach(term -> ids.add(term.columnId()));
     }
+    this.placesToSend =
+        IntStream.range(0, layout.columns())
+            .filter(place -> ids.contains(table.columns().get(place).id()))
+            .toArray();
+    this.written = changes.between(from.number(), Version.of(request.target()));
   }
 
   public static Reply run(Tables tables, Job job, Request.CheckReads request) {
@@ -108,62 +77,62 @@ public final class ReadValidation {
         request.version() == Call.Table.AT_POSITION
             ? tables.atPosition(head.id(), request.position(), request.definition()).version()
             : request.version();
-    ReadValidation validation =
-        new ReadValidation(tables, request, new Version(version, request.position()));
-    if (validation.changes.anyBetween(
-        version,
-        new Version(head.version(), request.target().position()),
-        row -> {
-          job.checkCancelled();
-          return validation.conflictsWith(row);
-        })) {
-      throw Request.CheckReads.conflict();
-    }
-    return new Reply.Done();
+    ReadValidation doubtful =
+        new ReadValidation(tables, job, request, new Version(version, request.position()));
+    Reply.Rows rows =
+        job.answer(DataRows.asValues(doubtful, ChangedRow.typesIn(request.definition())));
+    return rows.count() == 0 ? new Reply.Done() : rows;
   }
 
-  private Region compile(RowRegion read) {
+  private RowRegion keysOf(RowRegion read) {
     Definition.Key key = layout.definition().primaryKey();
-    List<Term> onKey = new ArrayList<>();
-    List<Term> others = new ArrayList<>();
-    for (RowRegion.Term term : read.terms()) {
-      TypeCodec codec = Types.codec(SqlType.of(term.family()));
-      (key != null && key.columnIds().contains(term.columnId()) ? onKey : others)
-          .add(
-              new Term(
-                  columnIds.indexOf(term.columnId()),
-                  codec,
-                  term.comparison(),
-                  term.values().stream().sorted(codec::compare).toList()));
-    }
-    return new Region(
-        onKey,
-        others,
-        // Like the stamp, a column that has been dropped since cannot be compared.
-        !columnIds.containsAll(read.columnIds()),
-        read.columnIds().stream()
-            .mapToInt(columnIds::indexOf)
-            .filter(place -> place >= 0)
-            .toArray());
+    return new RowRegion(
+        read.terms().stream()
+            .filter(term -> key != null && key.columnIds().contains(term.columnId()))
+            .toList(),
+        Set.of());
   }
 
-  private boolean conflictsWith(Row written) {
-    tests += Math.max(0, wider.size() - FEW_REGIONS);
-    if (tests > MOST_TESTS) {
-      return true;
+  @Override
+  public @Nullable Batch next() {
+    List<@Nullable Object[]> doubtful = new ArrayList<>();
+    for (long bytes = 0; bytes < BATCH_BYTES && doubtful.size() < Batches.ROWS; ) {
+      job.checkCancelled();
+      Row row = written.next();
+      if (written.wasEmptied()) {
+        throw Request.CheckReads.conflict();
+      }
+      if (row == null) {
+        break;
+      }
+      if (!keys.has(row.values())) {
+        continue;
+      }
+      ChangedRow change = changeBy(row);
+      if (whole.tellApart(change.before(), change.after())) {
+        throw Request.CheckReads.conflict();
+      }
+      if (conditional.tellApart(change.before(), change.after())) {
+        doubtful.add(change.fields(layout.columns(), placesToSend));
+        bytes += Changes.sizeOf(doubtful.getLast());
+      }
     }
-    RowKey key = layout.primaryKey(written);
-    List<Region> near =
-        Stream.concat(byKey.getOrDefault(key.hash(), List.of()).stream(), wider.stream())
-            .filter(region -> region.hasKeyOf(written))
-            .toList();
-    if (near.isEmpty()) {
-      return false;
-    }
+    return doubtful.isEmpty()
+        ? null
+        : Batches.of(ChangedRow.typesIn(layout.definition()), doubtful);
+  }
+
+  private ChangedRow changeBy(Row row) {
     if (old == null) {
       old = changes.at(from);
     }
-    Row before = key.findIn(old);
-    return near.stream().anyMatch(region -> region.tellsApart(before, written));
+    Row before = layout.primaryKey(row).findIn(old);
+    return new ChangedRow(
+        before == null ? null : before.values(), row.deleted() ? null : row.values());
+  }
+
+  @Override
+  public void close() {
+    written.close();
   }
 }

@@ -184,7 +184,13 @@ public record Scope(
     // Every statement of a transaction reaches an engine through here.
     ReadSet reads = work == null ? null : work.reads();
     if (reads != null) {
-      reads.note(statement.bound(), invocation.parameters(), snapshot, pinned);
+      Moment moment =
+          new Moment(
+              invocation.zone(),
+              invocation.intervalStyle(),
+              invocation.transactionTime(),
+              invocation.statementTime());
+      reads.note(statement.bound(), invocation.parameters(), moment, snapshot, pinned);
     }
     return new Call(
         shipment.hash(),

@@ -13,25 +13,34 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Call;
+import turntable.engineapi.ChangedRow;
+import turntable.engineapi.RegionIndex;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.RowRegion;
+import turntable.engineapi.Values;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.fleet.Exchange;
 import turntable.proxy.dispatch.fleet.Links;
+import turntable.proxy.dispatch.fleet.StreamedResult;
 import turntable.proxy.dispatch.lock.LockOwner;
 import turntable.proxy.dispatch.readset.ReadSet;
 import turntable.proxy.dispatch.readset.TableReads;
+import turntable.proxy.dispatch.result.Result;
+import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.dispatch.staged.StagedTable;
 import turntable.sql.schema.Definition;
@@ -181,17 +190,64 @@ public final class ReadCheck {
     if (definition == null || node == null) {
       return () -> false;
     }
+    Map<Boolean, List<RowRegion>> regions =
+        table.reads().under(definition).stream()
+            .collect(Collectors.partitioningBy(region -> region.conditions().isEmpty()));
+    List<RowRegion> conditional = Objects.requireNonNull(regions.get(false));
+    List<RowRegion> all = new ArrayList<>(conditional);
+    all.addAll(regions.get(true));
     Request.CheckReads request =
         new Request.CheckReads(
             new Request.Target(head, point.position()),
             definition,
             table.position(),
             table.version(),
-            RowRegion.encode(table.reads().under(definition)));
+            RowRegion.encode(all),
+            conditional.size());
     Exchange exchange = owner.send(node, links.newId(), request, budget);
     return () -> {
       exchange.discountTimeSoFar();
-      return LockOwner.answer(exchange, budget) instanceof Reply.Done;
+      Reply reply = LockOwner.answer(exchange, budget);
+      if (reply instanceof Reply.Rows doubtful) {
+        testAll(
+            exchange, doubtful, new RegionIndex(definition, conditional), head.route().engine());
+      } else if (reply instanceof Reply.Done && rejections == 0) {
+        budget.forgiveWork();
+      }
+      return reply instanceof Reply.Rows || reply instanceof Reply.Done;
     };
+  }
+
+  /** Tests the changes that the engine could not judge. */
+  private void testAll(Exchange exchange, Reply.Rows first, RegionIndex reads, Engine engine) {
+    if (!first.more()) {
+      test(first.dataRows(), reads);
+      return;
+    }
+    try (Result all = new StreamedResult(exchange, first, new Cancellation(), engine, () -> {})) {
+      for (Result.Chunk chunk = all.next(); chunk != null; chunk = all.next()) {
+        test(chunk.dataRows(), reads);
+      }
+    }
+  }
+
+  private void test(byte[] rows, RegionIndex reads) {
+    long start = System.nanoTime();
+    for (@Nullable Object[] fields : Values.decodeRows(rows)) {
+      EagerThreads.giveWayIfDue();
+      budget.checkCancelled();
+      ChangedRow row = ChangedRow.of(fields);
+      if (reads.tellApart(row.before(), row.after())) {
+        throw Request.CheckReads.conflict();
+      }
+    }
+    // The first check is work, however long. Later ones chase other writers, and may never catch
+    // up.
+    if (rejections == 0) {
+      budget.forgiveWork();
+      budget.noteWork(System.nanoTime() - start);
+    } else {
+      budget.requireTime();
+    }
   }
 }

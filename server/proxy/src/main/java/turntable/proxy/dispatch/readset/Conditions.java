@@ -22,7 +22,7 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
- * What a row of a plan must meet to have any bearing on the answer. Terms name the plan's columns
+ * Those {@link Demands} that compare a column with fixed values. Terms name the plan's columns
  * here, and none is met by a NULL.
  */
 record Conditions(List<@Nullable Object> parameters, Set<RowRegion.Term> terms) {
@@ -59,9 +59,40 @@ record Conditions(List<@Nullable Object> parameters, Set<RowRegion.Term> terms) 
     return new Conditions(parameters, all);
   }
 
-  Conditions beneath(Plan.Project project) {
+  /** With those that every row of the plan meets, whatever its tables hold. */
+  Conditions andThoseOf(Plan plan) {
+    Conditions met = none();
+    switch (plan) {
+      case Plan.Filter filter -> met = met.andThoseOf(filter.input()).and(filter.condition());
+      case Plan.Project project -> met = met.andThoseOf(project.input()).above(project);
+      case Plan.Values values -> {
+        for (Column column : values.output()) {
+          int place = values.output().indexOf(column);
+          List<Expr> all = values.rows().stream().map(row -> row.get(place)).toList();
+          met = met.and(new Expr.InList(new Expr.Reference(column), all));
+        }
+      }
+      default -> {}
+    }
+    Set<RowRegion.Term> all = new LinkedHashSet<>(terms);
+    all.addAll(met.terms);
+    return new Conditions(parameters, all);
+  }
+
+  private Conditions above(Plan.Project project) {
     Set<RowRegion.Term> passed = new LinkedHashSet<>();
     for (Plan.Assignment assignment : project.assignments()) {
+      Column source = columnOf(assignment.value());
+      if (source != null) {
+        passed.addAll(moved(terms, source, assignment.column()));
+      }
+    }
+    return new Conditions(parameters, passed);
+  }
+
+  Conditions beneath(List<Plan.Assignment> assignments) {
+    Set<RowRegion.Term> passed = new LinkedHashSet<>();
+    for (Plan.Assignment assignment : assignments) {
       Column source = columnOf(assignment.value());
       if (source != null) {
         passed.addAll(moved(terms, assignment.column(), source));

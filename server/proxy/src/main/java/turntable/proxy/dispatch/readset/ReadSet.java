@@ -22,6 +22,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.Environment;
 
 /**
  * All that one transaction has learned from tables. Nothing leaves it at a rollback to a savepoint,
@@ -53,11 +54,18 @@ public final class ReadSet implements AutoCloseable {
 
   /** For every call to an engine. {@code pinned} is false if it reads past the snapshot. */
   public void note(
-      BoundStatement bound, List<@Nullable Object> parameters, ReadPoint snapshot, boolean pinned) {
+      BoundStatement bound,
+      List<@Nullable Object> parameters,
+      Environment environment,
+      ReadPoint snapshot,
+      boolean pinned) {
     Conditions none = new Conditions(parameters, Set.of());
     sawNewerRows |= !pinned;
     Scans.visit(
-        bound, none, onFoundRows, (tableId, region) -> add(reads, tableId, region, snapshot));
+        bound,
+        new Demands(none, List.of(), environment),
+        onFoundRows,
+        (tableId, region) -> add(reads, tableId, region, snapshot));
     noteProbes(bound, none, KeyProbes::ofAllKeys, probesSinceSavepoint(), snapshot);
   }
 

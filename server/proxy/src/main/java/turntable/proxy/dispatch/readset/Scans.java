@@ -2,13 +2,16 @@ package turntable.proxy.dispatch.readset;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import turntable.engineapi.RowCondition;
 import turntable.engineapi.RowRegion;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ChangedColumns;
@@ -43,10 +46,7 @@ final class Scans {
   /** {@code found} is given each region with the id of its table. */
   @SuppressWarnings("ReferenceEquality") // Two queries of a write may be equal.
   static void visit(
-      BoundStatement bound,
-      Conditions none,
-      boolean onFoundRows,
-      BiConsumer<Long, RowRegion> found) {
+      BoundStatement bound, Demands none, boolean onFoundRows, BiConsumer<Long, RowRegion> found) {
     Program.Write<Plan> write = bound.program() instanceof Program.Write<Plan> it ? it : null;
     for (Plan query : bound.program().queries()) {
       Set<Source.Role> roles = EnumSet.of(Source.Role.TABLE, Source.Role.TARGET);
@@ -129,10 +129,10 @@ final class Scans {
         Exprs.children(expr).stream().flatMap(Scans::subqueriesOf));
   }
 
-  private void walk(Plan plan, Conditions above) {
+  private void walk(Plan plan, Demands above) {
     subqueriesOf(plan).forEach(subquery -> walk(subquery, above.none()));
     // A call that has an effect has it also for a row that is dropped later.
-    Conditions known =
+    Demands known =
         Plans.expressions(plan).stream()
                 .anyMatch(expr ->
                     Exprs.any(
@@ -143,20 +143,34 @@ final class Scans {
     switch (plan) {
       case Plan.Scan scan -> note(scan, known);
       case Plan.Filter filter -> walk(filter.input(), known.and(filter.condition()));
-      case Plan.Project project -> walk(project.input(), known.beneath(project));
+      case Plan.Project project -> walk(project.input(), known.beneath(project.assignments()));
       case Plan.Sort sort -> walk(sort.input(), known);
       case Plan.Join join -> {
-        // An outer join keeps the rows of its outer side that fail its condition.
-        Conditions matching = known.and(join.condition());
-        boolean inner = join.kind() == Plan.JoinKind.INNER;
-        walk(join.left(), inner || join.kind() == Plan.JoinKind.RIGHT ? matching : known);
-        walk(join.right(), inner || join.kind() == Plan.JoinKind.LEFT ? matching : known);
+        boolean full = join.kind() == Plan.JoinKind.FULL;
+        boolean left = full || join.kind() == Plan.JoinKind.LEFT;
+        boolean right = full || join.kind() == Plan.JoinKind.RIGHT;
+        walk(join.left(), known.onSide(join.left(), join.right(), join.condition(), left, right));
+        walk(join.right(), known.onSide(join.right(), join.left(), join.condition(), right, left));
+      }
+      case Plan.Aggregate groups when groups.sets().isEmpty() ->
+          walk(groups.input(), known.onEqualValues().beneath(groups.keys()));
+      case Plan.SetOperation both -> {
+        Demands passed =
+            both.all() && both.kind() == Plan.SetKind.UNION ? known : known.onEqualValues();
+        Plans.children(both).forEach(side -> walk(side, passed.beneath(byPosition(both, side))));
       }
       default -> Plans.children(plan).forEach(child -> walk(child, known.none()));
     }
   }
 
-  private void note(Plan.Scan scan, Conditions known) {
+  private static List<Plan.Assignment> byPosition(Plan plan, Plan input) {
+    List<Expr> values = Exprs.references(input.output());
+    return IntStream.range(0, plan.output().size())
+        .mapToObj(i -> new Plan.Assignment(plan.output().get(i), values.get(i)))
+        .toList();
+  }
+
+  private void note(Plan.Scan scan, Demands known) {
     Relation relation = bound.relations().get(scan.slot());
     if (!roles.contains(bound.sources().get(scan.slot()).role())
         || !(relation.definition() instanceof Definition.Table table)) {
@@ -164,18 +178,24 @@ final class Scans {
     }
     List<RowRegion.Term> terms = new ArrayList<>();
     Set<Integer> columnIds = new HashSet<>();
+    Map<Integer, Expr> asStored = new HashMap<>();
     for (int i = 0; i < scan.fields().size(); i++) {
       int field = scan.fields().get(i);
       Column column = scan.output().get(i);
       Definition.TableColumn stored =
           field < table.columns().size() ? table.columns().get(field) : null;
       if (stored != null) {
-        terms.addAll(known.on(column, stored));
+        terms.addAll(known.comparisons().on(column, stored));
+        asStored.put(
+            column.id(), new Expr.Reference(new Column(stored.id(), stored.name(), stored.type())));
       }
       if (used.contains(column.id())) {
         columnIds.add(stored == null ? RowRegion.STAMP : stored.id());
       }
     }
-    found.accept(relation.id(), new RowRegion(terms, columnIds));
+    List<RowCondition> conditions = known.on(asStored);
+    conditions.forEach(
+        each -> Exprs.forEachFreeColumn(each.expr(), read -> columnIds.add(read.id())));
+    found.accept(relation.id(), new RowRegion(terms, conditions, columnIds));
   }
 }

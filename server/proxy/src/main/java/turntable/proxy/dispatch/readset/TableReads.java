@@ -7,6 +7,8 @@ import java.util.stream.Collectors;
 import turntable.engineapi.Call;
 import turntable.engineapi.RowRegion;
 import turntable.sql.memory.ValueSizes;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.schema.Definition;
 
 /** The regions of one table that a transaction has read, and the oldest state that it read. */
@@ -45,11 +47,18 @@ public final class TableReads {
     if (regions.add(region)) {
       bytes +=
           REGION_BYTES
-              + region.terms().stream().mapToLong(term -> ValueSizes.of(term.values())).sum();
+              + region.terms().stream().mapToLong(term -> ValueSizes.of(term.values())).sum()
+              + region.conditions().stream().mapToLong(each -> bytesOf(each.expr())).sum();
       if (widened) {
         widen();
       }
     }
+  }
+
+  private static long bytesOf(Expr expr) {
+    return ValueSizes.OBJECT_BYTES
+        + (expr instanceof Expr.Constant constant ? ValueSizes.of(constant.value()) : 0)
+        + Exprs.children(expr).stream().mapToLong(TableReads::bytesOf).sum();
   }
 
   void addAll(TableReads other) {
