@@ -1,6 +1,7 @@
 package turntable.engineapi;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ public record ChangedRow(
         Stream.concat(
                 table.columns().stream().map(Definition.TableColumn::type), Stream.of(SqlType.BOOL))
             .toList();
-    return Stream.concat(state.stream(), state.stream()).toList();
+    return Collections.nCopies(2, state).stream().flatMap(List::stream).toList();
   }
 
   /** For each state its columns, NULL but for those places, and then whether the row is there. */
