@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -143,7 +144,8 @@ final class Lines {
   private final Map<@Nullable RowKey, NavigableMap<Long, Visit>> byKey = new HashMap<>(0);
 
   /** How many stand behind each obstacle. */
-  private final Map<CompletableFuture<Void>, Integer> lengths = new HashMap<>(0);
+  private final IdentityHashMap<CompletableFuture<Void>, Integer> lengths =
+      new IdentityHashMap<>(0);
 
   private long lastNumber;
 
