@@ -20,6 +20,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.RoutineCall;
 
 /**
  * How a filter or a projection must go through its rows for its calls to behave as they would row
@@ -43,11 +44,17 @@ public enum Pace {
     if (calls.isEmpty()) {
       return FREE;
     }
-    return calls.stream().anyMatch(Pace::isMark)
+    return calls.stream().anyMatch(call -> isMark(call) || mindsItsMoment(call.function()))
             || exprs.stream().anyMatch(Pace::hasEffectInSubquery)
             || interfere(calls.stream().filter(Pace::hasEffect).toList())
         ? ROW_BY_ROW
         : SERIAL;
+  }
+
+  /** Any stored routine may fail or draw, and a name may be made while earlier rows are read. */
+  private static boolean mindsItsMoment(ScalarFunction function) {
+    return !function.runsEveryTime()
+        && (function.body() instanceof RoutineCall || function.name().startsWith("to_reg"));
   }
 
   private static List<Expr.Call> calls(List<Expr> exprs) {

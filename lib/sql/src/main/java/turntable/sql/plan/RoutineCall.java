@@ -65,6 +65,16 @@ public record RoutineCall(
     return Exprs.any(value, node -> is(node, Routine.Volatility.VOLATILE));
   }
 
+  /** Whether it calls routines, and neither they nor any other call declare an effect. */
+  public static boolean onlyStableIn(Plan query) {
+    return Plans.anyExpression(query, RoutineCall::isOne)
+        && !Plans.anyExpression(query, CallOrder::hasEffect);
+  }
+
+  static boolean isOne(Expr node) {
+    return node instanceof Expr.Call call && call.function().body() instanceof RoutineCall;
+  }
+
   private static boolean is(Expr node, Routine.Volatility volatility) {
     return node instanceof Expr.Call call
         && call.function().body() instanceof RoutineCall stored

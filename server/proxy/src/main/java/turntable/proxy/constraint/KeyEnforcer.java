@@ -36,6 +36,7 @@ import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.transaction.TriggerEvent;
 import turntable.proxy.trigger.EventQueue;
+import turntable.proxy.trigger.WriteTriggers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
@@ -142,12 +143,44 @@ final class KeyEnforcer implements AfterWrites.Queue {
         continue;
       }
       if (!change.ofParent()) {
-        checkOrDefer(key, change);
+        checkAmongTriggers(key, change);
         continue;
       }
       new KeyOrder(transaction.entries(), this::anyChildren, this::act)
           .actOn(withSiblings(key, change));
     }
+  }
+
+  /**
+   * A row's AFTER triggers go before the next row's check. That shows only if a parent is missing
+   * or locked, so the others are all checked at once.
+   */
+  private void checkAmongTriggers(Item key, KeyChange first) {
+    List<WriteTriggers.Change> rows = events.takeRowsOf(first);
+    if (rows.size() < 2 || transaction.checks().defersAny(key, false)) {
+      checkOrDefer(key, first);
+    } else if (!locksAllParents(key, first)) {
+      KeysByRow keys = new KeysByRow();
+      for (KeyChange change = first; change != null; change = events.takeKeysOf(rows)) {
+        Item each = transaction.entries().byId(change.keyId());
+        if (each != null && transaction.checks().defersAny(each, false)) {
+          checkOrDefer(each, change);
+        } else if (each != null) {
+          keys.add(change, Link.of(each, transaction.entries()).child());
+        }
+      }
+      events.checkInTurn(rows, keys::takeOf, keys::rest);
+    }
+  }
+
+  private boolean locksAllParents(Item key, KeyChange change) {
+    Link link = Link.of(key, transaction.entries());
+    List<List<@Nullable Object>> all = change.rows();
+    List<List<@Nullable Object>> whole = all.stream().filter(row -> !row.contains(null)).toList();
+    return (whole.size() == all.size() || !link.key().rules().full())
+        && keys(link, change, withoutHeldParents(link, whole))
+            .batches()
+            .allMatch(this::locksParents);
   }
 
   /** Takes from the queue what the same write did to other keys of this parent. */

@@ -1,37 +1,65 @@
 package turntable.proxy.constraint;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.transaction.KeyChange;
 import turntable.sql.schema.KeyRules.Action;
 
 /**
  * PostgreSQL goes through a parent's rows, and for each through its keys. Taking a key at a time
- * has the same outcome, unless two keys treat one table's rows in different ways. The parent's rows
- * are then halved until they no longer do.
+ * has the same outcome, unless two keys treat one table's rows in different ways, or fire triggers.
+ * The parent's rows are then halved until they no longer do.
  */
 record KeyOrder(Entries entries, Predicate<KeyChange> hasChildren, Consumer<KeyChange> act) {
+  /** For so many, looking for children first would cost more than it can save. */
+  private static final int FEW_ROWS = 16;
+
   /** The changes are those of one write, as a parent. */
   void actOn(List<KeyChange> changes) {
-    if (changes.size() < 2 || !meet(changes, _ -> true)) {
+    boolean fires =
+        changes.stream().anyMatch(change -> mayFire(entries.byId(change.keyId()), new HashSet<>()));
+    if (!fires && (changes.size() < 2 || !meet(changes, _ -> true))) {
       changes.forEach(act);
       return;
     }
     int rows = changes.stream().mapToInt(change -> change.rows().size()).max().orElseThrow();
-    if (rows > 1 && meet(changes, hasChildren)) {
+    if (rows > 1
+        && (fires
+            ? rows <= FEW_ROWS || changes.stream().anyMatch(hasChildren)
+            : meet(changes, hasChildren))) {
       actOn(part(changes, 0, rows / 2));
       actOn(part(changes, rows / 2, rows));
     } else {
       changes.forEach(act);
     }
+  }
+
+  /** Whether the key's action, or one that follows from it, writes a table with triggers. */
+  private boolean mayFire(@Nullable Item key, Set<Long> seen) {
+    if (key == null
+        || Stream.of(key.foreignKey().rules().onDelete(), key.foreignKey().rules().onUpdate())
+            .allMatch(action -> action == Action.NO_ACTION || action == Action.RESTRICT)) {
+      return false;
+    }
+    Item child = requireNonNull(entries.byId(key.foreignKey().child().tableId()));
+    return seen.add(child.id())
+        && (Stream.concat(Stream.of(child), new PartitionTree(entries, child).partitions().stream())
+                .flatMap(each -> each.triggers().stream())
+                .anyMatch(each -> each.mode().firesIn(false))
+            || entries.foreignKeysTo(child.id()).anyMatch(next -> mayFire(next, seen)));
   }
 
   private static List<KeyChange> part(List<KeyChange> changes, int from, int to) {

@@ -17,6 +17,7 @@ import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
@@ -30,9 +31,27 @@ import turntable.sql.type.RowShape;
  * @param shape null if it returns no rows
  * @param count how many rows it gave or changed
  * @param bytes about what the rows take
+ * @param failure what came in place of the next row
  */
 public record NestedRows(
-    @Nullable RowShape shape, List<@Nullable Object[]> rows, long count, long bytes) {
+    @Nullable RowShape shape,
+    List<@Nullable Object[]> rows,
+    long count,
+    long bytes,
+    @Nullable SqlException failure) {
+  public NestedRows(
+      @Nullable RowShape shape, List<@Nullable Object[]> rows, long count, long bytes) {
+    this(shape, rows, count, bytes, null);
+  }
+
+  /** Throws its failure, if it has one. */
+  public NestedRows whole() {
+    if (failure != null) {
+      throw failure;
+    }
+    return this;
+  }
+
   /**
    * Runs a query or a write, and keeps its first rows.
    *
@@ -54,7 +73,8 @@ public record NestedRows(
                 || (plan.bound().program() instanceof Program.Write<?> inWith && inWith.enclosed()))
             && (plan.writes()
                 ? !plan.statement().isKeyedWrite()
-                : plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE);
+                : plan.hasEffects()
+                    || plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE);
     Call call =
         new Call(
             arguments,
@@ -70,7 +90,7 @@ public record NestedRows(
     try (Answer answer = outcome.answer()) {
       NestedRows rows = of(answer, true, most, session);
       return outcome instanceof Outcome.Changed write
-          ? new NestedRows(rows.shape, rows.rows, write.result().count(), rows.bytes)
+          ? new NestedRows(rows.shape, rows.rows, write.result().count(), rows.bytes, rows.failure)
           : rows;
     }
   }
@@ -116,16 +136,24 @@ public record NestedRows(
       long most, List<Field> fields, LongFunction<@Nullable List<@Nullable Object[]>> lots) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     long bytes = 0;
-    for (List<@Nullable Object[]> lot;
-        rows.size() < most && (lot = lots.apply(most - rows.size())) != null; ) {
-      for (@Nullable Object[] row :
-          lot.subList(0, (int) Math.min(lot.size(), most - rows.size()))) {
-        rows.add(row);
-        bytes += ValueSizes.of(Arrays.asList(row));
+    SqlException failure = null;
+    try {
+      for (List<@Nullable Object[]> lot;
+          rows.size() < most && (lot = lots.apply(most - rows.size())) != null; ) {
+        for (@Nullable Object[] row :
+            lot.subList(0, (int) Math.min(lot.size(), most - rows.size()))) {
+          rows.add(row);
+          bytes += ValueSizes.of(Arrays.asList(row));
+        }
+        WorkMemory.expect(bytes);
       }
-      WorkMemory.expect(bytes);
+    } catch (SqlException error) {
+      if (rows.isEmpty() || error.origin() == SqlException.Origin.TURNTABLE) {
+        throw error;
+      }
+      failure = error;
     }
-    return new NestedRows(shapeOf(fields), rows, rows.size(), bytes);
+    return new NestedRows(shapeOf(fields), rows, rows.size(), bytes, failure);
   }
 
   public static RowShape shapeOf(List<Field> fields) {

@@ -3,6 +3,7 @@ package turntable.proxy.execution;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import turntable.kernel.vector.Batches;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowSource;
+import turntable.sql.SqlException;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 
@@ -51,6 +53,40 @@ record ValueRows(Supplier<@Nullable List<@Nullable Object[]>> lots, Runnable onC
         });
   }
 
+  /**
+   * Joins small lots until they have so many rows or bytes. An error follows the rows before it.
+   */
+  ValueRows gathered(int mostRows, long mostBytes) {
+    AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+    return new ValueRows(
+        () -> {
+          List<@Nullable Object[]> rows = new ArrayList<>();
+          long bytes = 0;
+          try {
+            for (List<@Nullable Object[]> lot;
+                failure.get() == null
+                    && rows.size() < mostRows
+                    && bytes < mostBytes
+                    && (lot = lots.get()) != null; ) {
+              rows.addAll(lot);
+              bytes += bytesOf(lot);
+            }
+          } catch (SqlException error) {
+            failure.set(error);
+          }
+          SqlException due = rows.isEmpty() ? failure.get() : null;
+          if (due != null) {
+            throw due;
+          }
+          return rows.isEmpty() ? null : rows;
+        },
+        onClose);
+  }
+
+  private static long bytesOf(List<@Nullable Object[]> lot) {
+    return lot.stream().mapToLong(row -> ValueSizes.of(Arrays.asList(row))).sum();
+  }
+
   /** As a client gets them, or with no format as values. */
   RowSource encoded(@Nullable RowFormat format) {
     return RowSource.of(
@@ -79,7 +115,7 @@ record ValueRows(Supplier<@Nullable List<@Nullable Object[]>> lots, Runnable onC
     try {
       for (List<@Nullable Object[]> lot; rows.size() < wanted && (lot = lots.get()) != null; ) {
         rows.addAll(lot);
-        bytes += lot.stream().mapToLong(row -> ValueSizes.of(Arrays.asList(row))).sum();
+        bytes += bytesOf(lot);
         WorkMemory.expect(bytes);
       }
       return rows;

@@ -7,6 +7,8 @@ import turntable.proxy.session.Session;
 import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.TransactionModes;
 import turntable.proxy.transaction.TransactionState;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /** COMMIT and ROLLBACK inside a client's CALL or DO, and what its client may then be told. */
 final class Commits {
@@ -21,6 +23,9 @@ final class Commits {
    * Whether the transaction has begun inside the statement, and may not have seen the catalog yet.
    */
   private boolean behind;
+
+  /** How many loops over the rows of a write or a command are under way. */
+  private int loopsOverCommands;
 
   Commits(Session session, Commands commands) {
 
@@ -60,7 +65,22 @@ final class Commits {
     return true;
   }
 
+  /** Runs a loop whose rows PostgreSQL cannot keep past the end of a transaction. */
+  <T extends @Nullable Object> T withoutEnd(Supplier<T> loop) {
+    loopsOverCommands++;
+    try {
+      return loop.get();
+    } finally {
+      loopsOverCommands--;
+    }
+  }
+
   void end(boolean commit, boolean chain) {
+    if (loopsOverCommands > 0) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot perform transaction commands inside a cursor loop that is not read-only");
+    }
     TransactionModes modes = transaction.modes();
     String isolation = modes.isolation();
     boolean readOnly = modes.readOnly();

@@ -153,9 +153,9 @@ final class Interpreter {
       case Procedural.ReturnNext(var value) when value != null -> results.add(sql.value(value));
       case Procedural.ReturnNext _ -> results.addOutputs();
       case Procedural.ReturnQuery(var query) -> {
-        NestedRows rows = sql.run(query, SqlRunner.ALL);
+        NestedRows rows = sql.runToFailure(query, SqlRunner.ALL);
         results.addExactly(rows);
-        count(rows.count());
+        count(rows.whole().count());
       }
       case Procedural.Raise raise -> raising.raise(raise);
       case Procedural.RaiseAgain _ -> {
@@ -288,7 +288,10 @@ final class Interpreter {
     while (leap == null && turn.next()) {
       session.checkCancelled();
       any = true;
-      leap = run(loop.body());
+      leap =
+          turn.outlastsCommit()
+              ? run(loop.body())
+              : routines.commits.<@Nullable Leap>withoutEnd(() -> run(loop.body()));
       if (leap != null
           && leap.jump() instanceof Procedural.Jump(boolean exit, var label, var _)
           && (label == null || label.equals(loop.label()))) {

@@ -34,20 +34,16 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
 
   private static final int LATER_ROWS = 50;
 
-  /**
-   * Each fetch of locks is a round trip. So past this many rows, it takes half as many as it has
-   * had.
-   */
-  private static final int LONG_LOOP_ROWS = 200;
-
-  private static final int MOST_ROWS = 2_000;
-
   /** Sets the loop's variables for its next turn, if there is one. */
   interface Turn {
     boolean next();
 
     /** For a loop that has ended without an error. */
     default void end() {}
+
+    default boolean outlastsCommit() {
+      return true;
+    }
   }
 
   /** Call it inside the loop's own block. */
@@ -64,10 +60,10 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
   private Turn overQuery(Procedural.EachRow each, Procedural.Loop loop) {
     SqlRunner.Ready query = cursors.queryOf(each.query());
     if (!goesByFetches(query, loop, false)) {
-      return overRows(each.targets(), sql.run(query, SqlRunner.ALL));
+      return overRows(each.targets(), query, !mayCommit);
     }
     cursors.open(frame.declare(CURSOR, SqlType.REFCURSOR, false), "NO SCROLL", query);
-    return fetching(each.targets(), !mayCommit, onlyLocks(query));
+    return fetching(each.targets(), !mayCommit);
   }
 
   private Turn overCursor(Procedural.EachFetched each, Procedural.Loop loop) {
@@ -77,12 +73,12 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
     frame.declare(each.variable(), Value.RECORD, false);
     boolean shared = has(loop, Procedural.Fetch.class);
     if (!goesByFetches(query, loop, shared)) {
-      return overRows(targets, sql.run(query, SqlRunner.ALL));
+      return overRows(targets, query, false);
     }
     Variable own = frame.declare(CURSOR, SqlType.REFCURSOR, false);
     own.value = cursor.value;
     cursors.open(own, each.cursor().scroll(), query);
-    return fetching(targets, false, !shared && onlyLocks(query));
+    return fetching(targets, false);
   }
 
   /**
@@ -92,14 +88,17 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
   private boolean goesByFetches(SqlRunner.Ready query, Procedural.Loop loop, boolean shared) {
     CachedPlan plan = query.plan();
     return plan != null
-        && (shared || plan.writes() || (plan.hasEffects() && plan.needsProxy()))
+        && (shared || plan.writes() || plan.hasEffects() || plan.callsRoutines())
         && (shared || Meanings.onlyValue(plan) == null)
         && plan.steps().isEmpty()
-        && query.tree() instanceof Query
-        && !has(query.tree(), Modification.class)
+        && onlyReads(query)
         && !(mayCommit
             && (has(loop, Procedural.EndTransaction.class)
                 || Nodes.all(Procedural.Run.class, loop).anyMatch(Loops::mayEndTransaction)));
+  }
+
+  private static boolean onlyReads(SqlRunner.Ready query) {
+    return query.tree() instanceof Query && !has(query.tree(), Modification.class);
   }
 
   private static boolean mayEndTransaction(Procedural.Run run) {
@@ -112,28 +111,16 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
     return Nodes.all(kind, tree).findAny().isPresent();
   }
 
-  private static boolean onlyLocks(SqlRunner.Ready query) {
-    return !requireNonNull(query.plan()).hasEffects();
-  }
-
-  private Turn fetching(List<List<String>> targets, boolean ahead, boolean grows) {
+  private Turn fetching(List<List<String>> targets, boolean ahead) {
     return new Turn() {
       private @Nullable NestedRows rows;
       private int taken;
-      private long fetched;
 
       @Override
       public boolean next() {
         boolean first = rows == null;
         if (rows == null || taken == rows.rows().size()) {
-          int usual = !ahead ? 1 : first ? FIRST_ROWS : LATER_ROWS;
-          rows =
-              cursors.next(
-                  List.of(CURSOR),
-                  grows && fetched >= LONG_LOOP_ROWS
-                      ? (int) Math.min(fetched / 2, MOST_ROWS)
-                      : usual);
-          fetched += rows.count();
+          rows = cursors.next(List.of(CURSOR), !ahead ? 1 : first ? FIRST_ROWS : LATER_ROWS);
           taken = 0;
         }
         boolean more = !rows.rows().isEmpty();
@@ -175,8 +162,15 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
     throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, what + " of FOR loop cannot be null");
   }
 
-  /** All are read first, so neither the body's writes nor its commits change them. */
-  private Turn overRows(List<List<String>> targets, NestedRows rows) {
+  /**
+   * All are read first, so neither the body's writes nor its commits change them. An error comes
+   * with the fetch that would have met it.
+   */
+  private Turn overRows(List<List<String>> targets, SqlRunner.Ready query, boolean ahead) {
+    NestedRows rows =
+        query.plan() != null && !query.plan().writes() && !query.plan().hasEffects()
+            ? sql.runToFailure(query, SqlRunner.ALL)
+            : sql.run(query, SqlRunner.ALL);
     RowShape shape = rows.shape();
     if (shape == null) {
       throw new SqlException(
@@ -186,7 +180,29 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
     if (rows.rows().isEmpty()) {
       frame.assign(targets, shape, null);
     }
-    return over(rows.rows().iterator(), row -> frame.assign(targets, shape, row));
+    int read = rows.rows().size();
+    int fetched =
+        rows.failure() == null || !ahead
+            ? read
+            : read < FIRST_ROWS ? 0 : read - (read - FIRST_ROWS) % LATER_ROWS;
+    Turn each =
+        over(rows.rows().subList(0, fetched).iterator(), row -> frame.assign(targets, shape, row));
+    boolean outlasts = onlyReads(query);
+    return new Turn() {
+      @Override
+      public boolean next() {
+        if (each.next()) {
+          return true;
+        }
+        var _ = rows.whole();
+        return false;
+      }
+
+      @Override
+      public boolean outlastsCommit() {
+        return outlasts;
+      }
+    };
   }
 
   private Turn overElements(Procedural.EachElement each) {

@@ -127,12 +127,12 @@ record Raising(Session session, Frame frame, SqlRunner sql) {
 
   /**
    * A fault or a missing feature must not send a routine down a path that it would not take in
-   * PostgreSQL. So OTHERS takes no error of Turntable's own, and no handler takes a refusal.
+   * PostgreSQL. So OTHERS takes no error of Turntable's own, and no handler takes a refusal, or an
+   * overflow of this process's stack.
    */
   boolean isTakenBy(SqlException error, Procedural.Handler handler) {
     boolean own = error.origin() == SqlException.Origin.TURNTABLE;
-    if (isFatal(error)
-        || (own && error.state().code().equals(SqlState.SERIALIZATION_FAILURE.code()))) {
+    if (isFatal(error) || (own && error.state().code().matches("40001|54001"))) {
       return false;
     }
     return handler.conditions().stream()

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
@@ -53,10 +54,9 @@ public final class RoutineRunner implements Nesting.Routines {
   /** A call in PL/pgSQL takes at least as much of that stack as so many in SQL. */
   private static final int PROCEDURAL_DEPTH = 4;
 
-  /** The stack is tested at every so many levels, for several times what those can take. */
-  private static final int LEVELS_PER_TEST = 8;
+  /** So many levels take a small part of what a virtual thread may put aside at once. */
+  private static final int LEVELS_PER_TURN = 4;
 
-  private static final int SPARE_FRAMES = 16_000;
   private static final String BLOCK = "inline_code_block";
 
   final Session session;
@@ -299,27 +299,17 @@ public final class RoutineRunner implements Nesting.Routines {
   }
 
   /**
-   * An overflow amid a statement could leave its transaction half changed, so it is met here first.
+   * Only the count limits the depth. A virtual thread that gives way moves its frames to the heap,
+   * so its stack never fills. It must do so often: under G1, any wait with over half a region of
+   * new frames throws a StackOverflowError.
    */
   private void requireStack() {
     if (frames.size() + (PROCEDURAL_DEPTH - 1) * interpreters.size() >= MAX_DEPTH) {
-      throw tooDeep().from(SqlException.Origin.POSTGRES);
+      throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+          .from(SqlException.Origin.POSTGRES);
     }
-    try {
-      if (frames.size() % LEVELS_PER_TEST != LEVELS_PER_TEST - 1 || descend(SPARE_FRAMES) > 0) {
-        return;
-      }
-    } catch (StackOverflowError _) {
-      // Reported below.
+    if (frames.size() % LEVELS_PER_TURN == LEVELS_PER_TURN - 1) {
+      EagerThreads.giveWay();
     }
-    throw tooDeep();
-  }
-
-  private static SqlException tooDeep() {
-    return new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
-  }
-
-  private static int descend(int frames) {
-    return frames == 0 ? 0 : descend(frames - 1) + 1;
   }
 }

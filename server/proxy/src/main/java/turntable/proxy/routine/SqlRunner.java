@@ -210,14 +210,24 @@ final class SqlRunner {
 
   /** The result is that of the last statement, with at most so many of its rows. */
   NestedRows run(Procedural.Source source, long most) {
+    return runToFailure(source, most).whole();
+  }
+
+  /** The same, but it may return the rows from before a failure. */
+  NestedRows runToFailure(Procedural.Source source, long most) {
     NestedRows rows = new NestedRows(null, List.of(), 0, 0);
     for (Supplier<Ready> statement : prepare(source)) {
-      rows = run(statement.get(), most);
+      var _ = rows.whole();
+      rows = runToFailure(statement.get(), most);
     }
     return rows;
   }
 
   NestedRows run(Ready statement, long most) {
+    return runToFailure(statement, most).whole();
+  }
+
+  NestedRows runToFailure(Ready statement, long most) {
     return underOwnTerms(() -> execute(statement, most));
   }
 
@@ -287,7 +297,7 @@ final class SqlRunner {
             new Prepared.Utility(statement.text(), statement.tree(), statement.types()),
             new Call(
                 statement.arguments(), List.of(true), Place.FOLLOWED, ALL, asValues, snapshot))) {
-      NestedRows rows = NestedRows.of(answer, asValues, most, session);
+      NestedRows rows = NestedRows.of(answer, asValues, most, session).whole();
       String tag = answer.tag(rows.count());
       String last = tag.substring(tag.lastIndexOf(' ') + 1);
       return new NestedRows(

@@ -27,9 +27,13 @@ public final class SessionView implements SessionInfo {
   private @Nullable SessionSequences sequences;
   private @Nullable SessionView atSnapshot;
 
+  /** How many statements routines had run before this one. Negative if it follows no change. */
+  private long statementsBefore;
+
   public SessionView(Session session, @Nullable Entries confirmed) {
     this.session = session;
     this.entries = confirmed;
+    this.statementsBefore = session.nesting().statements();
   }
 
   @Override
@@ -89,6 +93,16 @@ public final class SessionView implements SessionInfo {
 
   @Override
   public Entries entries() {
+    Entries begun = entriesAtStart();
+    // A name is looked up among what the statement's own routines have made and dropped.
+    return statementsBefore >= 0
+            && session.nesting().statements() > statementsBefore
+            && session.transaction().changesSchema()
+        ? session.transaction().entries()
+        : begun;
+  }
+
+  private Entries entriesAtStart() {
     if (entries == null) {
       entries = session.transaction().view().confirmedEntries();
     }
@@ -106,9 +120,11 @@ public final class SessionView implements SessionInfo {
   public SessionInfo atSnapshot() {
     if (atSnapshot == null) {
       // These are fixed first, or they could pass the snapshot after it was found to be the newest.
-      var _ = entries();
+      var _ = entriesAtStart();
       Entries older = isPastClosed() ? null : session.transaction().view().shownEntries();
-      atSnapshot = older == null ? this : new SessionView(session, older);
+      atSnapshot = new SessionView(session, older == null ? entries : older);
+      atSnapshot.sequences = sequences;
+      atSnapshot.statementsBefore = -1;
     }
     return atSnapshot;
   }

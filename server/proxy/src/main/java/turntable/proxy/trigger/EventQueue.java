@@ -4,8 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.QueryView;
@@ -14,6 +18,7 @@ import turntable.proxy.transaction.KeyChange;
 import turntable.proxy.transaction.Pending;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.transaction.TriggerEvent;
+import turntable.proxy.trigger.WriteTriggers.Change;
 import turntable.sql.SqlException;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Trigger;
@@ -41,6 +46,11 @@ public final class EventQueue {
 
   /** What the last write did to foreign keys, which some of its triggers go before. */
   private final List<KeyChange> lastKeys = new ArrayList<>(0);
+
+  /** The rows of the last write, if it has AFTER triggers for them. */
+  private List<Change> lastRows = new ArrayList<>(0);
+
+  private final IdentityHashMap<KeyChange, List<Change>> rowsOf = new IdentityHashMap<>(0);
 
   private final Map<Kind, Series> series = new HashMap<>(0);
   private boolean hasDeferrable;
@@ -86,6 +96,43 @@ public final class EventQueue {
   public void addKeys(List<KeyChange> ofOneWrite) {
     placeKeys();
     lastKeys.addAll(ofOneWrite);
+    lastRows = new ArrayList<>(0);
+  }
+
+  /** For each row of the last write, before its triggers are added. */
+  void addRow(Change row) {
+    if (lastRows.isEmpty()) {
+      lastKeys.forEach(keys -> rowsOf.put(keys, lastRows));
+    }
+    if (lastRows.isEmpty() ? !lastKeys.isEmpty() : !lastRows.getLast().equals(row)) {
+      lastRows.add(row);
+    }
+  }
+
+  /** The rows of the write that changed these keys, if triggers wait between them. Only once. */
+  public List<Change> takeRowsOf(KeyChange keys) {
+    return Objects.requireNonNullElse(rowsOf.remove(keys), List.of());
+  }
+
+  /** Takes the next change to a foreign key, if these rows made it too. */
+  @SuppressWarnings("ReferenceEquality")
+  public @Nullable KeyChange takeKeysOf(List<Change> rows) {
+    KeyChange next = peekKeys();
+    return next != null && rowsOf.get(next) == rows ? (KeyChange) queue.remove() : null;
+  }
+
+  /** Puts each row's checks ahead of its own triggers, which are next, and {@code rest} behind. */
+  public void checkInTurn(
+      List<Change> rows, Function<Change, List<KeyChange>> checks, Supplier<List<KeyChange>> rest) {
+    List<Pending> inTurn = new ArrayList<>();
+    for (Change row : rows) {
+      inTurn.addAll(checks.apply(row));
+      while (queue.peek() instanceof TriggerEvent event && row.isBehind(event)) {
+        inTurn.add(queue.remove());
+      }
+    }
+    inTurn.addAll(rest.get());
+    inTurn.reversed().forEach(queue::addFirst);
   }
 
   private void placeKeys() {

@@ -39,6 +39,12 @@ public final class WriteTriggers {
       return oldRow == null ? Event.INSERT : newRow == null ? Event.DELETE : Event.UPDATE;
     }
 
+    /** Whether the event is for this very row, and not for an equal one. */
+    boolean isBehind(TriggerEvent event) {
+      return (newRow != null && event.newRow() == newRow)
+          || (oldRow != null && event.oldRow() == oldRow);
+    }
+
     /** The one that RETURNING shows. */
     public @Nullable Object[] row() {
       return newRow != null ? newRow : requireNonNull(oldRow);
@@ -257,6 +263,7 @@ public final class WriteTriggers {
     forEachAfter(
         change,
         (event, holder) -> {
+          queue.addRow(change);
           if (firing.holds(event, holder)) {
             // The keys that refer to a moved row act after the triggers of its delete and insert.
             queue.add(event, moves(change) && losesKey(change));
