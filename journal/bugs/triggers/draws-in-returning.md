@@ -1,13 +1,15 @@
-# A write with a trigger or a function drew for all rows before any answer
+# A cursor, or a write with a trigger or a function, drew in another order
 
-Found by the replay of the cases with a trigger and with a check.
+Found by the replay of the cases with a trigger, with a check and through a cursor.
 
-**Showed.** `INSERT ... SELECT nextval(s) ... RETURNING nextval(s)` gave 1 and 4 where PostgreSQL gives 1 and 2.
+**Showed.** `INSERT ... SELECT nextval(s) ... RETURNING nextval(s)` gave 1 and 4 where PostgreSQL gives 1 and 2. So did `DO UPDATE`, a query around the write, and a cursor's condition and columns. A joined subquery drew for rows that an equality ruled out, so other values were stored. An `INSERT` that filtered another write's rows got `XX000`.
 
-**Cause.** The proxy computed `RETURNING` at the end.
+**Cause.** The proxy computed `RETURNING` at the end, and an engine drew for a whole lot. A term that went to an engine was hidden from the proxy's planner, and with it what the term implied.
 
-**Fix.** With `nextval` in `RETURNING` the write goes row by row. **Still open** (`draws-by-path`): the order of draws in `DO UPDATE` beside a check's function, in a sorted subquery of such a write, and between a cursor's condition and its columns. No value is given twice.
+**Fix.** Queries that share a sequence run in the proxy, row by row, and a query around the write asks for each row (`AskedRows`). So does a cursor's first step if it draws. `SourceConditions` gives each side of a join its terms before the plan is cut, in reads too.
 
-**Cost.** A round trip for each row of such a write.
+**Still open** (`draws-by-path`): a write with a trigger whose rows a locking subquery picks.
 
-**Test.** `cases/other-paths.txt`.
+**Cost.** A round trip for each row of such a write or cursor.
+
+**Test.** `cases/other-paths.txt`, and the replays of `draws.txt`.

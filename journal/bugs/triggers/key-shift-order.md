@@ -6,8 +6,10 @@ Found by the replay of the cases with a trigger and with a check.
 
 **Cause.** Only the writer knew to fall back on the order of writing, and it saw one lot at a time.
 
-**Fix.** Once a lot would collide on the primary key, `KeyShifts` reads the remaining changes and sorts them as written. **Still open** for another unique column over 2,000 rows (`shift-in-lots`): the changes do not carry its old value. That gives `23505` and has no effect.
+**Fix.** Such a write cannot start over, so it first reads the old and new values of its unique keys (`KeyShift`). If they collide, an engine sorts the rows as they were written. If a volatile call decides a key or a row, they are always sorted so, unless the condition is on the primary key.
 
-**Cost.** The proxy holds all the changes of such an update, within its memory limit.
+**Failed try.** Sorting the rest once one lot collided on the primary key missed other keys, and a key that lay in another lot.
+
+**Cost.** One more read for such an update if it computes a unique column from other columns. A stable function in that value or in the condition is called twice.
 
 **Test.** `cases/other-paths.txt`.

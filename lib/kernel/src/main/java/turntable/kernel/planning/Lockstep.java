@@ -1,11 +1,8 @@
 package turntable.kernel.planning;
 
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import turntable.kernel.operator.Pace;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.Expr;
@@ -46,19 +43,6 @@ public final class Lockstep {
     return Pace.effects(List.of(new Expr.Exists(query))).stream()
         .filter(call -> call.function().equals(Functions.nextValue()))
         .toList();
-  }
-
-  /** Whether two of these queries draw from the same sequence. */
-  public static boolean shareDraws(List<Plan> queries) {
-    Set<Expr> drawn = new HashSet<>();
-    for (Plan query : queries) {
-      List<Expr.Call> own = draws(query);
-      if (!Collections.disjoint(drawn, own)) {
-        return true;
-      }
-      drawn.addAll(own);
-    }
-    return false;
   }
 
   /** With {@code readSingly}, the query's own reader has effects between its rows. */

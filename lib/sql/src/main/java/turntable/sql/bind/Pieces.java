@@ -21,6 +21,7 @@ import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.SavedSources;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
+import turntable.sql.plan.SourceConditions;
 import turntable.sql.type.SqlType;
 
 /**
@@ -57,7 +58,8 @@ public record Pieces(
       @Nullable Plan recheck,
       @Nullable Plan violations,
       @Nullable Plan returning,
-      @Nullable Plan onConflict) {}
+      @Nullable Plan onConflict,
+      @Nullable KeyShift shift) {}
 
   static final Set<Source.Role> STORED = Set.of(Source.Role.TABLE, Source.Role.TARGET);
 
@@ -79,6 +81,13 @@ public record Pieces(
         && !write.command().locksOnly()
         && write.subqueryLock() == null
         && RoutineCall.anyVolatileIn(write.returning());
+  }
+
+  /** Whether two of its queries draw from one sequence, which they must do by turns. */
+  public static boolean drawsByTurns(Program.Write<Plan> write) {
+    return !write.command().locksOnly()
+        && write.subqueryLock() == null
+        && SharedDraws.among(write.forEachRow());
   }
 
   private static boolean any(List<? extends @Nullable Plan> queries, Predicate<Expr> test) {
@@ -130,7 +139,9 @@ public record Pieces(
 
     Pieces make() {
       Program<Plan> divided =
-          whole.program().map(query -> CallOrder.forEachRow(withSteadyOperands(query)));
+          whole
+              .program()
+              .map(query -> CallOrder.forEachRow(withGuardedSides(withSteadyOperands(query))));
       List<Plan> saved =
           divided instanceof Program.Write<Plan> write
               ? write.saved().stream().map(query -> cutter.cut(query, STORED)).toList()
@@ -140,7 +151,7 @@ public record Pieces(
       Here here =
           switch (divided) {
             case Program.Read<Plan>(Plan query) ->
-                new Here(cutter.cut(query, STORED), null, null, null, null);
+                new Here(cutter.cut(query, STORED), null, null, null, null, null);
             case Program.Write<Plan> write -> divider.divide(write);
           };
       List<SqlType> parameters =
@@ -162,6 +173,10 @@ public record Pieces(
           Stream.concat(cutter.parts().stream().map(Program.Read::new), divider.writes().stream())
               .map(program -> WriteSteps.alone(program, divider.widened(), parameters))
               .toList());
+    }
+
+    private Plan withGuardedSides(Plan query) {
+      return division == Division.FIRST ? query : SourceConditions.atCutJoins(query);
     }
 
     /** PostgreSQL works these out while it plans, so they may fail even if no row needs them. */

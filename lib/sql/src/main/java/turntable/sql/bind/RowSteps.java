@@ -158,7 +158,7 @@ public record RowSteps(
           !input.equals(FromBinder.ONE_ROW)
               && (items.stream().anyMatch(it -> Exprs.any(it.value(), Expr.Call.class::isInstance))
                   || endsWithCalls(input));
-      default -> false;
+      default -> SharedDraws.anyIn(plan);
     };
   }
 

@@ -22,11 +22,22 @@ import turntable.sql.type.TypeKind;
  * selects from another write takes each row as that is written, so the two draw by turns. A write
  * and its RETURNING do so here too, and the INSERT's rows can be computed in that RETURNING.
  */
-final class SharedDraws {
+public final class SharedDraws {
   private SharedDraws() {}
 
   static boolean between(Program<Plan> one, Program<Plan> other) {
     return !Collections.disjoint(draws(one), draws(other));
+  }
+
+  public static boolean anyIn(Plan query) {
+    return !draws(new Program.Read<>(query)).isEmpty();
+  }
+
+  /** Whether two of these queries draw from the same sequence. */
+  public static boolean among(List<Plan> queries) {
+    List<Expr> drawn =
+        queries.stream().flatMap(query -> draws(new Program.Read<>(query)).stream()).toList();
+    return Set.copyOf(drawn).size() < drawn.size();
   }
 
   private static Set<Expr> draws(Program<Plan> program) {

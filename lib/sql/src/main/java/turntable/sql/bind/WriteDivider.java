@@ -137,8 +137,10 @@ final class WriteDivider {
           "calling a stored or session function in DO UPDATE, in a statement with stored functions,");
     }
     boolean checks = needProxy(write.violations());
+    boolean byTurns = division != Division.FIRST && Pieces.drawsByTurns(write);
     boolean computes =
         checks
+            || byTurns
             || Pieces.returnsRowByRow(write)
             || needProxy(write.changes())
             || reads(write.changes(), Source.Role.SAVED);
@@ -146,13 +148,15 @@ final class WriteDivider {
     // A writer gives each lot a new snapshot, and has written a row before the proxy can check it.
     if (update != null
         && division != Division.FIRST
-        && (RoutineCall.anyVolatileIn(write.violations())
+        && (byTurns
+            || RoutineCall.anyVolatileIn(write.violations())
             || reads(update, Source.Role.SAVED)
             || (computes && reads(update, Source.Role.TABLE)))) {
       return forTriggers(write);
     }
     boolean returns =
         checks
+            || byTurns
             || reads(write.returning(), Source.Role.SAVED)
             || (computes
                 && division != Division.FIRST
@@ -194,13 +198,14 @@ final class WriteDivider {
         locks ? recheckOf(write) : null,
         checks ? write.violations() : null,
         returns ? cut(write.returning()) : null,
-        null);
+        null,
+        computes ? shiftOf(write) : null);
   }
 
   /** Every row passes through the proxy. */
   private Here forTriggers(Program.Write<Plan> write) {
     if (whole.relations().get(write.target()).definition() instanceof Definition.View) {
-      return new Here(cut(write.changes()), null, null, cut(write.returning()), null);
+      return new Here(cut(write.changes()), null, null, cut(write.returning()), null, null);
     }
     boolean picks = write.subqueryLock() != null;
 
@@ -246,7 +251,14 @@ final class WriteDivider {
         locks && !picks ? recheckOf(write) : null,
         checks ? write.violations() : null,
         cut(write.returning()),
-        cut(update));
+        cut(update),
+        shiftOf(write));
+  }
+
+  private @Nullable KeyShift shiftOf(Program.Write<Plan> write) {
+    return division == Division.FIRST
+        ? null
+        : KeyShift.of(write, whole, query -> cutter.cut(query, Pieces.STORED));
   }
 
   private static Program<Plan> plain(

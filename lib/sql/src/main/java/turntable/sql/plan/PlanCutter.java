@@ -35,7 +35,7 @@ public final class PlanCutter {
   }
 
   /** A draw from a sequence stays too, to keep its turn among those that routines make. */
-  private static boolean stays(Expr node) {
+  static boolean stays(Expr node) {
     return SessionValues.isSessionCall(node)
         || (node instanceof Expr.Call call && call.function().equals(Functions.nextValue()));
   }
@@ -188,7 +188,7 @@ public final class PlanCutter {
     }
   }
 
-  static boolean isVolatile(Expr node) {
+  public static boolean isVolatile(Expr node) {
     return node instanceof Expr.Call call && call.function().runsEveryTime();
   }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
  * alone, so it must be given them, or it would compute rows that PostgreSQL never does, and could
  * fail there.
  */
-final class SourceConditions {
+public final class SourceConditions {
   /** A node's rows that fail its terms are dropped further up. */
   private final IdentityHashMap<Plan, List<Expr>> byNode = new IdentityHashMap<>();
 
@@ -20,14 +21,59 @@ final class SourceConditions {
     walk(changes, List.of());
   }
 
+  /**
+   * Gives their conditions to the sides of the joins that a {@link PlanCutter} leaves to the proxy.
+   * Its planner does not see the terms that go to an engine, and so not what they imply.
+   */
+  public static Plan atCutJoins(Plan query) {
+    return Plans.anyExpression(query, PlanCutter::stays)
+        ? new SourceConditions(query).withFilteredSides(query)
+        : query;
+  }
+
+  private Plan withFilteredSides(Plan node) {
+    if (!byNode.containsKey(node)) {
+      return atCutJoins(node);
+    }
+    boolean cut = node instanceof Plan.Join && Plans.anyExpression(node, PlanCutter::stays);
+    return Plans.mapExpressions(
+        Plans.mapChildren(
+            node,
+            side -> {
+              Plan inner = withFilteredSides(side);
+              return cut
+                      && !(side instanceof Plan.Join)
+                      && Plans.anyExpression(side, Expr.Call.class::isInstance)
+                  ? filtered(
+                      inner,
+                      termsOf(
+                          side, term -> isRepeatable(term) && !Exprs.any(term, PlanCutter::stays)))
+                  : inner;
+            }),
+        SourceConditions::inSubqueries);
+  }
+
+  private static Expr inSubqueries(Expr expr) {
+    return Exprs.mapSubquery(
+        Exprs.mapChildren(expr, SourceConditions::inSubqueries), SourceConditions::atCutJoins);
+  }
+
   /** A node of the write, without rows that the write rules out. */
   Plan filtered(Plan node) {
+    return filtered(node, termsOf(node, SourceConditions::isRepeatable));
+  }
+
+  private static Plan filtered(Plan node, List<Expr> terms) {
+    return terms.isEmpty() ? node : new Plan.Filter(node, Exprs.and(terms));
+  }
+
+  private List<Expr> termsOf(Plan node, Predicate<Expr> mayCopy) {
     List<Expr> terms = new ArrayList<>(byNode.getOrDefault(node, List.of()));
     // A term that stays behind may be the guard of one that can fail, and so may a join.
-    if (terms.removeIf(term -> !isWithin(term, node) || !isRepeatable(term)) || reachesJoin(node)) {
+    if (terms.removeIf(term -> !isWithin(term, node) || !mayCopy.test(term)) || reachesJoin(node)) {
       terms.removeIf(SourceConditions::mayFail);
     }
-    return terms.isEmpty() ? node : new Plan.Filter(node, Exprs.and(terms));
+    return terms;
   }
 
   /** Whether the planner might move a term that can fail down to a join, and so before it. */

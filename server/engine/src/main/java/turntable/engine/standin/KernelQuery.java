@@ -18,6 +18,7 @@ import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
 import turntable.kernel.planning.Lockstep;
 import turntable.kernel.vector.BatchStream;
+import turntable.sql.bind.SharedDraws;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
@@ -71,7 +72,7 @@ final class KernelQuery implements PlannedQuery {
   static Compiled compile(
       Program<Plan> program, List<Source> sources, Resources resources, Spelling spelling) {
     Plan singly =
-        program instanceof Program.Write<Plan> write && Lockstep.shareDraws(write.forEachRow())
+        program instanceof Program.Write<Plan> write && SharedDraws.among(write.forEachRow())
             ? write.forEachRow().getFirst()
             : null;
     return new Compiled(

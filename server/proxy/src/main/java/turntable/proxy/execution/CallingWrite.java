@@ -82,9 +82,7 @@ final class CallingWrite {
         write.whileOpen(
             this::flush,
             () -> {
-              for (List<@Nullable Object[]> lot; (lot = rows.lots().get()) != null; ) {
-                lot.forEach(this::take);
-              }
+              write.forEachLot(rows, lot -> lot.forEach(this::take));
               flush();
             });
       }

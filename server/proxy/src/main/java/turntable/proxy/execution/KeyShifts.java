@@ -1,61 +1,65 @@
 package turntable.proxy.execution;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.WorkMemory;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
-/**
- * Keys are checked row by row. Once an update would give a row a key that a later row still has,
- * the rest goes in the order of writing, as a scan in PostgreSQL does.
- */
-final class KeyShifts {
-  private final PiecedWrite write;
-  private final ValueRows changes;
-  private @Nullable Iterator<List<@Nullable Object[]>> reordered;
+/** How the rows of an update, in the order in which they are found, pass unique keys on. */
+enum KeyShifts {
+  NONE,
+  /** Some take a key that an earlier row has given up, so they must keep their order. */
+  FROM_EARLIER_ROWS,
+  /** One takes a key that a later row still has, so they go in the order of writing. */
+  FROM_LATER_ROWS;
 
-  private KeyShifts(PiecedWrite write, ValueRows changes) {
-    this.write = write;
-    this.changes = changes;
-  }
-
-  static ValueRows inWorkableOrder(PiecedWrite write, ValueRows changes) {
-    return new ValueRows(new KeyShifts(write, changes)::next, changes::close);
-  }
-
-  private @Nullable List<@Nullable Object[]> next() {
-    if (reordered == null) {
-      List<@Nullable Object[]> lot = changes.lots().get();
-      if (lot == null || !collides(lot)) {
-        return lot;
-      }
-      List<@Nullable Object[]> rest = new ArrayList<>();
-      for (; lot != null; lot = changes.lots().get()) {
-        lot.forEach(change -> write.hold(ValueSizes.of(Arrays.asList(change))));
-        rest.addAll(lot);
-      }
-      rest.sort(PiecedWrite.AS_WRITTEN);
-      reordered = rest.stream().gather(Gatherers.windowFixed(PiecedWrite.LOT_ROWS)).iterator();
-    }
-    return reordered.hasNext() ? reordered.next() : null;
-  }
-
-  private boolean collides(List<@Nullable Object[]> lot) {
-    Set<List<?>> taken = new HashSet<>();
-    for (@Nullable Object[] change : lot) {
-      if (!write.keepsKey(change)) {
-        if (taken.contains(Arrays.asList(change).subList(PiecedWrite.KEY, write.firstColumn()))) {
-          return true;
+  /** Reads and closes the rows of {@link turntable.sql.bind.KeyShift#keys}. */
+  static KeyShifts among(ValueRows keys, List<SqlType> types, List<Integer> widths) {
+    LongSet taken = new LongOpenHashSet();
+    LongSet freed = new LongOpenHashSet();
+    KeyShifts found = NONE;
+    try (keys) {
+      for (List<@Nullable Object[]> lot; (lot = keys.lots().get()) != null; ) {
+        for (@Nullable Object[] row : lot) {
+          for (int key = 0, place = 0; key < widths.size(); place += 2 * widths.get(key++)) {
+            int width = widths.get(key);
+            List<@Nullable Object> before = Arrays.asList(row).subList(place, place + width);
+            List<@Nullable Object> after =
+                Arrays.asList(row).subList(place + width, place + 2 * width);
+            long from = hash(key, before, types.subList(place, place + width));
+            long to = hash(key, after, types.subList(place, place + width));
+            if (from == to) {
+              continue;
+            }
+            if (taken.contains(from) && !before.contains(null)) {
+              return FROM_LATER_ROWS;
+            }
+            if (freed.contains(to) && !after.contains(null)) {
+              found = FROM_EARLIER_ROWS;
+            }
+            freed.add(from);
+            taken.add(to);
+          }
         }
-        taken.add(
-            write.target.key().stream().map(Arrays.asList(write.rowOf(change))::get).toList());
+        WorkMemory.expect(2L * Long.BYTES * (taken.size() + freed.size()));
       }
     }
-    return false;
+    return found;
+  }
+
+  private static long hash(int key, List<@Nullable Object> values, List<SqlType> types) {
+    long hash = key + 1L;
+    for (int i = 0; i < values.size(); i++) {
+      Object value = values.get(i);
+      hash =
+          HashCommon.murmurHash3(hash)
+              + (value == null ? Long.MIN_VALUE : Types.codec(types.get(i)).hash(value));
+    }
+    return hash;
   }
 }

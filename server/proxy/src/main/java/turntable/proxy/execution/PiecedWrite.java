@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.Conflicts;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.KeyShift;
 import turntable.sql.bind.Pieces;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Expr;
@@ -103,6 +105,12 @@ final class PiecedWrite {
   private final long statementsBefore;
   private final int[] keyPlaces;
 
+  private final long wantedRows;
+
+  /** The rows of the query around the write, if that has run in step with it. */
+  private @Nullable List<@Nullable Object[]> answered;
+
+  private KeyShifts shifts = KeyShifts.NONE;
   private boolean sentAny;
   private boolean mayCheck;
 
@@ -113,7 +121,9 @@ final class PiecedWrite {
       Session session,
       Confirmed confirmed,
       PieceRun run,
+      long wantedRows,
       BiFunction<Confirmed, Invocation, Result> writer) {
+    this.wantedRows = wantedRows;
     this.session = session;
     this.confirmed = confirmed;
     this.run = run;
@@ -126,6 +136,7 @@ final class PiecedWrite {
     this.table = requireNonNull(confirmed.plan().statement().target());
     this.rowByRow =
         Pieces.returnsRowByRow(program)
+            || (here.rows() != null && Pieces.drawsByTurns(program))
             || (!program.enclosed()
                 && !program.command().locksOnly()
                 && mindsItsTurn(here.returning()));
@@ -162,10 +173,10 @@ final class PiecedWrite {
             confirmed,
             invocation.parameters(),
             new StatementContext(session, confirmed.entries()))) {
-      PiecedWrite write = new PiecedWrite(session, confirmed, run, writer);
+      PiecedWrite write = new PiecedWrite(session, confirmed, run, invocation.wantedRows(), writer);
       try {
         long count = work.applyAsLong(write);
-        return run.answer(write.answer(invocation.wantedRows()), count, invocation);
+        return run.answer(write.answer(), count, invocation);
       } catch (RerunException rerun) {
         throw write.sentAny ? Conflicts.definitionChanged() : rerun;
       }
@@ -215,13 +226,34 @@ final class PiecedWrite {
   }
 
   ValueRows changes(@Nullable Supplies supplied) {
-    ValueRows rows =
-        run.open(
-            requireNonNull(here.rows()),
-            supplied == null ? Map.of() : Map.of(Source.Role.SUPPLIED, sourceOf(supplied)));
-    return program.command() == Program.Command.UPDATE
-        ? KeyShifts.inWorkableOrder(this, rows)
-        : rows;
+    KeyShift shift = here.shift();
+    if (shift != null) {
+      Plan keys = shift.keys();
+      shifts =
+          keys == null
+              ? KeyShifts.FROM_LATER_ROWS
+              : KeyShifts.among(
+                  run.open(keys, Map.of()), Plans.types(keys.output()), shift.widths());
+      if (shifts == KeyShifts.FROM_LATER_ROWS) {
+        return run.open(shift.asWritten(), Map.of());
+      }
+    }
+    return run.open(
+        requireNonNull(here.rows()),
+        supplied == null ? Map.of() : Map.of(Source.Role.SUPPLIED, sourceOf(supplied)));
+  }
+
+  /**
+   * Hands on all the changes. A query around the write that draws by turns with it sets the pace.
+   */
+  void forEachLot(ValueRows changes, Consumer<List<@Nullable Object[]>> write) {
+    AskedRows rows = new AskedRows(changes, write, returned);
+    Plan query = here.returning();
+    if (query != null && rowByRow && program.enclosed()) {
+      DataSource changed = new PieceRun.Lots(typesOf(Source.Role.CHANGED), 1, rows::fromStart);
+      answered = run.open(query, Map.of(Source.Role.CHANGED, changed)).atLeast(wantedRows);
+    }
+    rows.writeRest();
   }
 
   /**
@@ -329,7 +361,10 @@ final class PiecedWrite {
         program.recheck() == null
             && (program.command() == Program.Command.UPDATE
                 || program.command() == Program.Command.DELETE);
-    return scans && lot.size() > 1 && lot.stream().allMatch(this::keepsKey)
+    return scans
+            && shifts == KeyShifts.NONE
+            && lot.size() > 1
+            && lot.stream().allMatch(this::keepsKey)
         ? lot.stream().sorted(AS_WRITTEN).toList()
         : lot;
   }
@@ -436,22 +471,27 @@ final class PiecedWrite {
   /** Keeps a written row for the client, if it gets any. */
   void keep(@Nullable Object[] row) {
     if (program.returning() != null) {
-      @Nullable Object[] kept =
-          rowByRow
-              ? overChanged(requireNonNull(here.returning()), Collections.singletonList(row))
-                  .getFirst()
-              : row;
-      returned.add(kept);
-      hold(ValueSizes.of(Arrays.asList(kept)));
+      Plan returning = here.returning();
+      List<@Nullable Object[]> rows = Collections.singletonList(row);
+      for (@Nullable Object[] kept :
+          returning != null && rowByRow && !program.enclosed()
+              ? overChanged(returning, rows)
+              : rows) {
+        returned.add(kept);
+        hold(ValueSizes.of(Arrays.asList(kept)));
+      }
     }
   }
 
-  private List<@Nullable Object[]> answer(long wanted) {
+  private List<@Nullable Object[]> answer() {
+    if (answered != null) {
+      return answered;
+    }
     Plan returning = here.returning();
     return returning == null || rowByRow
         ? returned
         : open(returning, Source.Role.CHANGED, returned)
-            .atLeast(program.enclosed() ? wanted : Long.MAX_VALUE);
+            .atLeast(program.enclosed() ? wantedRows : Long.MAX_VALUE);
   }
 
   private DataSource sourceOf(Supplies supplied) {

@@ -72,9 +72,7 @@ final class TriggeredWrite {
               write.program.subqueryLock() == null
                   ? write.changes(supplied)
                   : ValueRows.of(write.send(write.pieces.pick(), List.of()))) {
-            for (List<@Nullable Object[]> lot; (lot = rows.lots().get()) != null; ) {
-              take(lot);
-            }
+            write.forEachLot(rows, this::take);
           } catch (SqlException error) {
             if (error.code().matches("(22|23|P0).*")) {
               // An earlier row's error goes first.

@@ -76,7 +76,12 @@ public final class CachedPlan {
 
   /** Takes what {@code form} was bound to, and the names that served. */
   public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
-    this(form, written, names, new ConstantErrors(written.program()));
+    this(form, written, names, new ConstantErrors(written.program()), false);
+  }
+
+  /** For a query whose rows the proxy must make one by one, though it calls no routine. */
+  static CachedPlan inPieces(StatementText.Form form, BoundStatement query, Names names) {
+    return new CachedPlan(form, query, names, new ConstantErrors(query.program()), true);
   }
 
   /**
@@ -89,7 +94,8 @@ public final class CachedPlan {
     if (sessionValues.calls().isEmpty() && arePlain(found)) {
       return new CachedPlan(this, statement.on(text, written, encoding), found, names.entries());
     }
-    CachedPlan plan = new CachedPlan(new StatementText.Plain(text), written, names, constantErrors);
+    CachedPlan plan =
+        new CachedPlan(new StatementText.Plain(text), written, names, constantErrors, false);
     plan.statement.takePlanHashOf(statement);
     return plan;
   }
@@ -125,7 +131,11 @@ public final class CachedPlan {
   }
 
   private CachedPlan(
-      StatementText.Form form, BoundStatement written, Names names, ConstantErrors constantErrors) {
+      StatementText.Form form,
+      BoundStatement written,
+      Names names,
+      ConstantErrors constantErrors,
+      boolean inPieces) {
     stamp = new Object();
     readsSystemView =
         written.sources().stream().anyMatch(source -> source.role() == Source.Role.SYSTEM);
@@ -134,11 +144,11 @@ public final class CachedPlan {
             .anyMatch(relation -> relation.definition() instanceof Definition.Table);
     // A step goes to an engine even if it reads no table.
     sessionValues =
-        (readsTable || form instanceof StatementText.Step) && !readsSystemView
+        (readsTable || form instanceof StatementText.Step) && !readsSystemView && !inPieces
             ? SessionValues.of(written)
             : new SessionValues(written, List.of());
     BoundStatement bound = sessionValues.asParameters(written.parameters().size());
-    needsProxy = readsSystemView || SessionValues.needsSession(bound);
+    needsProxy = inPieces || readsSystemView || SessionValues.needsSession(bound);
 
     hasEffects =
         written.volatility().compareTo(Volatility.SESSION) >= 0
@@ -173,7 +183,7 @@ public final class CachedPlan {
     this.constantErrors = constantErrors;
     scope = names.scope();
     lookups = names.lookups();
-    callsRoutines = Pieces.areNeeded(written);
+    callsRoutines = inPieces || Pieces.areNeeded(written);
     namesEntries =
         lookups.stream().anyMatch(each -> each.found() != null || !Routine.isSlotName(each.name()));
     agreedWith = names.entries().stamp();

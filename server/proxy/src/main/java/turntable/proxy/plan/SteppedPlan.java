@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.StatementText;
 import turntable.sql.bind.RowSteps;
+import turntable.sql.bind.SharedDraws;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.syntax.Query;
 
@@ -27,7 +28,15 @@ public record SteppedPlan(
     for (BoundStatement step : rows.steps()) {
       StatementText.Step form =
           new StatementText.Step(whole.statement().text(), whole.parameters().size(), plans.size());
-      plans.add(step == null ? null : new CachedPlan(form, step, names));
+      // An engine would draw for all the rows at once.
+      boolean draws =
+          step != null
+              && plans.size() == RowSteps.FIND
+              && SharedDraws.anyIn(step.program().queries().getFirst());
+      plans.add(
+          step == null
+              ? null
+              : draws ? CachedPlan.inPieces(form, step, names) : new CachedPlan(form, step, names));
     }
     return new SteppedPlan(
         rows,
