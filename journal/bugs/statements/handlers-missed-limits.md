@@ -8,7 +8,7 @@ From B162's fix. Found by two model testers of the fixes.
 
 **Fix.** Each limit compares with PostgreSQL's. There, calls nested 627 to 873 deep in PL/pgSQL and 3,636 in SQL. The three conflicts count as Turntable's.
 
-Once, in a full run of the cases, endless recursion was still not caught. The likely cause is that a stack of 8 MB ran out before that depth, so nodes now have 16 MB. It did not repeat on separate processes, so this is not proved.
+Once, in a full run of the cases, endless recursion was still not caught. That had [a cause of its own](stack-overflow-at-a-pause.md).
 
 **Cost.** A true conflict in a foreign key's action, or on a table that was locked exclusively since the snapshot, also reaches the client.
 

@@ -28,11 +28,15 @@ record KeyOrder(Entries entries, Predicate<KeyChange> hasChildren, Consumer<KeyC
   private static final int FEW_ROWS = 16;
 
   /** Each parent costs a statement, so more would take minutes. Their triggers fire key by key. */
-private static final int MOST_ROWS_IN_TURN = 1_000;
+  private static final int MOST_ROWS_IN_TURN = 1_000;
 
-/** The changes are those of one write, as a parent. */
+  /** The changes are those of one write, as a parent. */
   void actOn(List<KeyChange> changes) {
-    boolean fires = changes.stream().anyMatch(change -> mayFire(entries.byId(change.keyId()), new HashSet<>()) && change.rows().size() <= MOST_ROWS_IN_TURN);
+    boolean fires =
+        changes.stream()
+            .anyMatch(change ->
+                mayFire(entries.byId(change.keyId()), new HashSet<>())
+                    && change.rows().size() <= MOST_ROWS_IN_TURN);
     if (!fires && (changes.size() < 2 || !meet(changes, _ -> true))) {
       changes.forEach(act);
       return;

@@ -1,0 +1,15 @@
+# Key checks and actions ran out of turn with triggers
+
+Found by a model tester of stored code.
+
+**Showed.** A parent that one row's `AFTER` trigger made came too late for the next row, which got `23503`. A cascade fired its children's triggers table by table, and not parent by parent.
+
+**Cause.** A writer reports the keys of a whole lot, and they were all dealt with at the first row's turn.
+
+**Fix.** A lot's parents are still locked at once. If one is missing or busy, `KeysByRow` puts each key before the triggers of the first row that has it. An action that can reach a trigger runs parent by parent.
+
+**Cost.** A statement for each such parent: 2,000 took 8 to 14 s on an overloaded machine, and 18,000 passed a limit of 60 s. So a write of over 1,000 parents still goes key by key.
+
+**Open,** as `trigger-order`: that, and the writes in one `WITH`, which run one after the other. No fix was tried for those.
+
+**Test.** `cases/trigger-turns.txt`, `cases/routine-differences.txt`.
