@@ -15,6 +15,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 
 /**
  * Prints the nodes whose rows come from several places, and so need one carrier for each column.
@@ -38,6 +39,15 @@ record Unions(PlanPrinter plans) {
     }
     Select noTable = new Select(context, "", Map.of());
     if (rows.size() == 1) {
+      // As a select list it would lose an unread outer column, and then run only once.
+      if (!Plans.freeColumns(values).isEmpty()
+          && rows.getFirst().stream()
+              .anyMatch(value ->
+                  Exprs.any(value, ExprPrinter::isVolatile)
+                      && Exprs.freeColumns(value).isEmpty())) {
+        throw SqlException.unsupported(
+            "a volatile value beside an outer column in VALUES on engine B");
+      }
       List<Plan.Assignment> row =
           IntStream.range(0, output.size())
               .mapToObj(i -> new Plan.Assignment(output.get(i), rows.getFirst().get(i)))

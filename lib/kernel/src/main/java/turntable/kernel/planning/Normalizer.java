@@ -40,6 +40,8 @@ final class Normalizer {
   /** Each filter as it was before it gained a limit. */
   private final IdentityHashMap<Plan, Plan.Filter> filters = new IdentityHashMap<>();
 
+  private final Correlations correlations = new Correlations();
+
   private int highestId;
 
   Normalizer(Plan plan) {
@@ -66,6 +68,10 @@ final class Normalizer {
         Plans.expressions(plan).forEach(this::count);
       }
     }
+    if (plan instanceof Plan.Join join && join.lateral()) {
+      correlations.noteSubquery(join.right());
+    }
+    correlations.noteNode(plan);
     Plans.children(plan).forEach(this::count);
   }
 
@@ -76,6 +82,7 @@ final class Normalizer {
     Exprs.children(expr).forEach(this::count);
     Plan query = Exprs.subquery(expr);
     if (query != null) {
+      correlations.noteSubquery(query);
       count(query);
     }
   }
@@ -169,6 +176,9 @@ final class Normalizer {
   }
 
   private boolean dissolves(Column column, Expr value) {
+    if (correlations.needs(column) && Terms.reads(value).isEmpty()) {
+      return false;
+    }
     if (value instanceof Expr.Reference
         || value instanceof Expr.Constant
         || value instanceof Expr.Parameter) {
@@ -210,9 +220,14 @@ final class Normalizer {
       right = padsRight ? padded(join.right(), join) : normalize(join.right());
       condition = rewrite(join.condition());
     }
+    BitSet outer = Terms.ids(left.output());
     // A select list's set-returning functions run afresh for each row, in the rows' order.
     boolean lateral =
-        join.lateral() && (Terms.reads(right, Terms.ids(left.output())) || callsFunction(right));
+        join.lateral()
+            && (Terms.reads(right, outer)
+                || callsFunction(right)
+                || Correlations.of(join.right()).stream()
+                    .anyMatch(column -> Terms.reads(valueOf(column)).intersects(outer)));
     Plan.Join plain =
         PlainForms.withoutLateral(new Plan.Join(kind, left, right, condition, lateral));
     // Above the join its subqueries can become joins themselves. Engine B's text has them there
