@@ -8,7 +8,7 @@ In a new cluster, a disk that fd38b102 had refilled was refused at the next upgr
 **Fix.** A blob node's note of what it has seen has the origin. An upgraded cluster draws the rest of its origin once all members can store it.
 From then on a log without the draw is set aside and refilled if there is a leader, and otherwise stops its member.
 
-**Cost.** A member's own disk from before the upgrade is refilled whole. A blob disk that this release has never opened is still taken as an old one.
+**Cost.** A member's own disk from before the upgrade is refilled whole. For a blob disk without a note, see [the later fix](foreign-blob-disk.md).
 
 **Test.** `OriginsTest`.
 

@@ -192,6 +192,23 @@ final class ObjectDirectory {
     forget(name);
   }
 
+  /** Gives each object a second name in {@code keep}. The disk then counts as new. */
+  void linkAllInto(Path keep) throws IOException {
+    markUnfilled();
+    for (int group = 0; group < Placement.LEAST_GROUPS; group++) {
+      Path links = Files.createDirectories(keep.resolve(objects.relativize(directory(group))));
+      for (Path file : filesIn(directory(group))) {
+        Path link = links.resolve(file.getFileName());
+        if (!Files.exists(link)) {
+          Files.createLink(link, file);
+        }
+      }
+      sync(links);
+    }
+    sync(keep);
+    sync(requireNonNull(keep.getParent()));
+  }
+
   void delete(String name) {
     try {
       if (forget(name)) {

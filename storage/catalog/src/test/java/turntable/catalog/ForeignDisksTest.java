@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Origin;
 import turntable.catalog.api.Outcome;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -49,6 +50,23 @@ class ForeignDisksTest {
       group.awaitReady(member);
       assertThat(await(group.client(group.network()).readPoint(new long[] {1, 9}, soon())).tables())
           .containsOnlyKeys(9L);
+    }
+  }
+
+  /** Only the first founder's disk has the part of the origin that tells two foundings apart. */
+  @Test
+  void newFoundersDoNotGoOnFromTheFirstMembersEarlierDisk() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3)) {
+      createTables(group, 1);
+      group.members.forEach(group::stop);
+      for (Address each : group.members.subList(1, 3)) {
+        group.wipe(each);
+        CatalogNode.create(group.directory(each), group.members, new Origin(1, 0));
+      }
+      for (Address each : group.members) {
+        group.start(each);
+      }
+      assertStops(group, group.members.getLast(), "has run before");
     }
   }
 

@@ -20,6 +20,8 @@ import turntable.blob.Seeding;
 import turntable.catalog.CatalogImage;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Origin;
+import turntable.catalog.api.Sighting;
+import turntable.catalog.store.SightingFiles;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.NodeDescription;
@@ -184,6 +186,9 @@ public final class Backup {
     Origin origin = origins.choose(cluster, nodes, "backup " + checksums.get(BackupFiles.CATALOG));
     for (Path disk : catalogDisks.values()) {
       catalog.found(disk, cluster.catalogAddresses(), origin);
+    }
+    for (Path disk : blobDisks.values()) {
+      SightingFiles.writeSeen(disk, new Sighting(origin, 0, 0, 0, 0));
     }
     origins.note(origin);
 

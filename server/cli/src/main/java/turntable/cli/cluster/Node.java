@@ -161,7 +161,7 @@ public final class Node implements AutoCloseable {
     }
     CatalogClient catalog = awaitCatalog(entrance, data);
     if (SeenNote.isKeptBy(self)) {
-      own(new SeenNote(data, catalog));
+      own(SeenNote.start(directory, self, catalog));
     }
     switch (member.role()) {
       case CATALOG -> {

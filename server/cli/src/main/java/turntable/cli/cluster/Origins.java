@@ -9,11 +9,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Origin;
+import turntable.catalog.api.Sighting;
 import turntable.catalog.protocol.Protocol;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -48,8 +50,17 @@ public record Origins(ClusterDirectory directory) {
     }
   }
 
+  /** Whether such a release made the cluster, or still leads its catalog. */
+  boolean isOfEarlierRelease(@Nullable Sighting seen) throws IOException {
+    return seen == null || !seen.origin().contradicts(unnamed());
+  }
+
+  private Origin unnamed() throws IOException {
+    return new Origin(source("earlier release"), 0);
+  }
+
   void check(Path data, Transport transport) throws IOException {
-    Origin unnamed = new Origin(source("earlier release"), 0);
+    Origin unnamed = unnamed();
     Origin found = CatalogNode.originOf(data, unnamed);
     if (found.equals(unnamed) && hasLeaderWithDraw(transport)) {
       LOG.warn(

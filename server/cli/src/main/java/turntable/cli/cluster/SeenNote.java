@@ -33,10 +33,20 @@ final class SeenNote implements AutoCloseable {
           Thread.ofPlatform().daemon().name("seen note").factory());
   private @Nullable Sighting written;
 
-  SeenNote(Path data, CatalogClient catalog) {
+  static SeenNote start(ClusterDirectory directory, NodeDescription node, CatalogClient catalog)
+      throws IOException {
+    Path data = directory.dataDirectory(node);
+    if (node.memberRole() == Role.BLOB && SightingFiles.readSeen(data).isEmpty()) {
+      UnnamedBlobDisk.check(node.name(), data, catalog, new Origins(directory));
+    }
+    return new SeenNote(data, catalog);
+  }
+
+  private SeenNote(Path data, CatalogClient catalog) {
     this.data = data;
     this.catalog = catalog;
-    var _ = timer.scheduleWithFixedDelay(this::write, 0, 1, TimeUnit.SECONDS);
+    write();
+    var _ = timer.scheduleWithFixedDelay(this::write, 1, 1, TimeUnit.SECONDS);
   }
 
   static boolean isKeptBy(NodeDescription node) {

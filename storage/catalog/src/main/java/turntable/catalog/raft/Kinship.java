@@ -20,13 +20,19 @@ import turntable.net.Address;
 final class Kinship {
   private static final Logger LOG = LoggerFactory.getLogger(Kinship.class);
 
+  /** Where a restored founder's log ends. */
+  static final long FOUNDERS_INDEX = 1;
+
   private final Disk disk;
   private final Suspicion suspicion;
   private final boolean startedWithLog;
+  private final boolean newFounder;
   private volatile Origin origin;
   private List<Address> reported = List.of();
 
-  Kinship(Disk disk, Suspicion suspicion, boolean startedWithLog) throws IOException {
+  Kinship(Disk disk, Suspicion suspicion, boolean startedWithLog, boolean newFounder)
+      throws IOException {
+    this.newFounder = newFounder;
     this.startedWithLog = startedWithLog;
     this.disk = disk;
     this.suspicion = suspicion;
@@ -48,10 +54,33 @@ final class Kinship {
       }
       return false;
     }
+    switch (envelope.message()) {
+      case Message.PreVote vote -> refuseEarlierFounding(envelope.from(), theirs, vote.lastIndex());
+      case Message.Vote vote -> refuseEarlierFounding(envelope.from(), theirs, vote.lastIndex());
+      default -> {}
+    }
     if (theirs != null) {
       learn(theirs);
     }
     return true;
+  }
+
+  /**
+   * A log grows only once every founder has voted. So one that grew without this member is from an
+   * earlier restore of the same backup, which only the draw would tell apart.
+   */
+  private void refuseEarlierFounding(Address member, @Nullable Origin theirs, long lastIndex) {
+    if (newFounder
+        && origin.lacksOnlyDraw()
+        && !suspicion.trusted()
+        && theirs != null
+        && theirs.draw() != 0
+        && lastIndex > FOUNDERS_INDEX) {
+      throw new IllegalStateException(
+          "this member's directory is newly made or restored, and that of "
+              + member
+              + " has run before; restore on every machine, or if that one is right, start this member empty");
+    }
   }
 
   private void learn(Origin parts) throws IOException {
@@ -94,7 +123,12 @@ final class Kinship {
     if (foreign.size() >= majority) {
       giveWayTo(foreign);
     }
-    return answering.stream().filter(each -> !foreign.contains(each.address())).toList();
+    List<Standing> kin =
+        answering.stream().filter(each -> !foreign.contains(each.address())).toList();
+    if (kin.stream().allMatch(each -> each.leader() == null)) {
+      kin.forEach(each -> refuseEarlierFounding(each.address(), each.origin(), each.lastIndex()));
+    }
+    return kin;
   }
 
   /** An earlier release names no origin. A log from before the draw may be any cluster's. */

@@ -141,8 +141,10 @@ public final class Replica {
     logEnd = state.log().lastLogOrSnapshotEntry();
     guard = new LogGuard(state, applier::reignsOfWholeLog);
     suspicion = new Suspicion(incarnation, state);
-    // A restored founder starts at index 1.
-    kinship = new Kinship(disk, suspicion, logEnd.getIndex() > 1);
+    boolean hasLog = logEnd.getIndex() > Kinship.FOUNDERS_INDEX;
+    kinship =
+        new Kinship(
+            disk, suspicion, hasLog, identity.whole() && !hasLog && stored.vote().term() == 0);
     witnesses = new Witnesses(machine, thread, node, kinship, applier::reignsOfWholeLog);
     elections = new Elections(node, clock, suspicion, witnesses, random);
     resignation = new Resignation(thread.scheduler());

@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import turntable.catalog.api.TableLog;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Checkpoint;
 import turntable.table.format.Edits;
 import turntable.table.format.FileName;
 import turntable.table.format.History;
+import turntable.table.format.Segment;
 import turntable.table.layer.Run;
 
 /** The files that a table needs to show every version that was its head at the horizon or later. */
@@ -37,6 +39,16 @@ public final class Reachable {
     if (checkpoint.history() != null) {
       histories.add(checkpoint.history());
     }
+  }
+
+  /** The files that the catalog itself names, above all the others. */
+  public static Stream<FileName> roots(TableLog log) {
+    Checkpoint checkpoint = Checkpoint.of(log);
+    return Stream.concat(
+        Stream.ofNullable(checkpoint.history()).map(History::file),
+        Stream.concat(Edits.runsAddedBy(log.tail()).stream(), checkpoint.runs().stream())
+            .flatMap(run -> run.roots().stream())
+            .map(Segment::file));
   }
 
   public Set<FileName> files(FileStore store) {

@@ -3,6 +3,7 @@ package turntable.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,8 +11,11 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.bench.faults.inject.Disks;
 import turntable.cli.backup.Backup;
 import turntable.cli.cluster.ClusterDescription;
@@ -92,6 +96,66 @@ class OriginsTest {
       try (Node node = new Node(directory, "blob-1", transport -> transport)) {
         assertThatThrownBy(node::start).hasMessageContaining("another cluster");
       }
+    }
+  }
+
+  /** A cluster without tables cannot tell whose the files are. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBlobDiskThatNamesNoClusterKeepsItsFiles(boolean hasTables, @TempDir Path root)
+      throws Exception {
+    String load = "CREATE TABLE t AS SELECT generate_series(1, 50000) AS id";
+    ClusterDirectory other = new ClusterDirectory(root.resolve("other"));
+    other.create(Layouts.smallest());
+    try (EmbeddedCluster cluster = new EmbeddedCluster(other.root())) {
+      Psql.run(cluster, "-c", load);
+    }
+    Path foreign = other.dataRoot().resolve("blob-1");
+    // As an earlier release would have left it.
+    Files.delete(foreign.resolve("seen"));
+    List<String> theirs = tableFiles(foreign);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"))) {
+      Psql.run(cluster, "-c", hasTables ? load : "");
+      cluster.stop("blob-1");
+      Path disk = root.resolve("cluster/data/blob-1");
+      Disks.delete(disk);
+      Files.move(foreign, disk);
+      cluster.start("blob-1");
+      assertThat(disk.resolve("aside")).exists();
+      assertThat(tableFiles(disk.resolve("aside"))).isNotEmpty().isEqualTo(theirs);
+      assertThat(tableFiles(disk.resolve("objects")).contains(theirs.getFirst()))
+          .isEqualTo(!hasTables);
+    }
+  }
+
+  @Test
+  void aClustersOwnBlobDiskFromAnEarlierReleaseIsTakenAsItIs(@TempDir Path root) throws Exception {
+    new ClusterDirectory(root).create(Layouts.smallest());
+    for (String statement :
+        List.of("CREATE TABLE t AS SELECT generate_series(1, 50000)", "TABLE t")) {
+      for (String name :
+          List.of(
+              "origin.json",
+              "data/catalog-1/origin",
+              "data/blob-1/seen",
+              "data/proxy-1/seen",
+              "data/controller-1/seen")) {
+        Files.deleteIfExists(root.resolve(name));
+      }
+      try (EmbeddedCluster cluster = new EmbeddedCluster(root)) {
+        Psql.run(cluster, "-c", statement);
+      }
+    }
+    assertThat(root.resolve("data/blob-1/aside")).doesNotExist();
+  }
+
+  private static List<String> tableFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith("tables+"))
+          .sorted()
+          .toList();
     }
   }
 
