@@ -7,7 +7,8 @@
 **Fix.** A piece names its `Division`. An engine cuts by the one that is named, and a proxy uses the newest that all of engine A's nodes know.
 Waiting for a new cluster version was rejected: the old cuts' wrong answers would have stayed until `upgrade finalize`.
 
-An update of a partition key failed in the same way, where the table had no `UPDATE` trigger. The newer side now adjusts the table's list of triggered events for the older. That was tried on real nodes of both releases, and has no test here.
+An update of a partition key failed in the same way, where the table had no `UPDATE` trigger. The newer side now adjusts the table's list of triggered events for the older.
+Its test then showed that a new engine still failed an old proxy's update, since it hashed the plan before adjusting it. That is mended too.
 
 **Cost.** Those writes behave as in fd38b102 until the last old node of engine A has gone. A proxy's first statement with stored code after a change of the fleet asks each new node.
 

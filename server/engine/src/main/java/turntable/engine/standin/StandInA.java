@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.QueryEngine;
 import turntable.engineapi.Builds;
@@ -22,10 +21,9 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.SavedSources;
 import turntable.sql.plan.SessionValues;
-import turntable.sql.schema.Definition;
+import turntable.sql.schema.GivenNames;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
-import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
@@ -38,10 +36,10 @@ public record StandInA(Resources resources) implements QueryEngine {
       throw new IllegalStateException("engine A was sent another dialect");
     }
     BoundStatement bound = SavedSources.split(bind(postgres));
-    boolean differs = !PlanHash.of(bound).equals(hash);
-    if (differs && bound.program().fires() != null && postgres.piece() == null) {
+    if (bound.program().fires() != null && postgres.piece() == null) {
       bound = SavedSources.split(bind(withoutMoveTriggers(postgres)));
     }
+    boolean differs = !PlanHash.of(bound).equals(hash);
     if (differs && (postgres.outline() == null || !postgres.outline().excuses(bound))) {
       throw new IllegalStateException("the statement means something else here than at the proxy");
     }
@@ -90,7 +88,7 @@ public record StandInA(Resources resources) implements QueryEngine {
   }
 
   private static BoundStatement bindAsWritten(StatementText.Postgres text) {
-    Namespace names = new Names(text.names(), text.searchPath());
+    Namespace names = new GivenNames(text.names(), text.searchPath());
     return switch (text.form()) {
       case StatementText.Plain(String sql) ->
           Binder.bind((Statement.Plannable) Parser.parseStatement(sql), names, text.parameters());
@@ -113,43 +111,5 @@ public record StandInA(Resources resources) implements QueryEngine {
     return WriteSteps.areNeeded(whole, names, parameters)
         ? WriteSteps.bind(whole, names, parameters).statement(index)
         : requireNonNull(RowSteps.bind((Query) whole, names, parameters).steps().get(index));
-  }
-
-  /** Only what the statement named at the proxy, so that each name resolves as it did there. */
-  private record Names(List<Relation> relations, List<String> searchPath) implements Namespace {
-    @Override
-    public List<Relation> routines(String schema, String name) {
-      return Routine.inSlots(this, schema, name);
-    }
-
-    private static final String TEMPORARY = "pg_temp";
-
-    @Override
-    public List<Relation> partitionsOf(Relation table) {
-      return relations.stream()
-          .filter(each ->
-              each.definition() instanceof Definition.View view
-                  && view.partition() != null
-                  && view.dependencies().getFirst().id() == table.id())
-          .toList();
-    }
-
-    @Override
-    public @Nullable Relation find(long id) {
-      return relations.stream().filter(each -> each.id() == id).findFirst().orElse(null);
-    }
-
-    @Override
-    public @Nullable Relation find(String schema, String name) {
-      for (Relation relation : relations) {
-        boolean inSchema =
-            relation.schema().equals(schema)
-                || (schema.equals(TEMPORARY) && relation.schema().startsWith(TEMPORARY));
-        if (inSchema && relation.name().equals(name)) {
-          return relation;
-        }
-      }
-      return null;
-    }
   }
 }
