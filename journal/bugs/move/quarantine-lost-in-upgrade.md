@@ -11,6 +11,10 @@ a verified table could find then passed the witness check, and engine B answered
 
 B's text is the same however the client spells the statement, and survives a change to the records. The client's text survives a change to the binder or the rewriter.
 If a build changed both the hash and B's text, another spelling was covered only once a proxy had seen the reported one. So the report's statement is now also bound again, in its tables' schemas, and rewritten by this build.
-`GuardTest.aQuarantineCoversAnotherSpellingInABuildThatAlsoRewritesItAnew` shows that. It does not help once those tables are dropped, or if the client declared other types for the parameters.
+`GuardTest.aQuarantineCoversAnotherSpellingInABuildThatAlsoRewritesItAnew` shows that.
+
+That failed once those tables were dropped, or if the client had declared the parameters' types. A statement of the same shape brings both along, so the report's text is also bound with each new statement's tables and types.
+That costs one binding for each open report and new statement. `GuardTest.soItDoesWithoutTheReportedTablesOrTheParametersTypes` got B's wrong answer before.
+A text that was cut for its length, or names a view that is gone, still cannot be bound.
 
 `GuardTest` gives an open report a foreign hash and rule. Before the fix, all four of its queries then got B's wrong answer.

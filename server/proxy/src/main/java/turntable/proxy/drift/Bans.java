@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,21 +13,32 @@ import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.Quarantine.Ban;
+import turntable.controlapi.TableName;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.statement.Statement;
 import turntable.sql.SqlException;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.SessionValues;
+import turntable.sql.schema.GivenNames;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Statement.Plannable;
+import turntable.sql.type.SqlType;
 
 /** Finds the ban on a shape, whichever build reported it. */
 final class Bans {
-  private record Reported(List<Ban> bans, Map<Long, List<Likeness>> byReport) {}
+  private record Reported(List<Ban> bans, List<Open> reports) {}
+
+  /** The first form is the report's own. */
+  private record Open(DriftReport report, Map<Long, TableName> tables, List<Likeness> forms) {}
 
   private record Compared(long shape, List<Ban> bans) {}
 
   private final Quarantines quarantines;
   private final WitnessCheck witnesses;
   private final Function<KnownShape, List<Statement>> rebind;
-  private volatile Reported last = new Reported(List.of(), Map.of());
+  private volatile Reported last = new Reported(List.of(), List.of());
 
   /** By a statement's notes, which it shares with those that differ only in their tables. */
   private final Cache<Object, Compared> compared =
@@ -69,13 +79,61 @@ final class Bans {
     Compared now = new Compared(watch.key, bans);
     if (!now.equals(compared.getIfPresent(statement.notes()))) {
       Likeness own = Likeness.of(statement, watch.example.zone());
-      reported(bans)
-          .forEach((report, forms) -> {
-            if (forms.stream().anyMatch(form -> form.covers(own))) {
-              watch.likeReports.add(report);
-            }
-          });
+      for (Open open : reported(bans)) {
+        if (Stream.concat(open.forms().stream(), onTablesOf(statement, open).stream())
+            .anyMatch(form -> form.covers(own))) {
+          watch.likeReports.add(open.report().id());
+        }
+      }
       compared.put(statement.notes(), now);
+    }
+  }
+
+  /**
+   * A statement of the reported shape has tables and parameters of the right types, which the
+   * report does not keep. So the report's text is bound with those.
+   */
+  private static Optional<Likeness> onTablesOf(Statement statement, Open open) {
+    DriftReport report = open.report();
+    long[] ids = statement.tableIds();
+    if (ids.length != report.tableIds().length) {
+      return Optional.empty();
+    }
+    List<Relation> names = new ArrayList<>();
+    for (int i = 0; i < ids.length; i++) {
+      TableName name = open.tables().get(report.tableIds()[i]);
+      for (Relation own : statement.bound().dependencies()) {
+        if (name != null && own.id() == ids[i]) {
+          names.add(
+              new Relation(
+                  own.id(),
+                  name.schema(),
+                  name.name(),
+                  own.definition(),
+                  own.oid(),
+                  own.triggered()));
+        }
+      }
+    }
+    List<String> path =
+        Stream.concat(names.stream().map(Relation::schema), statement.searchPath().stream())
+            .toList();
+    names.addAll(statement.bound().dependencies());
+    List<SqlType> types = statement.bound().parameters();
+    try {
+      if (!(Parser.parseStatement(report.textA()) instanceof Plannable text)) {
+        return Optional.empty();
+      }
+      SessionValues session =
+          SessionValues.of(Binder.bind(text, new GivenNames(names, path), types));
+      Statement bound =
+          new Statement(
+              report.textA(), path, session.asParameters(types.size() - session.parameterCount()));
+      return Optional.of(
+          open.forms().getFirst().rewrittenAs(Likeness.of(bound, ZoneId.of(report.zone()))));
+    } catch (RuntimeException _) {
+      // The statement is of another shape, and must not fail for that.
+      return Optional.empty();
     }
   }
 
@@ -111,19 +169,21 @@ final class Bans {
     return forms;
   }
 
-  private Map<Long, List<Likeness>> reported(List<Ban> bans) {
+  private List<Open> reported(List<Ban> bans) {
     Reported reported = last;
     if (!reported.bans().equals(bans)) {
       Entries entries = quarantines.entries();
-      Map<Long, List<Likeness>> byReport = new HashMap<>();
+      List<Open> reports = new ArrayList<>();
       for (Ban ban : bans) {
-        Item report = entries.byName(DriftReport.TYPE.name(String.valueOf(ban.report())));
-        if (report != null) {
-          byReport.put(ban.report(), formsOf(DriftReport.TYPE.read(report.entry()), entries));
+        Item item = entries.byName(DriftReport.TYPE.name(String.valueOf(ban.report())));
+        if (item != null) {
+          DriftReport report = DriftReport.TYPE.read(item.entry());
+          reports.add(
+              new Open(report, Likeness.tablesOf(report, entries), formsOf(report, entries)));
         }
       }
-      last = reported = new Reported(bans, byReport);
+      last = reported = new Reported(bans, reports);
     }
-    return reported.byReport();
+    return reported.reports();
   }
 }

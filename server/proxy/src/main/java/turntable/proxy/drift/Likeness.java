@@ -4,6 +4,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -12,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.DriftReport;
+import turntable.controlapi.TableName;
 import turntable.controlapi.TableNames;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.statement.Statement;
@@ -38,11 +40,10 @@ record Likeness(
   private static final Pattern NUMBER_OF_ALIAS = Pattern.compile("(?<=\\b[a-z])\\d+\\b");
 
   static Likeness of(DriftReport report, Entries entries) {
-    TableNames names = report.names();
     return new Likeness(
         without(
-            (names == null ? new Naming(entries).ofAll(report.tableIds()) : names)
-                .byId().values().stream().map(table -> table.schema() + " " + table.name()),
+            tablesOf(report, entries).values().stream()
+                .map(table -> table.schema() + " " + table.name()),
             report.textA()),
         withoutNumbers(report.textB()),
         report.zone(),
@@ -74,6 +75,15 @@ record Likeness(
             .filter(Definition.Table.class::isInstance)
             .map(table -> columnsOf((Definition.Table) table))
             .toList());
+  }
+
+  static Map<Long, TableName> tablesOf(DriftReport report, Entries entries) {
+    TableNames names = report.names();
+    return (names == null ? new Naming(entries).ofAll(report.tableIds()) : names).byId();
+  }
+
+  Likeness rewrittenAs(Likeness other) {
+    return new Likeness(sent, other.rewritten, zone, writes, columns);
   }
 
   /** Whether {@code other} may have the shape of this, which was reported. */

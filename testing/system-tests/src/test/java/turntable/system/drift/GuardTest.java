@@ -350,6 +350,30 @@ class GuardTest {
     assertThat(answer("select MAX(f.cents) from @ f")).isEqualTo("error 0A000");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesWithoutTheReportedTablesOrTheParametersTypes(boolean dropped) throws Exception {
+    answer("CREATE TABLE @_twin (id int PRIMARY KEY, cents bigint, @ uuid, n serial)");
+    answer("INSERT INTO @_twin SELECT * FROM @");
+    answer("ALTER TABLE @_twin SET ENGINE b");
+    verify();
+    ENGINE_B.plant("max\\(", "min(", true);
+    String types = dropped ? "" : "(float8)";
+    answer("PREPARE reported" + types + " AS SELECT max(cents) FROM @ WHERE cents > $1");
+    assertThat(answer("EXECUTE reported(1)")).isEqualTo("200");
+    answer("CALL turntable.verify_table('public', '@', false)");
+    if (dropped) {
+      answer("DROP TABLE @");
+    }
+    restateAsAnotherBuild(true);
+    answer("ALTER TABLE @_twin ADD note text");
+    answer("PREPARE other" + types + " AS select MAX(f.cents) from @_twin f where f.cents > $1");
+    assertThat(answer("EXECUTE other(1)")).isEqualTo("200");
+    answer("SET turntable.engine = b");
+    assertThat(answer("EXECUTE other(1)")).isEqualTo("error 0A000");
+    assertThat(answer("SELECT sum(cents) FROM @_twin WHERE cents > 1")).isEqualTo("300");
+  }
+
   /** Gives the open report a key and a rule that this build does not have. */
   private static void restateAsAnotherBuild(boolean rewrittenAnew) throws Exception {
     boolean committed =
