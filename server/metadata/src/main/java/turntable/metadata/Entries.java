@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -505,6 +506,36 @@ public final class Entries {
       result = result.put(Item.of(entry));
     }
     return result;
+  }
+
+  /** For entries that lack some temporary objects. Empty if a lasting one rests on any. */
+  Optional<Entries> withoutTemporary() {
+    Entries result = this;
+    for (Item item : byId.values()) {
+      if (item.kind().isDefinition()
+          && isTemporary(
+              item.kind() == Entry.Kind.CONSTRAINT
+                  ? byId(item.foreignKey().child().tableId())
+                  : item)) {
+        result = result.remove(item.id());
+      }
+    }
+    return Optional.of(result).filter(Entries::hasAllThatIsNamed);
+  }
+
+  private boolean isTemporary(@Nullable Item item) {
+    if (item != null && item.kind() == Entry.Kind.SCHEMA) {
+      return false;
+    }
+    Item schema = item == null ? null : byId(item.parent());
+    return schema == null || schema.entry().isTemporarySchema();
+  }
+
+  private boolean hasAllThatIsNamed() {
+    return byId.values().stream()
+        .filter(item -> item.kind().isDefinition() && item.object() instanceof StoredObject.Rel)
+        .flatMap(item -> Stream.concat(item.rel().typeIds().stream(), item.namedRelations()))
+        .allMatch(oid -> oid < ObjectIds.FIRST_STORED || byOid(oid) != null);
   }
 
   /** The same definitions, with the roles and all else of {@code today}. */

@@ -94,9 +94,18 @@ public final class Mirror {
    * Entries with the definitions of an earlier position, unless the catalog has forgotten those.
    */
   public Optional<Entries> asAt(long position, Deadline deadline) {
+    return rewound(position, false, deadline);
+  }
+
+  /** As {@link #asAt} with empty temporary schemas, whose past the catalog forgets sooner. */
+  public Optional<Entries> lastingAt(long position, Deadline deadline) {
+    return rewound(position, true, deadline).flatMap(Entries::withoutTemporary);
+  }
+
+  private Optional<Entries> rewound(long position, boolean onlyLasting, Deadline deadline) {
     // These come first, so that the answer covers every change that they have.
     Entries today = confirmed(deadline);
-    return Overdue.await(catalog.formerEntries(position, deadline))
+    return Overdue.await(catalog.formerEntries(position, onlyLasting, deadline))
         .map(former -> today.rewound(position, former));
   }
 

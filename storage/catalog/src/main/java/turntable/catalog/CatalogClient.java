@@ -188,8 +188,9 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
-  public CompletableFuture<Optional<List<Entry>>> formerEntries(long position, Deadline deadline) {
-    return askConfirmed(now -> new Request.FormerEntries(position, now), deadline)
+  public CompletableFuture<Optional<List<Entry>>> formerEntries(
+      long position, boolean onlyLasting, Deadline deadline) {
+    return askConfirmed(now -> new Request.FormerEntries(position, now, onlyLasting), deadline)
         .thenApply(reply -> Optional.ofNullable(((Reply.FormerEntries) reply).entries()));
   }
 

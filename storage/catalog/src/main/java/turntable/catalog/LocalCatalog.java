@@ -81,8 +81,9 @@ public class LocalCatalog extends CommandCatalog {
   }
 
   @Override
-  public CompletableFuture<Optional<List<Entry>>> formerEntries(long position, Deadline deadline) {
-    return completedFuture(state.formerEntries(position));
+  public CompletableFuture<Optional<List<Entry>>> formerEntries(
+      long position, boolean onlyLasting, Deadline deadline) {
+    return completedFuture(state.formerEntries(position, onlyLasting));
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.blob.Seeding;
 import turntable.catalog.CatalogImage;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Origin;
 import turntable.catalog.api.Sighting;
@@ -165,7 +166,7 @@ public final class Backup {
     catalog.dropRecords(DatabaseUsers.PREFIX);
     for (NodeDescription heir : cluster.withRole(Member.Role.PROXY).stream().limit(1).toList()) {
       catalog.entries().stream()
-          .filter(TemporarySchema::isOne)
+          .filter(Entry::isTemporarySchema)
           .forEach(schema ->
               catalog.redefine(
                   schema.name(), TemporarySchema.claimedBy(heir.name(), Item.of(schema))));

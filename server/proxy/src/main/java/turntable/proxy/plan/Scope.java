@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 
@@ -18,7 +19,7 @@ import turntable.metadata.Item;
 public record Scope(
     List<String> searchPath, @Nullable String tempSchema, long database, boolean replica) {
   public static final String TEMP = "pg_temp";
-  public static final String TEMP_PREFIX = "pg_temp_";
+  public static final String TEMP_PREFIX = Entry.TEMPORARY_PREFIX;
   private static final String CATALOG = "pg_catalog";
 
   public Scope(List<String> searchPath, @Nullable String tempSchema) {

@@ -73,10 +73,6 @@ public final class TemporarySchema {
     }
   }
 
-  public static boolean isOne(Entry entry) {
-    return entry.kind() == Entry.Kind.SCHEMA && entry.name().name().startsWith(Scope.TEMP_PREFIX);
-  }
-
   /** The definition with which that proxy drops the schema at its next start. */
   public static byte[] claimedBy(String proxy, Item schema) {
     return new StoredObject.Schema(schema.access(), proxy).toBytes();

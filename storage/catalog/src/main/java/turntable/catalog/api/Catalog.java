@@ -38,9 +38,10 @@ public interface Catalog {
 
   /**
    * The definitions of that position which have since been replaced or dropped. Empty if they are
-   * forgotten.
+   * forgotten. If {@code onlyLasting} ones are needed, temporary ones may be missing instead.
    */
-  CompletableFuture<Optional<List<Entry>>> formerEntries(long position, Deadline deadline);
+  CompletableFuture<Optional<List<Entry>>> formerEntries(
+      long position, boolean onlyLasting, Deadline deadline);
 
   /**
    * The table's log, without its definition, just before the first remembered drop or redefinition

@@ -9,12 +9,18 @@ import turntable.net.codec.Since;
  * @param definedAt the position of the commit that last put it; ignored in a change
  */
 public record Entry(Name name, long id, Kind kind, long definedAt, byte[] definition) {
+  public static final String TEMPORARY_PREFIX = "pg_temp_";
+
   /**
    * The parent of the records that mark a relation as wanted in ACCESS EXCLUSIVE mode. It is no
    * entry, so a mark does not keep its relation from being dropped.
    */
   public static long marksOf(long relationId) {
     return -relationId;
+  }
+
+  public boolean isTemporarySchema() {
+    return kind == Kind.SCHEMA && name.name().startsWith(TEMPORARY_PREFIX);
   }
 
   public enum Kind {

@@ -99,7 +99,7 @@ public sealed interface Request {
 
   record PositionBefore(long millis, long minPosition) implements Request {}
 
-  record FormerEntries(long position, long minPosition) implements Request {}
+  record FormerEntries(long position, long minPosition, boolean onlyLasting) implements Request {}
 
   /** Answered by Log. */
   record FormerLog(long tableId, long position, long minPosition) implements Request {}

@@ -15,6 +15,7 @@ import turntable.net.Address;
  * @param majorityLag of the round trips by which it would reach a majority
  * @param origin null from a release that knows none
  * @param objection commits that a node has seen and the catalog lacks, so that it serves nobody
+ * @param clockMillis its time of day, or 0 from a release that does not tell it
  */
 public record Standing(
     Address address,
@@ -29,7 +30,8 @@ public record Standing(
     Lag majorityLag,
     List<Address> members,
     @Nullable Origin origin,
-    @Nullable Sighting objection) {
+    @Nullable Sighting objection,
+    long clockMillis) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
@@ -27,12 +28,21 @@ final class Peers {
   private final Transport transport;
   private final RaftThread thread;
   private final Consumer<Address> gone;
+  private final ObjLongConsumer<Standing> answered;
   private final Map<Address, Standing> standings = new HashMap<>();
   private final Map<Address, Lag.Meter> lags = new HashMap<>();
   private final Set<Address> asked = new HashSet<>();
 
-  /** {@code gone} hears of each member at whose address nothing listens. */
-  Peers(Transport transport, RaftThread thread, Consumer<Address> gone) {
+  /**
+   * {@code gone} hears of each member at whose address nothing listens, and {@code answered} of
+   * each answer and when it was asked for.
+   */
+  Peers(
+      Transport transport,
+      RaftThread thread,
+      Consumer<Address> gone,
+      ObjLongConsumer<Standing> answered) {
+    this.answered = answered;
     this.transport = transport;
     this.thread = thread;
     this.gone = gone;
@@ -72,16 +82,17 @@ final class Peers {
                 .call(member, Protocol.STANDING, Method.NOTHING, thread.scheduler().after(MAX_WAIT))
                 .whenComplete((standing, failure) -> {
                   lag.add(thread.scheduler().nanoTime() - sentAt);
-                  thread.post(() -> heard(member, standing, failure));
+                  thread.post(() -> heard(member, sentAt, standing, failure));
                 });
       }
     }
   }
 
-  private void heard(Address member, Standing standing, @Nullable Throwable failure) {
+  private void heard(Address member, long sentAt, Standing standing, @Nullable Throwable failure) {
     asked.remove(member);
     if (failure == null) {
       standings.put(member, standing);
+      answered.accept(standing, sentAt);
     } else {
       standings.remove(member);
       if (Protocol.isGone(failure)) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Sighting;
@@ -40,6 +41,7 @@ final class Proposals {
   private final RaftThread thread;
   private final RaftThread.Task appended;
   private final Supplier<@Nullable Sighting> sighting;
+  private final LongSupplier clock;
 
   // Guarded by this, since network threads add.
   private final Queue<Proposal> waiting = new ArrayDeque<>();
@@ -64,7 +66,9 @@ final class Proposals {
       RaftNode node,
       RaftThread thread,
       RaftThread.Task appended,
-      Supplier<@Nullable Sighting> sighting) {
+      Supplier<@Nullable Sighting> sighting,
+      LongSupplier clock) {
+    this.clock = clock;
     this.sighting = sighting;
     this.appended = appended;
     this.node = node;
@@ -170,8 +174,7 @@ final class Proposals {
       return;
     }
     Operation entry =
-        new Operation.Commands(
-            thread.scheduler().wallClockMillis(), taken.stream().map(Proposal::batch).toList());
+        new Operation.Commands(clock.getAsLong(), taken.stream().map(Proposal::batch).toList());
     var _ =
         node.<List<List<Command.Result>>>replicate(entry)
             .whenComplete((results, _) -> answer(taken, results));

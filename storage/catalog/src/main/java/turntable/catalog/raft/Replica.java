@@ -148,8 +148,10 @@ public final class Replica {
     witnesses = new Witnesses(machine, thread, node, kinship, applier::reignsOfWholeLog);
     elections = new Elections(node, clock, suspicion, witnesses, random);
     resignation = new Resignation(thread.scheduler());
-    peers = new Peers(transport, thread, elections::gone);
-    proposals = new Proposals(node, thread, this::review, this::sighting);
+    CommonClock time = new CommonClock(self, thread.scheduler());
+    peers = new Peers(transport, thread, elections::gone, time::heard);
+    proposals =
+        new Proposals(node, thread, this::review, this::sighting, () -> time.millis(members()));
     succession = new Succession(state, thread, peers, proposals, this::resign);
   }
 
@@ -452,7 +454,8 @@ public final class Replica {
         majorityLag,
         members(),
         kinship.origin(),
-        witnesses.objection());
+        witnesses.objection(),
+        thread.scheduler().wallClockMillis());
   }
 
   /** Read after the state, it covers all that this member has shown of that as leader. */

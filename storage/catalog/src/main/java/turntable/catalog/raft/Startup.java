@@ -51,7 +51,7 @@ public final class Startup {
         throw nobodyToCopyFrom();
       }
       LOG.warn("the directory holds no catalog; waiting to copy it from {}", others);
-      Peers peers = new Peers(machine.transport(), thread, _ -> {});
+      Peers peers = new Peers(machine.transport(), thread, _ -> {}, (_, _) -> {});
       thread.post(() -> learnGroup(peers, others, stored));
       return;
     }

@@ -109,9 +109,12 @@ public final class CatalogService {
           completedFuture(from(min, _ -> logs(pulls)));
       case Request.PositionBefore(long millis, long min) ->
           slowly(() -> from(min, state -> new Reply.Position(state.positionBefore(millis))));
-      case Request.FormerEntries(long at, long min) ->
+      case Request.FormerEntries(long at, long min, boolean onlyLasting) ->
           slowly(() ->
-              from(min, state -> new Reply.FormerEntries(state.formerEntries(at).orElse(null))));
+              from(
+                  min,
+                  state ->
+                      new Reply.FormerEntries(state.formerEntries(at, onlyLasting).orElse(null))));
       case Request.FormerLog(long table, long at, long min) ->
           slowly(() -> from(min, state -> new Reply.Log(state.formerLog(table, at).orElse(null))));
       case Request.Export(long min) -> slowly(() -> from(min, state -> exports.begin(state, min)));

@@ -88,8 +88,8 @@ public final class CatalogState {
         case StateChunk.Header _ -> {}
         case StateChunk.PastBounds bounds -> past.restore(bounds);
         case StateChunk.TickRun run -> past.restore(run);
-        case StateChunk.FormerEntryRun run -> run.entries().forEach(past::add);
-        case StateChunk.FormerTableRun run -> run.tables().forEach(past::add);
+        case StateChunk.FormerEntryRun run -> run.entries().forEach(past.restoring()::add);
+        case StateChunk.FormerTableRun run -> run.tables().forEach(past.restoring()::add);
         case StateChunk.Bounds bounds -> room = bounds.room();
         case StateChunk.InForce inForce -> {
           edition = inForce.edition();
@@ -251,6 +251,13 @@ public final class CatalogState {
       rejected = sequences.check(commit.changes());
     }
     Collection<Entry> replaced = entries.replacedBy(commit.changes());
+    Set<Long> temporary =
+        replaced.isEmpty()
+            ? Set.of()
+            : replaced.stream()
+                .filter(this::isTemporary)
+                .map(Entry::id)
+                .collect(Collectors.toSet());
     if (rejected == null) {
       rejected = entries.apply(commit.changes(), position, room);
     }
@@ -270,12 +277,17 @@ public final class CatalogState {
                 .filter(EntryChange.SameRows.class::isInstance)
                 .collect(Collectors.toSet());
     for (Entry old : replaced) {
-      past.noteReplaced(
-          old,
-          entries.get(old.id()) != null && sameRows.contains(new EntryChange.SameRows(old.id()))
+      boolean stays = entries.get(old.id()) != null;
+      TableState rows =
+          stays && sameRows.contains(new EntryChange.SameRows(old.id()))
               ? null
-              : tables.get(old.id()),
-          position);
+              : tables.get(old.id());
+      // A schema that has only moved to another proxy must still show how old it is.
+      if (temporary.contains(old.id()) || (old.isTemporarySchema() && !stays)) {
+        past.noteTemporary(old, rows, position);
+      } else {
+        past.noteReplaced(old, rows, position);
+      }
     }
     locks.note(commit.parts(), traces, position);
     sequences.commit(commit.changes(), position);
@@ -315,6 +327,11 @@ public final class CatalogState {
       }
     }
     return new Outcome.Committed(position, versions);
+  }
+
+  private boolean isTemporary(Entry entry) {
+    Entry schema = entries.get(entry.name().parent());
+    return schema != null && schema.isTemporarySchema();
   }
 
   private @Nullable Rejected checkParts(Commit commit, List<Addition> additions) {
@@ -499,10 +516,10 @@ public final class CatalogState {
     return found.getAsLong();
   }
 
-  public Optional<List<Entry>> formerEntries(long at) {
+  public Optional<List<Entry>> formerEntries(long at, boolean onlyLasting) {
     Supplier<Optional<List<Entry>>> found;
     synchronized (this) {
-      found = past.entriesAt(at);
+      found = onlyLasting ? past.lastingEntriesAt(at) : past.entriesAt(at);
     }
     return found.get();
   }

@@ -45,21 +45,19 @@ public final class Past {
   private static final long MAX_TABLE_BYTES = 40 << 20;
 
   private final Timeline timeline = new Timeline();
-  private final RunQueue<FormerEntry> entries = new RunQueue<>(FormerEntry::bytes);
-  private final RunQueue<FormerTable> tables = new RunQueue<>(FormerTable::bytes);
-  private long entryBytes;
-  private long tableBytes;
+  private final Replaced lasting = new Replaced();
 
-  /** The first position whose definitions are all known, or zero before any is. */
-  private long knownFrom;
+  /** These come and go all day, and matter to one session, so they are forgotten first. */
+  private final Replaced temporary = new Replaced();
 
   /** The time of the newest position, or zero if it has none. */
   private long newestMillis;
 
   /** Called before the command at {@code position} is applied. */
   void advance(long position, long millis) {
-    if (knownFrom == 0) {
-      knownFrom = position;
+    if (lasting.knownFrom == 0) {
+      lasting.knownFrom = position;
+      temporary.knownFrom = position;
     }
     if (millis == 0) {
       // Only a restore has no time. The backup's last tick must not stand for what came after it.
@@ -72,45 +70,39 @@ public final class Past {
 
   /** {@code table} is null unless the change concerns the rows of one. */
   void noteReplaced(Entry entry, @Nullable TableState table, long position) {
-    if (knownFrom == 0 || !entry.kind().isDefinition()) {
+    note(lasting, entry, table, position);
+  }
+
+  /** The same for a temporary schema, or what is in one. */
+  void noteTemporary(Entry entry, @Nullable TableState table, long position) {
+    note(temporary, entry, table, position);
+  }
+
+  private void note(Replaced among, Entry entry, @Nullable TableState table, long position) {
+    if (lasting.knownFrom == 0 || !entry.kind().isDefinition()) {
       return;
     }
-    add(new FormerEntry(entry, position));
-    if (table != null) {
-      add(new FormerTable(table.withOwnTail(), position));
+    among.knownFrom = Math.max(among.knownFrom, lasting.knownFrom);
+    among.add(entry, table, position);
+    while (lasting.entryBytes + temporary.entryBytes > MAX_ENTRY_BYTES) {
+      if (temporary.entryBytes > 0) {
+        temporary.forgetBefore(temporary.entries.first().until());
+      } else {
+        forgetBefore(lasting.entries.first().until());
+      }
     }
-    while (entryBytes > MAX_ENTRY_BYTES) {
-      forgetBefore(entries.first().until());
+    while (lasting.tableBytes + temporary.tableBytes > MAX_TABLE_BYTES) {
+      (temporary.tableBytes > 0 ? temporary : lasting).forgetOldestTable();
     }
-    while (tableBytes > MAX_TABLE_BYTES) {
-      tableBytes -= tables.removeFirst().bytes();
-    }
-  }
-
-  void add(FormerEntry former) {
-    entries.add(former);
-    entryBytes += former.bytes();
-  }
-
-  void add(FormerTable former) {
-    tables.add(former);
-    tableBytes += former.bytes();
   }
 
   void forgetBefore(long position) {
-    if (knownFrom != 0) {
-      knownFrom = Math.max(knownFrom, position);
-    }
     timeline.forgetBefore(position);
-    while (entries.size() > 0 && entries.first().until() <= position) {
-      entryBytes -= entries.removeFirst().bytes();
-    }
-    while (tables.size() > 0 && tables.first().until() <= position) {
-      tableBytes -= tables.removeFirst().bytes();
-    }
+    lasting.forgetBefore(position);
+    temporary.forgetBefore(position);
   }
 
-  // What the next three return may be asked without the state's lock.
+  // What the next four return may be asked without the state's lock.
 
   /** The nearest tick counts, so a leader with a wrong clock spoils only its own term. */
   LongSupplier positionBefore(long millis, long newest) {
@@ -124,10 +116,15 @@ public final class Past {
   }
 
   Supplier<Optional<List<Entry>>> entriesAt(long position) {
-    if (knownFrom == 0 || position < knownFrom) {
+    return position < temporary.knownFrom ? Optional::empty : lastingEntriesAt(position);
+  }
+
+  /** Temporary ones may be missing from these. */
+  Supplier<Optional<List<Entry>>> lastingEntriesAt(long position) {
+    if (lasting.knownFrom == 0 || position < lasting.knownFrom) {
       return Optional::empty;
     }
-    List<List<FormerEntry>> runs = entries.runs();
+    List<List<FormerEntry>> runs = runsOf(lasting.entries, temporary.entries);
     return () ->
         Optional.of(
             runs.stream()
@@ -138,16 +135,25 @@ public final class Past {
   }
 
   Supplier<Optional<FormerTable>> tableAfter(long tableId, long position) {
-    List<List<FormerTable>> runs = tables.runs();
+    List<List<FormerTable>> runs = runsOf(lasting.tables, temporary.tables);
     return () ->
         runs.stream()
             .flatMap(List::stream)
             .filter(each -> each.table().head().id() == tableId && position < each.until())
-            .findFirst();
+            .min(Comparator.comparingLong(FormerTable::until));
+  }
+
+  private static <T> List<List<T>> runsOf(RunQueue<T> first, RunQueue<T> second) {
+    return Stream.concat(first.runs().stream(), second.runs().stream()).toList();
+  }
+
+  /** In a snapshot, the temporary ones follow bounds of their own. */
+  Replaced restoring() {
+    return temporary.knownFrom == 0 ? lasting : temporary;
   }
 
   void restore(StateChunk.PastBounds bounds) {
-    knownFrom = bounds.knownFrom();
+    (lasting.knownFrom == 0 ? lasting : temporary).knownFrom = bounds.knownFrom();
     newestMillis = bounds.newestMillis();
   }
 
@@ -156,11 +162,12 @@ public final class Past {
   }
 
   void addTo(StateCopy copy) {
-    if (knownFrom != 0) {
-      copy.add(new StateChunk.PastBounds(knownFrom, newestMillis));
+    if (lasting.knownFrom != 0) {
       timeline.addTo(copy);
-      copy.addRuns(entries.runs(), StateChunk.FormerEntryRun::new);
-      copy.addRuns(tables.runs(), StateChunk.FormerTableRun::new);
+      lasting.addTo(copy, newestMillis);
+    }
+    if (temporary.knownFrom != 0) {
+      temporary.addTo(copy, newestMillis);
     }
   }
 }

@@ -12,6 +12,7 @@ public final class SimulatedProcess implements Scheduler {
   private final Deque<Runnable> held = new ArrayDeque<>();
   private boolean frozen;
   private boolean dead;
+  private long clockSteps;
 
   public SimulatedProcess(World world) {
     this.world = world;
@@ -24,6 +25,10 @@ public final class SimulatedProcess implements Scheduler {
 
   void kill() {
     dead = true;
+  }
+
+  void stepClock(Duration step) {
+    clockSteps += step.toMillis();
   }
 
   void freeze() {
@@ -85,6 +90,6 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public long wallClockMillis() {
-    return (long) (world.now() * timerRate / 1_000_000);
+    return (long) (world.now() * timerRate / 1_000_000) + clockSteps;
   }
 }

@@ -126,7 +126,7 @@ class CatalogStateTest {
 
     assertThat(state.positionBefore(250)).isEqualTo(then);
     assertThat(state.positionBefore(350)).isEqualTo(then + 1);
-    assertThat(state.formerEntries(then).orElseThrow()).hasSize(1);
+    assertThat(state.formerEntries(then, false).orElseThrow()).hasSize(1);
     assertThat(state.formerLog(1, then).orElseThrow().head().version()).isEqualTo(1);
 
     state.apply(new Command.AdvanceHorizon(state.position()), 0);

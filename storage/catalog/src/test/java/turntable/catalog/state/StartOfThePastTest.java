@@ -13,6 +13,6 @@ class StartOfThePastTest {
     state.apply(new Command.RaiseVersion(Past.SINCE_VERSION), 1_000);
     state.apply(new Command.Write(Commits.createTable(new CommitId(0, 1), 1)), 9_000);
     assertThat(state.positionBefore(5_000)).isOne();
-    assertThat(state.formerEntries(1)).isPresent();
+    assertThat(state.formerEntries(1, false)).isPresent();
   }
 }
