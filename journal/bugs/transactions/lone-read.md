@@ -1,12 +1,16 @@
-# A lock passes a running read that is outside a transaction (open)
+# A lock passed a running read that was outside a transaction
 
-**Shows.** While `SELECT pg_sleep(1) FROM t` runs outside a transaction, `LOCK t NOWAIT` succeeds. PostgreSQL gives `55P03`.
+**Showed.** While `SELECT pg_sleep(1) FROM t` ran outside a transaction, `LOCK t NOWAIT` succeeded. PostgreSQL gives `55P03`.
 
-**Cause.** Such a read takes no lock unless it has effects (`Planning.locksToRead`). It ends on its snapshot, so all rows are as if it had ended before the locker came. Only the wait is missing.
+**Cause.** Such a read took no lock unless it had effects. It ended on its snapshot, so only the wait was missing.
 
-**Failed try.** Locking for every read gave the wait. But each read then became a transaction, and `EarlyReadsTest` failed for a read by key beside writes to other rows. It was undone.
-A fix needs a reader's lock that needs no transaction.
+**Failed try.** Locking for every read as in a block made each a transaction, and `EarlyReadsTest` failed for a read by key beside writes to other rows.
 
-**Test.** `LoneReadTest`.
+**Fix.** Just before it runs, the read keeps readers' locks in its proxy, under an owner that has no part in running it (`TransactionState.loneRead`). If the statement comes to need a transaction, as for a function's query, that owner becomes it.
+So it never waits for a locker that waits for it.
+
+**Cost.** No message, but a few allocations and two updates of shared maps for each read; this was not measured. As in PostgreSQL, a long read now holds up a schema change, and all who queue behind that.
+
+**Test.** `LoneReadTest`, whose first test was an expected failure.
 
 Found by: the review that made the list of known bugs.

@@ -21,6 +21,7 @@ import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.Conflicts;
 import turntable.proxy.transaction.Place;
+import turntable.proxy.transaction.RelationLocks;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
@@ -294,13 +295,13 @@ public final class Executor {
     };
   }
 
-  /** Whether a write needed more locks, and so a newer snapshot. A confirmed read has its own. */
+  /** Whether it needed more locks, and so a newer snapshot. */
   private boolean takesLocks(Confirmed confirmed) {
-    return confirmed.plan().writes()
-        && transaction
-            .locks()
-            .takeFor(
-                confirmed.plan(), confirmed.entries(), confirmed.point(), session.cancellation());
+    CachedPlan plan = confirmed.plan();
+    RelationLocks locks = transaction.locks();
+    return plan.writes()
+        ? locks.takeFor(plan, confirmed.entries(), confirmed.point(), session.cancellation())
+        : locks.keepWhileRunning(plan, confirmed.entries(), confirmed.point());
   }
 
   private boolean mayWriteEarly(Confirmed assumed) {

@@ -80,7 +80,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
 
   /**
    * Whether a read that is a transaction by itself must take its locks, as another may hold one of
-   * its relations exclusively at its read point. Otherwise it counts as having run just then.
+   * its relations exclusively at its read point.
    */
   public boolean mustQueue(CachedPlan plan, ReadPoint point) {
     Entries committed = cluster.mirror().current();
@@ -93,6 +93,35 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
             item != null
                 && (committed.isMarked(item.id())
                     || ExclusiveCommits.anyAfter(point.position(), item.id(), committed)));
+  }
+
+  /**
+   * For a confirmed read that is about to run. One that is a transaction by itself has no locks
+   * yet, and keeps them in this proxy. Returns whether it must be confirmed again, and so queue.
+   */
+  public boolean keepWhileRunning(CachedPlan plan, Entries entries, @Nullable ReadPoint point) {
+    if (point == null || transaction.past().isEntered()) {
+      return false;
+    }
+    Transaction work = transaction.workIfBegun();
+    boolean keeps = false;
+    for (Names.Lookup lookup : plan.lookups()) {
+      Item item = lookup.found();
+      if (item != null
+          && isLockedBy(plan, item, entries)
+          && !transaction.hasTaken(item.id(), LockMode.ACCESS_SHARE)) {
+        keeps = true;
+        // If that fails, it queues behind the locker that it can see, or counts as having run
+        // first.
+        var _ = (work != null ? work : transaction.loneRead()).lockHere(item.id(), point);
+      }
+    }
+    return keeps && mustQueue(plan, point);
+  }
+
+  private static boolean isLockedBy(CachedPlan plan, Item item, Entries entries) {
+    return (isShared(item, entries) || isSequenceRead(item, plan, entries))
+        && uses(plan.bound(), item.id());
   }
 
   /** Returns whether the statement now needs a newer snapshot. */
@@ -276,9 +305,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     Map<Item, LockMode> missing = new LinkedHashMap<>();
     for (Names.Lookup lookup : plan.lookups()) {
       Item item = lookup.found();
-      if (item != null
-          && (isShared(item, entries) || isSequenceRead(item, plan, entries))
-          && uses(plan.bound(), item.id())) {
+      if (item != null && isLockedBy(plan, item, entries)) {
         LockMode mode = written.getOrDefault(item.id(), LockMode.ACCESS_SHARE);
         if (transaction.hasTaken(item.id(), mode)) {
           transaction.modesTaken().note(item.id(), mode);

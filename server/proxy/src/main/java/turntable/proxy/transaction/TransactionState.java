@@ -73,6 +73,12 @@ public final class TransactionState {
   /** Begun only when needed, so that a lone statement commits in one round. */
   private volatile @Nullable Transaction work;
 
+  /**
+   * Has the locks of a read that is a transaction by itself, which runs as if it had none. It
+   * becomes the {@link #work} if that is needed after all.
+   */
+  private @Nullable Transaction loneRead;
+
   public TransactionState(
       ClusterAccess cluster,
       MemoryAccount account,
@@ -216,6 +222,7 @@ public final class TransactionState {
         && staged.isEmpty()
         && outbox.isEmpty()
         && view.reads().count() == 0
+        && loneRead == null
         && ownerId() == 0
         && advisoryOwnerId() == 0;
   }
@@ -378,7 +385,8 @@ public final class TransactionState {
       return work();
     }
     boolean alone = place.isAlone();
-    boolean needsWork = modes.repeatable() ? writes || !alone : writes && !alone;
+    boolean needsWork =
+        modes.repeatable() ? writes || !alone : writes && (!alone || loneRead != null);
     // Readers' locks make no difference to a read, which may then start early or be cached.
     boolean asIfAlone = !writes && !modes.repeatable() && work != null && work.isBlank();
     return (mayHoldLocks() && !asIfAlone) || needsWork ? work() : cluster.dispatcher();
@@ -386,9 +394,18 @@ public final class TransactionState {
 
   public Transaction work() {
     if (work == null) {
-      return use(cluster.dispatcher().begin(modes.isolationOfWork()));
+      Transaction begun = loneRead();
+      loneRead = null;
+      return use(begun);
     }
     return work;
+  }
+
+  Transaction loneRead() {
+    if (loneRead == null) {
+      loneRead = cluster.dispatcher().begin(modes.isolationOfWork());
+    }
+    return loneRead;
   }
 
   @Nullable Transaction workIfBegun() {
@@ -533,7 +550,10 @@ public final class TransactionState {
     view.clear();
     definitionLocks.forgetAfter(0);
     modesTaken.forgetAfter(0);
-
+    if (loneRead != null) {
+      loneRead.rollback();
+      loneRead = null;
+    }
     if (work != null) {
       work.rollback();
       work = null;
