@@ -40,6 +40,7 @@ public final class WriteTriggers {
     }
 
     /** Whether the event is for this very row, and not for an equal one. */
+    @SuppressWarnings("ReferenceEquality")
     boolean isBehind(TriggerEvent event) {
       return (newRow != null && event.newRow() == newRow)
           || (oldRow != null && event.oldRow() == oldRow);
