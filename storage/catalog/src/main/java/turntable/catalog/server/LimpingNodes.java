@@ -1,10 +1,13 @@
 package turntable.catalog.server;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -60,6 +63,8 @@ final class LimpingNodes {
 
   private final Map<String, Long> troubled = new HashMap<>();
 
+  private Map<Member, Long> firstHeard = Map.of();
+
   /** Sorted. */
   List<String> names() {
     return cases.values().stream()
@@ -73,8 +78,9 @@ final class LimpingNodes {
     cases.putIfAbsent(member.name(), new Case(member));
   }
 
-  /** {@code reports} has the last of each live node. True if {@link #names} may have changed. */
-  boolean judge(long tick, Leader leader, Collection<Report> reports) {
+  /** {@code all} has each live node's last report. True if {@link #names} may have changed. */
+  boolean judge(long tick, Leader leader, Collection<Report> all) {
+    Collection<Report> reports = ofNewestProcesses(tick, all);
     boolean changed = false;
     for (Report report : reports) {
       Case known = cases.get(report.beat().member().name());
@@ -124,6 +130,22 @@ final class LimpingNodes {
     }
     cases.values().removeIf(known -> tick - known.lastSlowTick > 2 * LONGEST_CALM_TICKS);
     return changed;
+  }
+
+  /** A verdict goes by name, so a process that has been replaced and lingers has no part in it. */
+  private Collection<Report> ofNewestProcesses(long tick, Collection<Report> reports) {
+    Map<Member, Long> since = new HashMap<>();
+    Map<String, Report> newest = new LinkedHashMap<>();
+    BinaryOperator<Report> newer =
+        BinaryOperator.maxBy(
+            Comparator.comparingLong(each -> since.getOrDefault(each.beat().member(), tick)));
+    for (Report report : reports) {
+      Member member = report.beat().member();
+      since.put(member, firstHeard.getOrDefault(member, tick));
+      newest.merge(member.name(), report, newer);
+    }
+    firstHeard = since;
+    return newest.values();
   }
 
   /** When the leader or a relay is slow, so are all who call it, and none of them is to blame. */

@@ -17,8 +17,12 @@ import turntable.net.Address;
 class LimpingNodesTest {
   private static final int LEADER = 6;
 
+  /** A second process of n5. */
+  private static final int SUCCESSOR = 12;
+
   private final LimpingNodes limping = new LimpingNodes();
   private long tick;
+  private int processes = 12;
   private Set<Integer> busy = Set.of();
   private Set<Integer> lossy = Set.of();
   private Lag toMajority = Lag.NONE;
@@ -28,7 +32,7 @@ class LimpingNodesTest {
   /** Four engine nodes, and eight proxies of which the last four are behind the fourth. */
   private static Member member(int number) {
     return new Member(
-        "n" + number,
+        "n" + (number == SUCCESSOR ? 5 : number),
         number < 4 ? Member.Role.ENGINE_A : Member.Role.PROXY,
         new Address("host", number + 1),
         "zone",
@@ -40,7 +44,7 @@ class LimpingNodesTest {
       limping.judge(
           ++tick,
           new LimpingNodes.Leader(member(LEADER).address(), toMajority),
-          IntStream.range(0, 12)
+          IntStream.range(0, processes)
               .filter(number -> !away.contains(number))
               .mapToObj(number ->
                   new LimpingNodes.Report(
@@ -69,6 +73,16 @@ class LimpingNodesTest {
     assertThat(after(500, Set.of())).containsExactly("n1");
     missedByProxy = List.of();
     assertThat(after(201, Set.of())).isEmpty();
+  }
+
+  @Test
+  void aReplacedProcessThatLingersNeitherMakesNorEndsItsSuccessorsLimp() {
+    assertThat(after(1, Set.of())).isEmpty();
+    processes++;
+    assertThat(after(5, Set.of(5))).isEmpty();
+    assertThat(after(5, Set.of(5, SUCCESSOR))).containsExactly("n5");
+    assertThat(after(100, Set.of())).containsExactly("n5");
+    assertThat(after(101, Set.of())).isEmpty();
   }
 
   @Test
