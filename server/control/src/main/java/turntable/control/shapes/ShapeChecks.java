@@ -13,6 +13,7 @@ import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.memory.Futures;
 
@@ -35,17 +36,34 @@ public final class ShapeChecks {
     return progress.get();
   }
 
-  /** A proxy that is still in the fleet counts as working, since it watches the engine itself. */
   KnownShape check(KnownShape shape) {
     List<Member> proxies = catalog.fleet().withRole(Member.Role.PROXY);
     if (proxies.isEmpty()) {
       throw new RpcException(RpcException.Reason.NOT_SENT, "no proxy is running");
     }
     Member proxy = proxies.get(Math.floorMod(shape.key(), proxies.size()));
+    AtomicLong worked = new AtomicLong(Long.MAX_VALUE);
     return await(
         proxy,
         transport.call(
-            proxy.address(), ControlProtocol.CHECK, shape, Deadline.after(Survey.LONGEST_CHECK)));
+            proxy.address(), ControlProtocol.CHECK, shape, Deadline.after(Survey.LONGEST_CHECK)),
+        () -> askAbout(shape, proxy, worked));
+  }
+
+  /** The proxy may only be waiting for a node of engine B. */
+  private void askAbout(KnownShape shape, Member proxy, AtomicLong worked) {
+    var _ =
+        transport
+            .call(
+                proxy.address(),
+                ControlProtocol.CHECK_PROGRESS,
+                shape.key(),
+                Deadline.after(TimeLimits.SILENCE))
+            .thenAccept(now -> {
+              if (now > worked.getAndSet(now)) {
+                progress.incrementAndGet();
+              }
+            });
   }
 
   /** Has every proxy sample the shapes that it has not timed yet, and report. */
@@ -60,21 +78,22 @@ public final class ShapeChecks {
     }
     answers.forEach((proxy, answer) -> {
       try {
-        await(proxy, answer);
+        await(proxy, answer, progress::incrementAndGet);
       } catch (RpcException _) {
         // Its shapes stay untimed, as they may without a fault.
       }
     });
   }
 
-  private <R> R await(Member proxy, CompletableFuture<R> answer) {
+  private <R> R await(Member proxy, CompletableFuture<R> answer, Runnable eachSlice) {
     while (!Futures.awaitFor(answer, SLICE_NANOS)) {
       if (!catalog.fleet().members().contains(proxy)) {
         throw new RpcException(RpcException.Reason.TIMED_OUT, proxy.name() + " has left the fleet");
       }
-      progress.incrementAndGet();
+      eachSlice.run();
     }
+    R answered = Transport.await(answer);
     progress.incrementAndGet();
-    return Transport.await(answer);
+    return answered;
   }
 }

@@ -20,25 +20,30 @@ public record ControllerClient(Transport transport, Catalog catalog) {
   /** It may have to check every table first. Only its progress keeps a statement waiting. */
   private static final Duration LONGEST_WORK = Duration.ofHours(1);
 
+  /** Further attempts that fail soon only repeat the same first steps, which is no progress. */
+  private static final int BELIEVED_ATTEMPTS = 2;
+
   /** Every question can be asked twice, so one that meets a restart goes to the next controller. */
   <Q, R> R ask(Method<Q, R> method, Q request) {
     try (RetryBudget budget = RetryBudget.resume()) {
-      while (true) {
+      for (int failures = 0; ; ) {
+        Deadline lasting = Deadline.after(TimeLimits.STATEMENT);
         try {
-          return askOnce(method, request);
+          return askOnce(method, request, failures < BELIEVED_ATTEMPTS);
         } catch (RpcException failure) {
+          failures = lasting.passed() ? 0 : failures + 1;
           budget.backOff("no controller is running, or it cannot answer: " + failure.getMessage());
         }
       }
     }
   }
 
-  private <Q, R> R askOnce(Method<Q, R> method, Q request) {
+  private <Q, R> R askOnce(Method<Q, R> method, Q request, boolean believed) {
     Address controller = find();
     return await(
         controller,
         transport.call(controller, method, request, Deadline.after(LONGEST_WORK)),
-        checked -> checked);
+        checked -> believed ? checked : 0L);
   }
 
   Address find() {

@@ -108,6 +108,9 @@ public final class DriftGuard implements AutoCloseable {
     ControllerLink link =
         new ControllerLink(transport, catalog, shapes, counts, meter, rehearsal, slowdowns, flips);
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
+    transport.serveBlocking(
+        ControlProtocol.CHECK_PROGRESS,
+        key -> shapes.find(key) instanceof Watch watch ? watch.trialNanos.get() : 0L);
     transport.serveBlocking(ControlProtocol.REPORT, _ -> report(link));
     transport.serveBlocking(
         ControlProtocol.SAMPLE_NOW,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -104,6 +105,23 @@ class SilencesTest {
       assertThat(other.must("SELECT to_regclass('made')")).isEqualTo("made");
       assertThat(lock.join()).isIn("error 40001", "error 08007");
       assertThat(other.must("SELECT pg_try_advisory_lock(7)")).isEqualTo("t");
+    }
+  }
+
+  @Test
+  void aSurveyThatWaitsForEngineBIsNotGettingOn() throws SQLException {
+    List<String> nodes = List.of("engine-b-1", "engine-b-2");
+    nodes.forEach(cluster::stop);
+    try (Client viewer = client("proxy-2", "without_b")) {
+      viewer.must("CREATE TABLE t (id int)", "SET turntable.result_cache = off");
+      for (int i = 0; i < 5; i++) {
+        viewer.must("SELECT id * id - id FROM t WHERE id = " + i);
+      }
+      assertThat(viewer.start("SELECT * FROM turntable.needs_engine_a"))
+          .succeedsWithin(IN_TIME)
+          .isEqualTo("error 40001");
+    } finally {
+      nodes.forEach(cluster::start);
     }
   }
 
