@@ -6,9 +6,11 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -31,8 +33,17 @@ public final class EagerThreads {
   private static final long URGENT_TURN_NANOS = 10_000_000;
   private static final long NEW_TURN_NANOS = 100_000;
 
+  /** More at a stretch is long by nature, and its turns among others are no wait. */
+  private static final int SLICES_OF_SHORT_WORK = 25;
+
   /** Longer than a request takes on a full machine, where timers would add to the load. */
   private static final int BRIEF_TICKS = 4;
+
+  /** Longer than a collection holds a turn up. */
+  private static final long STARVED_NANOS = 80_000_000;
+
+  private static final Duration STARVATION_LASTS = Duration.ofSeconds(3);
+  private static final AtomicReference<@Nullable Deadline> STARVED_UNTIL = new AtomicReference<>();
 
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
 
@@ -41,9 +52,7 @@ public final class EagerThreads {
       Integer.getInteger(
           "jdk.virtualThreadScheduler.parallelism", Runtime.getRuntime().availableProcessors());
 
-  /**
-   * Strictly in order of arrival. The JDK's own pool takes a thread that gave way straight back.
-   */
+  /** In order of arrival. The JDK's own pool takes a thread that gave way straight back. */
   private static final Workers POOL = new Workers("work-", Math.max(2, OWN_PROCESSORS));
 
   /** Not at a low priority, since a long write ends by holding locks that short ones wait for. */
@@ -123,6 +132,25 @@ public final class EagerThreads {
     if (OWN.isBound()) {
       OWN.get().canWait = canWait;
     }
+  }
+
+  /**
+   * From then on, unless an earlier time has been given, this thread passes the others on its loop
+   * and in the pool. Null ends that.
+   */
+  public static void beLateFrom(@Nullable Deadline time) {
+    if (OWN.isBound()) {
+      Scheduler own = OWN.get();
+      Deadline given = own.lateFrom;
+      if (time == null || given == null || time.nanoTime() - given.nanoTime() < 0) {
+        own.lateFrom = time;
+      }
+    }
+  }
+
+  /** For a thread that others are likely to be waiting for. */
+  public static void beLate() {
+    beLateFrom(Deadline.after(Duration.ZERO));
   }
 
   static @Nullable Trace trace() {
@@ -239,6 +267,47 @@ public final class EagerThreads {
     }
   }
 
+  /** How long this thread has waited for its turns since {@link #restartQueueClock}. */
+  public static long queuedNanos() {
+    return OWN.isBound() ? OWN.get().queuedNanos : 0;
+  }
+
+  /** Whether short work has lately waited long for a turn in this process. */
+  public static boolean areStarved() {
+    Deadline until = STARVED_UNTIL.get();
+    return until != null && !until.passed();
+  }
+
+  public static void restartQueueClock() {
+    if (OWN.isBound()) {
+      Scheduler own = OWN.get();
+      own.queuedNanos = 0;
+      own.slices = 0;
+    }
+  }
+
+  /** Gives way on any scheduler, for work that has used up a slice of time. */
+  public static void endSlice() {
+    if (!OWN.isBound() || !OWN.get().running) {
+      LockSupport.parkNanos(1);
+      return;
+    }
+    Scheduler own = OWN.get();
+    long before = own.queuedNanos;
+    giveWayIfDue();
+    if (++own.slices > SLICES_OF_SHORT_WORK) {
+      own.queuedNanos = before;
+    }
+  }
+
+  /** How much of the time since this reading of the clock lies in the thread's present turn. */
+  public static long ranSince(long nanoTime) {
+    long now = System.nanoTime();
+    return OWN.isBound() && OWN.get().running
+        ? Math.min(now - nanoTime, now - OWN.get().turnStart)
+        : now - nanoTime;
+  }
+
   /** Tells, on any thread, whether the calling one is ready to run and waits for its turn. */
   public static BooleanSupplier queueWatch() {
     if (!OWN.isBound()) {
@@ -257,10 +326,13 @@ public final class EagerThreads {
     private volatile long turnStart;
     private boolean urgent;
     private boolean canWait;
+    private @Nullable Deadline lateFrom;
 
     private volatile @Nullable Thread thread;
     private volatile @Nullable Trace trace;
     private long wokenAt;
+    private long queuedNanos;
+    private long slices;
     private volatile boolean queued;
     private volatile boolean running;
 
@@ -299,9 +371,7 @@ public final class EagerThreads {
         return;
       }
       queued = true;
-      if (trace != null) {
-        wokenAt = System.nanoTime();
-      }
+      wokenAt = System.nanoTime();
       if (pool != POOL && (awaitsLock() || isMonitorsHeir())) {
         // No other waiter gets the lock until this one has run, be it a network thread.
         POOL.execute(() -> run(null, POOL));
@@ -325,14 +395,24 @@ public final class EagerThreads {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public void runInPool() {
       Workers chosen = pool;
-      chosen.execute(() -> run(null, chosen));
+      if (isLate() && chosen == POOL) {
+        chosen.executeLate(() -> run(null, chosen));
+      } else {
+        chosen.execute(() -> run(null, chosen));
+      }
     }
 
     @Override
     public boolean canWait() {
-      return canWait;
+      return canWait && !isLate();
+    }
+
+    private boolean isLate() {
+      Deadline from = lateFrom;
+      return from != null && wokenAt - from.nanoTime() >= 0;
     }
 
     @Override
@@ -358,6 +438,10 @@ public final class EagerThreads {
       Runnable turn = requireNonNull(ownTurn);
       long start = System.nanoTime();
       queued = false;
+      queuedNanos += start - wokenAt;
+      if (start - wokenAt > STARVED_NANOS && !LONG_WORK.equals(workers)) {
+        STARVED_UNTIL.set(Deadline.after(STARVATION_LASTS));
+      }
       host = loop;
       hostPool = workers;
       turnStart = start;

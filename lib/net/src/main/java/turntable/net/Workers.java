@@ -1,16 +1,19 @@
 package turntable.net;
 
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
- * A pool that runs turns strictly in order of arrival. While its threads are all stuck in turns
- * that do not end, it grows. So work that never gives way slows the rest down, but cannot stop it.
+ * A pool that runs turns in order of arrival. While its threads are all stuck in turns that do not
+ * end, it grows. So work that never gives way slows the rest down, but cannot stop it.
  */
 final class Workers implements Executor {
   /** Far longer than work that gives way ever keeps a thread. */
@@ -23,6 +26,9 @@ final class Workers implements Executor {
   private final ThreadPoolExecutor pool;
   private final AtomicBoolean watching = new AtomicBoolean();
   private final AtomicLong begun = new AtomicLong();
+
+  /** Each runs its turn, or says that it has had it already. */
+  private final Queue<BooleanSupplier> late = new ConcurrentLinkedQueue<>();
 
   Workers(String name, int threads) {
     this.threads = threads;
@@ -42,8 +48,26 @@ final class Workers implements Executor {
     pool.execute(() -> {
       begun.incrementAndGet();
       turn.run();
+      for (BooleanSupplier next = late.poll(); next != null && !next.getAsBoolean(); ) {
+        next = late.poll();
+      }
     });
     watchIfNeeded();
+  }
+
+  /** Such turns also get every other place, so they pass a queue but cannot stop it. */
+  void executeLate(Runnable turn) {
+    AtomicBoolean taken = new AtomicBoolean();
+    BooleanSupplier once =
+        () -> {
+          boolean first = taken.compareAndSet(false, true);
+          if (first) {
+            turn.run();
+          }
+          return first;
+        };
+    late.add(once);
+    execute(once::getAsBoolean);
   }
 
   boolean hasQueue() {

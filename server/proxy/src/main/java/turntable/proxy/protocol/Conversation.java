@@ -145,7 +145,7 @@ final class Conversation {
           dropCancel();
         }
         awaitRoomForMessages();
-        if (type == 'P' || type == 'B' || type == 'Q') {
+        if ((type == 'P' || type == 'B' || type == 'Q') && !inbox.wasTurnedAway()) {
           Foresight.lookAhead(message, connection, session, named, statements, extended);
         }
         handle(message);
@@ -265,6 +265,7 @@ final class Conversation {
     boolean holdsLocks = session.transaction().mayHoldLocks();
     EagerThreads.setCanWait(!inBlock && !holdsLocks);
     if (idle && !inBlock && !holdsLocks) {
+      EagerThreads.beLateFrom(null);
       connection.seat().rest();
     }
     connection.setBetweenTransactions(idle && !inBlock);

@@ -69,6 +69,11 @@ final class Inbox {
     return turnedAway == null;
   }
 
+  /** Its writes will be refused, so none may run ahead of its turn. */
+  boolean wasTurnedAway() {
+    return turnedAway != null;
+  }
+
   void leavePlace() {
     if (ticket != null) {
       ticket.leave();

@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -13,6 +12,7 @@ import turntable.engineapi.Terms;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.net.Address;
+import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.notify.Mailbox;
 import turntable.proxy.plan.Names;
@@ -306,8 +306,8 @@ public final class Session implements AdvisoryLocks.Holder {
   /** Also gives way, since a virtual thread that never blocks would keep other sessions waiting. */
   public void checkCancelled() {
     cancellation().throwIfCancelled();
-    if (System.nanoTime() - gaveWayAt > TIME_SLICE_NANOS) {
-      LockSupport.parkNanos(1);
+    if (EagerThreads.ranSince(gaveWayAt) > TIME_SLICE_NANOS) {
+      EagerThreads.endSlice();
       gaveWayAt = System.nanoTime();
     }
   }

@@ -220,6 +220,13 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aSlowQueueStarvesNoPieceAndWastesNoTurn() throws Exception {
+    assertThat(simulate(SlowQueues.class, 0, 2))
+        .containsExactly(
+            "a piece in two slow queues: 1, the others [done]", "a turn after eight seconds: 1");
+  }
+
+  @Test
   void aCancelEndsAWaitForAFailedNodeAndKeepsEarlierLocks() throws Exception {
     assertThat(simulate(Cancels.class, 0, 1))
         .containsExactly(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -54,6 +55,9 @@ public final class Holder {
 
   /** The sessions of the pieces that it waits for, in their order. */
   volatile Collection<Integer> waitsFor = List.of();
+
+  /** When those pieces first met the lock that it waits for. */
+  private volatile OptionalLong waitingSince = OptionalLong.empty();
 
   private long keptBytes;
 
@@ -154,8 +158,13 @@ public final class Holder {
     activeSince = System.nanoTime() - nanos;
   }
 
-  public void waitFor(Collection<Integer> sessions) {
+  public void waitFor(Collection<Integer> sessions, long since) {
     waitsFor = sessions;
+    waitingSince = OptionalLong.of(since);
+  }
+
+  long waitingSince(long otherwise) {
+    return waitingSince.orElse(otherwise);
   }
 
   public boolean isLeaving() {

@@ -60,7 +60,11 @@ final class Lock {
       int step,
       boolean inTurn,
       long since,
-      CompletableFuture<Void> granted) {}
+      CompletableFuture<Void> granted) {
+    Waiter {
+      since = holder.waitingSince(since);
+    }
+  }
 
   /** Null for the table. */
   final @Nullable RowKey key;

@@ -39,12 +39,17 @@ public final class Waits {
   /** A queue that has not moved for this long is behind an idle client, or in a deadlock. */
   private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final long LONGEST_STANDSTILL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final long UNLISTED = 0;
 
   private static final class Wait {
     final Job job;
     final long tableId;
-    final boolean yields;
+
+    /** It gives up once its queue has stood still for this long. Zero if it never does. */
+    final long yieldsAfterNanos;
+
     final CompletableFuture<Void> event;
     final Waiting.Cause cause;
     final long since = System.nanoTime();
@@ -61,10 +66,14 @@ public final class Waits {
     long id;
 
     Wait(
-        Job job, long tableId, boolean yields, CompletableFuture<Void> event, Waiting.Cause cause) {
+        Job job,
+        long tableId,
+        long yieldsAfterNanos,
+        CompletableFuture<Void> event,
+        Waiting.Cause cause) {
       this.job = job;
       this.tableId = tableId;
-      this.yields = yields;
+      this.yieldsAfterNanos = yieldsAfterNanos;
       this.event = event;
       this.cause = cause;
     }
@@ -92,18 +101,26 @@ public final class Waits {
    * holdsOthers}, it gives up once its queue stands still, and so is never part of a deadlock.
    */
   public Waiting unlisted(Job job, boolean holdsOthers) {
-    return of(job, UNLISTED, holdsOthers);
+    return unlisted(job, holdsOthers, 0);
+  }
+
+  /**
+   * The longer those have waited, the longer a turn may take, or a slow queue would starve them.
+   */
+  public Waiting unlisted(Job job, boolean holdsOthers, long waitedNanos) {
+    long standstill = Math.clamp(waitedNanos / 2, STANDSTILL_NANOS, LONGEST_STANDSTILL_NANOS);
+    return of(job, UNLISTED, holdsOthers ? standstill : 0);
   }
 
   public Waiting of(Job job, long tableId) {
-    return of(job, tableId, false);
+    return of(job, tableId, 0);
   }
 
-  private Waiting of(Job job, long tableId, boolean yields) {
+  private Waiting of(Job job, long tableId, long yieldsAfterNanos) {
     return new Waiting() {
       @Override
       public void until(CompletableFuture<Void> event, Cause cause) {
-        await(new Wait(job, tableId, yields, event, cause));
+        await(new Wait(job, tableId, yieldsAfterNanos, event, cause));
       }
 
       @Override
@@ -173,7 +190,7 @@ public final class Waits {
       Waiting.Blockers blockers = wait.cause.blockers();
       blockers.holders().forEach(holder -> holder.makesWayFor(wait.job.caller()));
       excuse(wait, blockers.chief());
-      if (goesOn(wait, blockers) && !wait.yields && wait.nanos() > LOOK_EVERY_NANOS) {
+      if (goesOn(wait, blockers) && wait.yieldsAfterNanos == 0 && wait.nanos() > LOOK_EVERY_NANOS) {
         waits.add(wait);
         wait.id = wait.id == 0 ? ++lastId : wait.id;
         edges.add(
@@ -216,7 +233,7 @@ public final class Waits {
   private boolean goesOn(Wait wait, Waiting.Blockers blockers) {
     try {
       wait.job.throwIfCancelled();
-      if (wait.yields && wait.lastLook - wait.behindSince > STANDSTILL_NANOS) {
+      if (wait.yieldsAfterNanos > 0 && wait.lastLook - wait.behindSince > wait.yieldsAfterNanos) {
         throw AgainException.overtaken();
       }
       if (!blockers.areBorrowers()) {

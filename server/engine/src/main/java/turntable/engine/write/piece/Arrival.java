@@ -34,7 +34,11 @@ final class Arrival {
   private final Map<Long, TableWriter> writers = new HashMap<>(8);
   private final List<@Nullable Execution> steps = new ArrayList<>();
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
-  private final List<Need> waitedFor = new ArrayList<>(0);
+
+  /** When it first met each lock that it has waited for. */
+  private final Map<Need, Long> waitedFor = new HashMap<>(0);
+
+  private int waits;
   private boolean foretold;
 
   /** Does all that needs no lock. {@code atPartner} says which of its two writers this node is. */
@@ -149,7 +153,7 @@ final class Arrival {
 
   /** How often it has had to wait, this time included. */
   int waits() {
-    return waitedFor.size();
+    return waits;
   }
 
   /**
@@ -158,10 +162,16 @@ final class Arrival {
    * lacks. Empty if it has waited too often.
    */
   List<Need> pathPast(List<Need> needs) {
-    if (waitedFor.size() == MAX_WAITS) {
+    if (waits == MAX_WAITS) {
       return List.of();
     }
-    waitedFor.add(needs.getLast());
-    return needs.stream().filter(waitedFor::contains).distinct().toList();
+    waits++;
+    waitedFor.putIfAbsent(needs.getLast(), System.nanoTime());
+    return needs.stream().filter(waitedFor::containsKey).distinct().toList();
+  }
+
+  /** For a lock of its path. */
+  long waitingSince(Need need) {
+    return requireNonNull(waitedFor.get(need));
   }
 }

@@ -1,6 +1,9 @@
 package turntable.engine.write.piece;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +38,22 @@ final class Vigil {
    */
   private static final int FEW = 4;
 
+  /**
+   * Pieces that have waited so long go back to their first places in the queues. Until then they go
+   * to the end, where others can join them.
+   */
+  private static final Duration SENIOR = Duration.ofMillis(200);
+
   private static final int WAITS_WITHOUT_KEEPING = 2;
 
   private final Workshop shop;
   private final List<Need> path;
   private final Arrival first;
+  private final boolean senior;
+
+  /** When the first piece first met each lock. */
+  private final Map<Need, Long> since = new HashMap<>(2);
+
   private final Map<Arrival, CompletableFuture<Void>> members = new LinkedHashMap<>();
   private boolean over;
 
@@ -60,6 +74,9 @@ final class Vigil {
     this.path = path;
     this.first = first;
     this.awaited = path.getFirst();
+    path.forEach(need -> since.put(need, first.waitingSince(need)));
+    long now = System.nanoTime();
+    this.senior = since.values().stream().anyMatch(met -> now - met > SENIOR.toNanos());
     var _ = join(first);
   }
 
@@ -67,9 +84,12 @@ final class Vigil {
     return path;
   }
 
-  /** False if it is too late, or the piece would pass others who wait. */
+  /** False if it is too late, or the piece would pass others who wait, or lose its own place. */
   synchronized boolean join(Arrival piece) {
-    if (over || isFollowed.getAsBoolean()) {
+    Need need = awaited;
+    long younger = piece.waitingSince(need) - requireNonNull(since.get(need));
+    boolean cameTogether = senior && younger < BRIEF.toNanos();
+    if (over || -younger > SENIOR.toNanos() || (!cameTogether && isFollowed.getAsBoolean())) {
       return false;
     }
     CompletableFuture<Void> dismissed = new CompletableFuture<>();
@@ -103,11 +123,12 @@ final class Vigil {
     try {
       Job job = standInFor(loan);
       boolean holdsOthers = false;
+      long waited = System.nanoTime() - requireNonNull(since.get(needs.getFirst()));
       for (Need need : needs) {
         awaited = need;
         switch (need) {
           case Need.AtPartner there -> loan.partner().await(there, first.request(), holdsOthers);
-          case Need.Here here -> await(here, loan, shop.waits().unlisted(job, holdsOthers));
+          case Need.Here here -> await(here, loan, shop.waits().unlisted(job, holdsOthers, waited));
         }
         holdsOthers = true;
       }
@@ -121,7 +142,7 @@ final class Vigil {
 
   private void await(Need.Here need, Loan loan, Waiting waiting) {
     Holder holder = loan.holderIn(need.writer());
-    holder.waitFor(sessions);
+    holder.waitFor(sessions, senior ? requireNonNull(since.get(need)) : System.nanoTime());
     isFollowed = () -> need.writer().locks().hasWaitersBehind(holder, need.key());
     loan.await(
         need,
@@ -166,7 +187,7 @@ final class Vigil {
 
   /** Waits as the piece's own request, which may be cancelled or run out of time. */
   private void attend(Arrival piece, CompletableFuture<Void> dismissed) {
-    long since = System.nanoTime();
+    long began = System.nanoTime();
     boolean timed = piece.job().terms().lockTimeoutMillis() != 0;
     long brief =
         BRIEF.toNanos() + (timed ? 0 : BRIEF_TRIPS) * shop.services().catalog().roundTripNanos();
@@ -176,7 +197,7 @@ final class Vigil {
     try {
       if (!isCrowded() || timed) {
         if (awaited instanceof Need.Here need) {
-          need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), since);
+          need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), began);
         }
         throw new AgainException(Reply.Why.WOULD_WAIT);
       }

@@ -201,6 +201,10 @@ public final class Exchange {
   }
 
   private void excuse(EngineProtocol.Queued queued, RetryBudget budget) {
+    if (queued.nanos() > SLICE_NANOS) {
+      // Those behind it in that queue wait for all that its transaction has yet to do.
+      EagerThreads.beLate();
+    }
     budget.excuse(queued.excusedNanos() - excusedNanos);
     excusedNanos = Math.max(excusedNanos, queued.excusedNanos());
   }
@@ -374,6 +378,7 @@ public final class Exchange {
         answer = waited.reply();
       }
       excuse(queued, budget);
+      budget.noteQueued(queued.nanos() - queued.excusedNanos());
       long worked = workedNanos(queued, false);
       budget.noteAttempt(
           worked < PROBED_NANOS && computed < LONG_BY_NATURE_NANOS

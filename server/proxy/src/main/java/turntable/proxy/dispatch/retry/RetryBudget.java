@@ -8,6 +8,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -54,6 +55,12 @@ public final class RetryBudget implements AutoCloseable {
 
   private static final long STALLED_NANOS = TimeLimits.HOLDER_STALLED.toNanos();
 
+  /** An older request goes before those that have all their time left. */
+  private static final long LATE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** With {@link TimeLimits#LAST_RESOLVE}, time enough for a commit on a very busy cluster. */
+  private static final long UNTROUBLED_COMMIT_NANOS = Duration.ofMillis(300).toNanos();
+
   private final StepPace pace;
   private Deadline deadline = Deadline.after(TimeLimits.STATEMENT);
 
@@ -63,6 +70,9 @@ public final class RetryBudget implements AutoCloseable {
   /** The request's time between steps, which is the proxy's own or the client's. */
   private long gapsNanos;
 
+  /** Time between steps in a queue for a thread. It counts as a part of the next step. */
+  private long starvedNanos;
+
   /** How much of the present step has been found to be no wait. */
   private long creditedNanos;
 
@@ -71,6 +81,9 @@ public final class RetryBudget implements AutoCloseable {
 
   /** The present statement's time, as far as it is known to have been a wait. */
   private long waitedNanos;
+
+  /** Its time in queues for locks and threads, which tells of no fault. */
+  private long queuedNanos;
 
   /** The last attempt's work, as far as it still counts against the deadline. */
   private long workedNanos;
@@ -132,15 +145,27 @@ public final class RetryBudget implements AutoCloseable {
   }
 
   private void endGap(long now) {
-    putOff(0, worthOfGap(now));
-    gapsNanos += now - changedAt;
-    fallBehind(changedAt - now);
-    changedAt = now;
+    long own = ownPartOfGap(now);
+    putOff(0, worthOfGap(own));
+    gapsNanos += own;
+    starvedNanos += now - changedAt - own;
+    noteQueued(now - changedAt - own);
+    fallBehind(-own);
+    startGap(now);
     creditedNanos = 0;
   }
 
-  private long worthOfGap(long now) {
-    return withoutCold(gapsNanos + now - changedAt) - withoutCold(gapsNanos);
+  private void startGap(long now) {
+    changedAt = now;
+    EagerThreads.restartQueueClock();
+  }
+
+  private long ownPartOfGap(long now) {
+    return Math.max(0, now - changedAt - EagerThreads.queuedNanos());
+  }
+
+  private long worthOfGap(long nanos) {
+    return withoutCold(gapsNanos + nanos) - withoutCold(gapsNanos);
   }
 
   /** Gaps that use up the whole doubt by themselves are a slow client's, or long by nature. */
@@ -160,12 +185,13 @@ public final class RetryBudget implements AutoCloseable {
     if (--openSteps == 0) {
       forgiveWork();
       long now = System.nanoTime();
-      long took = now - changedAt;
+      long took = now - changedAt + starvedNanos;
+      starvedNanos = 0;
       long waited = pace.noteStep(took, Math.max(0, took - creditedNanos));
       putOff(0, pace.takeEarned());
       waitedNanos += waited;
       fallBehind(waited - (took - waited));
-      changedAt = now;
+      startGap(now);
     }
   }
 
@@ -203,6 +229,7 @@ public final class RetryBudget implements AutoCloseable {
     firstLost = null;
     lostTwo = false;
     waitedNanos = 0;
+    queuedNanos = 0;
   }
 
   /**
@@ -214,6 +241,7 @@ public final class RetryBudget implements AutoCloseable {
     piecesNanos = 0;
     long now = System.nanoTime();
     Deadline own = new Deadline(arrivedAt + TimeLimits.STATEMENT.toNanos());
+    EagerThreads.beLateFrom(new Deadline(arrivedAt + LATE_NANOS));
     boolean behind = arrivedAt - changedAt <= 0;
     if (behind) {
       endGap(now);
@@ -227,7 +255,7 @@ public final class RetryBudget implements AutoCloseable {
         pace.reset();
       }
       fallBehind(changedAt - now);
-      changedAt = now;
+      startGap(now);
     }
   }
 
@@ -253,7 +281,7 @@ public final class RetryBudget implements AutoCloseable {
 
   /** The deadline that a step would have if it began now. */
   public Deadline remaining() {
-    long earned = openSteps > 0 ? 0 : worthOfGap(System.nanoTime()) - doubtedNanos;
+    long earned = openSteps > 0 ? 0 : worthOfGap(ownPartOfGap(System.nanoTime())) - doubtedNanos;
     return earned > 0 ? new Deadline(deadline.nanoTime() + earned) : deadline;
   }
 
@@ -375,10 +403,19 @@ public final class RetryBudget implements AutoCloseable {
     }
   }
 
-  /** The last of many statements has met no trouble of its own, and needs less. */
+  /** For time within a step in a queue that moved, once the statement's turn has come. */
+  public void noteQueued(long nanos) {
+    queuedNanos += nanos;
+  }
+
+  /**
+   * One that has met no trouble needs less: the last of many statements, or one that has only stood
+   * in queues. Refusing that one would waste its turn, and make those behind it late as well.
+   */
   public void requireTimeToCommit() {
-    long waited = waitedNanos + System.nanoTime() - changedAt - creditedNanos;
-    if (deadline.remainingNanos() < Math.min(waited, TimeLimits.LEAST_FOR_COMMIT.toNanos())) {
+    long waited = waitedNanos + starvedNanos + System.nanoTime() - changedAt - creditedNanos;
+    long needed = Math.max(waited - queuedNanos, Math.min(waited, UNTROUBLED_COMMIT_NANOS));
+    if (deadline.remainingNanos() < Math.min(needed, TimeLimits.LEAST_FOR_COMMIT.toNanos())) {
       throw refusal("the commit could not be made in time");
     }
     pace.noteCommit();

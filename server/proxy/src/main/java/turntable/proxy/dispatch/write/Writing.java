@@ -16,6 +16,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.PickedRows;
@@ -105,6 +106,9 @@ public final class Writing {
   private Done run(Supplier<@Nullable Done> attempts) {
     owner.open(scope.snapshot().position());
     owner.accept(invocation.cancellation().terms());
+    if (!isLone() && links.written().isContended(table.id())) {
+      EagerThreads.beLate();
+    }
     while (true) {
       invocation.cancellation().throwIfCancelled();
       Done done = attempts.get();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.TimeLimits;
 import turntable.sql.memory.Futures;
 
@@ -66,6 +67,28 @@ class RetryBudgetTest {
         step.noteProgress();
       }
     });
+  }
+
+  @Test
+  void aQueueForAThreadIsAWait() {
+    CompletableFuture<Long> waited = new CompletableFuture<>();
+    EagerThreads.start(() -> {
+      RetryBudget budget = new RetryBudget();
+      budget.begin(System.nanoTime());
+      for (int i = 0; i < 20 * Math.max(2, Runtime.getRuntime().availableProcessors()); i++) {
+        EagerThreads.start(RetryBudgetTest::keepThread);
+      }
+      EagerThreads.giveWay();
+      budget.during(() -> RetryBudget.waitFor(_ -> true));
+      waited.complete(budget.waitedNanos());
+    });
+    assertThat(Duration.ofNanos(waited.join())).isGreaterThan(Duration.ofMillis(50));
+  }
+
+  private static void keepThread() {
+    for (Deadline end = Deadline.after(Duration.ofMillis(10)); !end.passed(); ) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test
