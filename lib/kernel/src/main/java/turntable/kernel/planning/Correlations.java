@@ -54,7 +54,7 @@ final class Correlations {
     }
     boolean hides =
         switch (plan) {
-          case Plan.Project project -> isGrouped(project.input());
+          case Plan.Project project -> !isMerged(project);
           case Plan.Filter _ -> false;
           default -> true;
         };

@@ -49,6 +49,7 @@ import turntable.sql.syntax.Statement.Do;
 import turntable.sql.syntax.Statement.Explain;
 import turntable.sql.syntax.Statement.Plannable;
 import turntable.sql.syntax.Statement.Prepare;
+import turntable.sql.type.Environment;
 import turntable.sql.type.PseudoType;
 import turntable.sql.type.SqlType;
 
@@ -226,11 +227,23 @@ final class EngineWork {
               .flatMap(name -> firedBy(relation(name), List.of(Trigger.Event.TRUNCATE)))
               .toList();
       case SchemaChange.CreateTableAs table -> of(table.query(), types);
-      case SchemaChange.CreateMaterializedView view -> of(view.table().query(), types);
+      case SchemaChange.CreateMaterializedView view -> {
+        if (view.table().withData()) {
+          requireFitForWrite(plan(Recipe.of(view.table().query().text(), types)));
+        }
+        yield of(view.table().query(), types);
+      }
       case SchemaChange.Refresh refresh when refresh.withData() ->
           refresh(relation(refresh.name()));
       default -> List.of();
     };
+  }
+
+  private static void requireFitForWrite(CachedPlan query) {
+    Refusals.ofWrite(query);
+    if (query.needsProxy() && !query.callsRoutines()) {
+      throw Environment.noSession();
+    }
   }
 
   private List<Statement> refresh(Item view) {

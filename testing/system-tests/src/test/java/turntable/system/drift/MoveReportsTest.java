@@ -136,6 +136,12 @@ class MoveReportsTest {
         EXPLAIN WITH gone AS (DELETE FROM jobs RETURNING id) INSERT INTO jobs TABLE gone
         EXPLAIN TABLE jobs
         COPY pg_class TO STDOUT
+        CREATE TABLE held AS SELECT pg_try_advisory_xact_lock(id) FROM jobs
+        CREATE MATERIALIZED VIEW held1 AS SELECT pg_try_advisory_xact_lock(id) FROM jobs
+        CREATE MATERIALIZED VIEW held2 AS SELECT pg_try_advisory_xact_lock(id) FROM jobs WITH NO DATA
+        CREATE MATERIALIZED VIEW held3 AS SELECT pg_try_advisory_xact_lock(same(id)) FROM jobs
+        CREATE MATERIALIZED VIEW named AS SELECT relname FROM pg_class
+        CREATE MATERIALIZED VIEW signed AS SELECT id, current_user::text AS who FROM jobs
         """
             .lines()
             .toList()) {
