@@ -183,8 +183,9 @@ public record ClusterDescription(
         nodes.stream()
             .filter(near)
             .sorted(Comparator.comparing(NodeDescription::role))
+            .map(NodeDescription::name)
             .toList()
-            .indexOf(node);
+            .indexOf(node.name());
     Address own = nearRelays.get(place % nearRelays.size()).address();
     List<Address> relays = new ArrayList<>(all.stream().map(NodeDescription::address).toList());
     relays.remove(own);

@@ -42,6 +42,11 @@ class ClusterDescriptionTest {
     ClusterDescription large = withRelays(2);
     assertThat(large.relaysOf(large.node("catalog-1"))).isEmpty();
     assertThat(large.relaysOf(large.node("relay-1"))).isEmpty();
+    NodeDescription moved = large.node("engine-a-1");
+    assertThat(SparePorts.of(moved, large))
+        .hasSizeGreaterThan(1)
+        .map(large::relaysOf)
+        .containsOnly(large.relaysOf(moved));
     ClusterDescription small = withRelays(0);
     assertThat(small.relaysOf(small.node("proxy-1"))).isEmpty();
   }
