@@ -1,13 +1,21 @@
-# Small differences that only some paths have (open)
+# Small differences that only some paths have (in part open)
 
 Found by the replay of the cases.
 
-**Showed.** `pg_stat_user_tables` lacks an uncommitted table. `pg_prepared_statements` shows one statement of a string, and a later time. `PG_CONTEXT` leaves out a function's schema. An access list is sent in binary as `text[]`. `PREPARE` or Describe of a write takes no lock, so it can get `0A000` behind a change of a result column's type (generated seeds 851 and 856). A `MERGE` with a trigger keeps a weaker lock on a row that it no longer deletes. With a trigger, an upsert that leaves its partition gets `23514` for `0A000`, an unread column of a sorted subquery does not fail, and `suppress_redundant_updates_trigger` skips a row that PostgreSQL rewrites for its generated column.
+**Fixed.** `pg_stat_user_tables` lacked an uncommitted table, which has no head yet. `pg_prepared_statements` showed one statement of a string, and a time of its own. It now has the request's time, and its whole text up to 1,024 characters. `conkey` is NULL for a check of no column.
 
-**Cause.** Each has its own. None was traced.
+**Open.** No fix was tried for these.
 
-**Fix.** None was tried, but for `conkey`, which is now NULL for a check of no column.
+| Difference | Cause |
+| --- | --- |
+| `pg_relation_size` is zero for an uncommitted table | It reads the committed head |
+| `PG_CONTEXT` leaves out a function's schema | A call knows only its bare name |
+| An access list is sent in binary, where PostgreSQL fails | It is a `text[]` here |
+| A `MERGE` with a trigger keeps a weaker lock on a row that it no longer deletes | One piece locks the rows of all its branches |
+| With a trigger, an upsert that leaves the partition which it names gets `23514` for `0A000` | Only a move within the named table counts as one |
+| With a trigger, an unread column of a sorted subquery does not fail | The subquery is not saved, so the planner drops the column |
+| `suppress_redundant_updates_trigger` skips a row that PostgreSQL rewrites | There an earlier PL/pgSQL trigger clears the generated column, so the rows differ |
 
 **Cost.** None.
 
-**Test.** The open case `details-by-path`. `replays-left-out.txt` names the replay of each.
+**Test.** `cases/other-paths.txt`, with the open case. `replays-left-out.txt` names the replay of each.

@@ -1,4 +1,4 @@
-# A write computed rows of a joined subquery that it had ruled out (in part open)
+# A write computed rows of a joined subquery that it had ruled out
 
 **Showed.** `UPDATE t SET cents = share FROM (SELECT DISTINCT id, cents AS own, 100 / cents AS share FROM u) s WHERE s.id = t.id AND own > 0` divided by zero. So did sorted, grouped, windowed and `UNION` subqueries,
 and one with `nextval` drew for every row, so the write stored other numbers than PostgreSQL.
@@ -16,7 +16,7 @@ Of 2,646 combined statements, those that fail only here fell from 195 to 63, wit
 
 **Failed tries.** Letting it sink as other terms do made it fail on rows that the subquery's joins drop. Keeping the written order put `code::int > 0` before the `n > 1` that had guarded it.
 
-**Open (`guard-outside-distinct`).** It does not pass `DISTINCT ON`, or a subquery's own `HAVING`.
+**Other forms.** A guard also passes `HAVING`, the keys of `DISTINCT ON`, `INTERSECT` and an inner `LATERAL` join. So, as in PostgreSQL, a term on an aggregate no longer guards a term on the group's keys.
 
 **Test.** `cases/guarded-sources.txt`.
 

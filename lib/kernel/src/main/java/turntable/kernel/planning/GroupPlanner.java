@@ -61,7 +61,8 @@ final class GroupPlanner {
   Planned aggregate(Plan.Aggregate aggregate, Demand demand) {
     List<Expr> here = new ArrayList<>(demand.filters());
     List<Expr> pushed = aggregate.sets().isEmpty() ? pushThroughKeys(aggregate, here) : List.of();
-    boolean guarded = here.isEmpty() && demand.filters().stream().anyMatch(Terms::mayFail);
+    boolean guarded =
+        demand.filters().stream().anyMatch(term -> Terms.mayFail(term) && !here.contains(term));
     BitSet wanted = Terms.with(demand.columns(), here);
     List<AggregateCall> calls =
         aggregate.calls().stream().filter(call -> wanted.get(call.output().id())).toList();
@@ -124,13 +125,30 @@ final class GroupPlanner {
     BitSet others = Terms.ids(aggregate.output());
     others.andNot(keys);
     Map<Integer, Expr> values = Terms.definitions(exact);
-    return Exprs.map(
-        takeMovable(terms, term -> Terms.readsOnly(term, keys, others), needsGuard(aggregate)),
-        term -> Exprs.substitute(term, values));
+    // PostgreSQL tests an aggregate's value last, so such a term guards no term on the keys.
+    BitSet results = Terms.ids(aggregate.calls().stream().map(AggregateCall::output).toList());
+    List<Expr> early = new ArrayList<>(terms);
+    early.removeIf(term -> Terms.reads(term).intersects(results) && !Terms.isVolatile(term));
+    List<Expr> moved =
+        takeMovable(early, term -> Terms.readsOnly(term, keys, others), needsGuard(aggregate));
+    terms.removeAll(moved);
+    return Exprs.map(moved, term -> Exprs.substitute(term, values));
+  }
+
+  /** Takes the terms on the keys of a DISTINCT ON, if its input needs them as guards. */
+  static List<Expr> takeGuards(Plan.DistinctOn distinct, List<Expr> terms) {
+    if (terms.isEmpty() || !needsGuard(distinct)) {
+      return List.of();
+    }
+    BitSet keys =
+        Terms.ids(distinct.keys().stream().flatMap(key -> exactColumn(key).stream()).toList());
+    BitSet others = Terms.ids(distinct.output());
+    others.andNot(keys);
+    return takeMovable(terms, term -> Terms.readsOnly(term, keys, others), true);
   }
 
   /** A term that may fail moves only as a guard, and only if none stays that could be its own. */
-  private static List<Expr> takeMovable(List<Expr> terms, Predicate<Expr> fits, boolean asGuards) {
+  static List<Expr> takeMovable(List<Expr> terms, Predicate<Expr> fits, boolean asGuards) {
     boolean all =
         asGuards
             && terms.stream()
@@ -151,7 +169,7 @@ final class GroupPlanner {
   }
 
   /** Volatile calls rule it out, since they would be made for fewer rows. */
-  private static boolean needsGuard(Plan plan) {
+  static boolean needsGuard(Plan plan) {
     return Plans.anyExpression(plan, Terms::canFailItself)
         && !Plans.anyExpression(
             plan, node -> node instanceof Expr.Call call && Compiler.isVolatile(call));
@@ -193,7 +211,7 @@ final class GroupPlanner {
                     appends
                         || Exprs.freeColumns(term).stream()
                             .allMatch(column -> isExact(column.type())),
-                set.kind() == Plan.SetKind.UNION && needsGuard(set));
+                set.kind() != Plan.SetKind.EXCEPT && needsGuard(set));
     BitSet needed = Terms.with(demand.columns(), here);
     // Grouped by nothing, no rows would still make a group. So rows of no columns get a constant.
     List<Column> columns =

@@ -91,7 +91,17 @@ final class JoinPlanner {
     List<Expr> above = new ArrayList<>(demand.filters());
     List<Expr> leftTerms =
         Terms.take(above, term -> Terms.readsOnly(term, leftColumns, rightColumns));
-    Plan inner = new Plan.Filter(join.right(), join.condition());
+    List<Expr> rightTerms =
+        join.kind() == JoinKind.INNER
+            ? GroupPlanner.takeMovable(
+                above,
+                term -> Terms.readsOnly(term, rightColumns, leftColumns),
+                GroupPlanner.needsGuard(join.right()))
+            : List.of();
+    Plan inner =
+        join.condition().equals(Exprs.TRUE)
+            ? join.right()
+            : new Plan.Filter(join.right(), join.condition());
     List<Column> bound =
         Plans.freeColumns(inner).stream().filter(column -> leftColumns.get(column.id())).toList();
     BitSet needed = Terms.with(demand.columns(), above);
@@ -100,7 +110,7 @@ final class JoinPlanner {
             join.left(),
             new Demand(leftTerms, Terms.with(needed, Exprs.references(bound)), demand.firstBy()));
     Scope scope = planner.scope().nest(bound);
-    Planned right = planner.in(scope).plan(inner, Demand.of(needed));
+    Planned right = planner.in(scope).planGuarded(inner, new Demand(rightTerms, needed, null));
     int[] places =
         bound.stream().mapToInt(column -> Scope.indexOf(left.layout(), column)).toArray();
     Batch padding = join.kind() == JoinKind.LEFT ? JoinSpec.nullRows(right.types(), 1) : null;

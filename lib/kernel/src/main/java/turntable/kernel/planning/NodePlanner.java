@@ -139,7 +139,12 @@ public final class NodePlanner {
     }
     return switch (plan) {
       case Plan.Project project -> planProject(project, demand, this::planGuarded);
-      case Plan.Aggregate _, Plan.SetOperation _ -> plan(plan, demand);
+      case Plan.Sort sort -> new OrderPlanner(this).sort(sort, demand, null, this::planGuarded);
+      case Plan.Aggregate _,
+          Plan.SetOperation _,
+          Plan.DistinctOn _,
+          Plan.Filter(Plan.Aggregate _, _) ->
+          plan(plan, demand);
       default -> {
         List<Expr> here = new ArrayList<>(demand.filters());
         List<Expr> pushed = Terms.take(here, term -> !Terms.mayFail(term));

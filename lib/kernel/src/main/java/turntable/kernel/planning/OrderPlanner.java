@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +48,20 @@ final class OrderPlanner {
 
   /** {@code counts} is the limit just above, if there is one. */
   Planned sort(Plan.Sort sort, Demand demand, Limit.@Nullable Counts counts) {
+    return sort(sort, demand, counts, planner::plan);
+  }
+
+  Planned sort(
+      Plan.Sort sort,
+      Demand demand,
+      Limit.@Nullable Counts counts,
+      BiFunction<Plan, Demand, Planned> planInput) {
     Demand below =
         new Demand(
             demand.filters(),
             Terms.with(demand.columns(), Terms.values(sort.keys())),
             demand.firstBy() == null ? null : sort.keys());
-    Planned input = planner.plan(sort.input(), below);
+    Planned input = planInput.apply(sort.input(), below);
     Traits.Order order = input.traits().order();
     if (order.satisfies(sort.keys())) {
       return input;
@@ -178,9 +187,10 @@ final class OrderPlanner {
   Planned distinctOn(Plan.DistinctOn distinct, Demand demand) {
     List<Expr> keys = distinct.keys();
     BitSet needed = demand.allColumns();
-    Planned input =
-        planner.keysFirst(
-            planner.plan(distinct.input(), Demand.of(Terms.with(needed, keys))), keys, needed);
+    List<Expr> here = new ArrayList<>(demand.filters());
+    Demand below =
+        new Demand(GroupPlanner.takeGuards(distinct, here), Terms.with(needed, keys), null);
+    Planned input = planner.keysFirst(planner.planGuarded(distinct.input(), below), keys, needed);
     Operator rows = input.operator();
     List<SqlType> types = input.types().subList(0, keys.size());
     Ordering ordering = ordering(ascending(keys), 0);
@@ -190,7 +200,7 @@ final class OrderPlanner {
             rows.open(run).map(adjacent ? ordering.firstOfEachRun() : new Unique(run, types)));
     return planner.filter(
         new Planned(firsts, input.layout(), input.traits().scaled(0.5).withoutSeek()),
-        demand.filters(),
+        here,
         demand.columns(),
         true);
   }

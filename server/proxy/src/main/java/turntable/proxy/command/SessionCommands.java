@@ -69,7 +69,13 @@ final class SessionCommands {
         planned = planning.toKeep(planned, planned.recipe().declared());
         planning.confirmAndFix(planned);
         planning.forgetReadPoint();
-        context.statements().put(prepare.name(), planned, text);
+        context
+            .statements()
+            .put(
+                prepare.name(),
+                planned,
+                session.nesting().isInside() ? text : session.event().shortQueryOr(text),
+                session.statementTime());
         yield Answer.done("PREPARE");
       }
       case Statement.Execute execute -> {

@@ -472,6 +472,11 @@ final class KeyEnforcer implements AfterWrites.Queue {
             change.with(rows.stream().map(row -> holders.lost(row, change.namedId())).toList()),
             rows);
     Action action = deleted ? link.key().rules().onDelete() : link.key().rules().onUpdate();
+    if (action == Action.SET_DEFAULT && rows.size() > 1 && transaction.checks().defers(key)) {
+      // A child that gets a key which has had its turn is left to its own, later check.
+      rows.forEach(row -> act(key, change, List.of(row), deleted));
+      return;
+    }
     switch (action) {
       case NO_ACTION -> checkOrDefer(key, old.change());
       case RESTRICT -> old.batches().forEach(batch -> requireNoChild(link, batch, false));

@@ -101,13 +101,7 @@ public final class Executor {
 
   /** Takes the table locks that the statement would take as it ran. */
   public void lockTablesOf(Planned statement) {
-    Reruns.untilCurrent(() -> {
-      Confirmed confirmed = planning.confirm(statement, Place.FOLLOWED);
-      transaction
-          .locks()
-          .takeTargetOf(confirmed.plan(), confirmed.entries(), session.cancellation());
-      return takesLocks(confirmed);
-    });
+    planning.lockTablesOf(statement);
   }
 
   /** Does what the transaction's writes have put off: all, or what is no longer deferred. */

@@ -244,8 +244,32 @@ public final class Planning {
   public void confirmAndFix(Planned statement, HeadStart meanwhile) {
     long messages = session.client().received();
     // The place only decides which locks are taken now. Its run takes any others.
-    reusable = new Reusable(confirm(statement, transaction.placeOfNext(true), meanwhile), messages);
+    Confirmed confirmed = confirm(statement, transaction.placeOfNext(true), meanwhile);
+    CachedPlan plan = confirmed.plan();
+    ReadPoint point = confirmed.point();
+    // A write takes its locks as it runs, but a schema change that is ahead of it may change its
+    // types.
+    if (plan.writes()
+        && point != null
+        && !transaction.modes().readOnly()
+        && locks.mustQueue(plan, point)) {
+      lockTablesOf(statement);
+      confirmed = confirm(statement, transaction.placeOfNext(true));
+    }
+    reusable = new Reusable(confirmed, messages);
     statement.fixTypes();
+  }
+
+  /** Takes the table locks that the statement would take as it ran. */
+  public void lockTablesOf(Planned statement) {
+    Reruns.runUntilCurrent(() -> {
+      Confirmed confirmed = confirm(statement, Place.FOLLOWED);
+      CachedPlan plan = confirmed.plan();
+      locks.takeTargetOf(plan, confirmed.entries(), session.cancellation());
+      if (plan.writes()) {
+        locks.takeFor(plan, confirmed.entries(), confirmed.point(), session.cancellation());
+      }
+    });
   }
 
   /**

@@ -38,9 +38,10 @@ public final class PreparedStatements {
   private final Set<String> counted = new HashSet<>();
   private final Charge memory = MemoryAccount.ofHeap().open("this session's prepared statements");
 
-  /** Keeps what a PREPARE statement made, with that statement's text. */
-  public void put(String name, Prepared statement, String command) {
+  /** Keeps what a PREPARE statement made, with the text and the time of its request. */
+  public void put(String name, Prepared statement, String command, long time) {
     put(name, statement);
+    times.put(name, time);
     commands.put(name, command);
   }
 

@@ -9,12 +9,19 @@ import turntable.sql.function.EventFunctions;
 
 /** The client's statement, and the schema change whose event triggers are running. */
 public final class CurrentEvent implements EventFunctions.Source {
+  private static final int MAX_SHORT_LENGTH = 1 << 10;
+
   private @Nullable String query;
   private @Nullable Supplier<List<@Nullable Object[]>> commands;
 
   /** Null if it is too long to keep. */
   void noteQuery(@Nullable String text) {
     query = text;
+  }
+
+  /** For what a session keeps uncounted: the client's whole request, unless that is long. */
+  public String shortQueryOr(String part) {
+    return query == null || query.length() > MAX_SHORT_LENGTH ? part : query;
   }
 
   public void during(Supplier<List<@Nullable Object[]>> rows, Runnable triggers) {

@@ -20,6 +20,7 @@ import turntable.catalog.api.TableLog;
 import turntable.engineapi.BatchProtocol;
 import turntable.engineapi.EngineProtocol;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.Dispatcher;
@@ -136,7 +137,10 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
         .flatMap(stored -> {
           TableHead head = point.tables().get(stored.getKey());
           if (head == null) {
-            return Stream.empty();
+            Item table = entries.byId(stored.getKey());
+            return table != null && table.entry().definedAt() == 0
+                ? stored.getValue().stream().map(each -> new Estimate(each, 0))
+                : Stream.empty();
           }
           long leaves =
               entries
