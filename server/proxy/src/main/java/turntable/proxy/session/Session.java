@@ -111,11 +111,12 @@ public final class Session implements AdvisoryLocks.Holder {
     this.mailbox =
         new Mailbox(
             services.sessions().feed(), client, database.id(), processId, services.memory());
+    this.temporary = new TemporarySchema(services, processId);
     this.transaction =
-        new TransactionState(services.cluster(), services.memory(), settings, cursors, mailbox);
+        new TransactionState(
+            services.cluster(), services.memory(), settings, cursors, mailbox, temporary::name);
     this.clock = new StatementClock(processId, services.timer(), this::cancelRunning);
     this.roles = new SessionRoles(role, settings);
-    this.temporary = new TemporarySchema(services, processId);
   }
 
   /** Microseconds since 1970. */

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Retention;
 import turntable.metadata.Entries;
@@ -40,6 +41,7 @@ public final class PastReading {
   private final ClusterAccess cluster;
   private final TransactionState transaction;
   private final Settings settings;
+  private final Supplier<@Nullable String> temporarySchema;
 
   /** Kept between transactions, so that one setting always means the same position. */
   private @Nullable Moment named;
@@ -52,7 +54,12 @@ public final class PastReading {
 
   private @Nullable Shown shown;
 
-  PastReading(ClusterAccess cluster, TransactionState transaction, Settings settings) {
+  PastReading(
+      ClusterAccess cluster,
+      TransactionState transaction,
+      Settings settings,
+      Supplier<@Nullable String> temporarySchema) {
+    this.temporarySchema = temporarySchema;
     this.cluster = cluster;
     this.transaction = transaction;
     this.settings = settings;
@@ -151,6 +158,9 @@ public final class PastReading {
   private Moment momentAt(@Nullable Instant time, long position) {
     Entries entries =
         RetryBudget.waitFor(deadline -> cluster.mirror().asAt(position, deadline))
+            .or(() ->
+                RetryBudget.waitFor(deadline -> cluster.mirror().lastingAt(position, deadline))
+                    .map(this::requireNoTemporary))
             .orElseThrow(() ->
                 new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD,
@@ -159,6 +169,20 @@ public final class PastReading {
                         'H',
                         "It starts when the cluster is made or restored, or its upgrade is finalized."));
     return new Moment(time, position, entries, entries.stamp());
+  }
+
+  /** Without its temporary tables, a session's names could mean lasting ones. */
+  private Entries requireNoTemporary(Entries then) {
+    String own = temporarySchema.get();
+    Item schema = own == null ? null : then.schema(own);
+    if (schema != null
+        && cluster.mirror().current().dependents(schema.id()).findAny().isPresent()) {
+      throw new SqlException(
+              SqlState.SNAPSHOT_TOO_OLD,
+              "the history of this session's temporary objects does not reach back to that moment")
+          .with('H', "Drop them, or use a new session.");
+    }
+    return then;
   }
 
   /** For work that is begun again, as after an error. */

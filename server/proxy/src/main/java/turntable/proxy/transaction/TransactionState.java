@@ -1,6 +1,7 @@
 package turntable.proxy.transaction;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
@@ -84,7 +85,8 @@ public final class TransactionState {
       MemoryAccount account,
       Settings settings,
       OpenCursors cursors,
-      Mailbox mailbox) {
+      Mailbox mailbox,
+      Supplier<@Nullable String> temporarySchema) {
     this.outbox = new Outbox(mailbox, account);
     this.cluster = cluster;
     this.settings = settings;
@@ -93,7 +95,7 @@ public final class TransactionState {
     this.definitionLocks = new DefinitionLocks(cluster, this);
     this.memory = new SessionMemory(account, settings);
     this.modes = new TransactionModes(this);
-    this.past = new PastReading(cluster, this, settings);
+    this.past = new PastReading(cluster, this, settings, temporarySchema);
     this.view = new TransactionView(cluster, this);
     this.staged = new StagedChanges(cluster, this);
     this.savepoints = new Savepoints(this, settings, cursors, memory);

@@ -123,6 +123,24 @@ class AsOfTest {
     assertThat(then.run("TABLE slim")).isEmpty();
   }
 
+  @Test
+  void temporaryTablesDoNotCrowdOutThePastOfOthers() throws Exception {
+    now.run("CREATE TABLE lasting AS SELECT 1 AS id");
+    now.run("CREATE TEMP TABLE churn (id int PRIMARY KEY, up int REFERENCES churn)");
+    String back = mark();
+    now.run("DROP TABLE lasting");
+    for (int i = 0; i < 40; i++) {
+      now.run("DROP TABLE churn; CREATE TEMP TABLE churn (id serial)");
+      now.run("COMMENT ON TABLE churn IS '" + "x".repeat(1 << 20) + "'");
+    }
+    then.run(back);
+    expectOnBothEngines("TABLE lasting", "1");
+    assertThat(then.run("SELECT count(*) FROM pg_constraint WHERE conname ~ 'churn'"))
+        .isEqualTo("0");
+    // Its own names could come to mean lasting tables.
+    assertThat(now.answer(back)).isEqualTo("error 72000");
+  }
+
   private void flush(String table) throws Exception {
     long id = Long.parseLong(now.run("SELECT '" + table + "'::regclass::oid"));
     new LocalCluster(cluster.directory())
