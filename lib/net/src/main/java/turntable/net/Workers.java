@@ -67,7 +67,9 @@ final class Workers implements Executor {
           return first;
         };
     late.add(once);
-    execute(once::getAsBoolean);
+    execute(() -> {
+      boolean _ = once.getAsBoolean();
+    });
   }
 
   boolean hasQueue() {
