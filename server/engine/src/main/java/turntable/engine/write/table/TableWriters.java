@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -75,6 +76,9 @@ public final class TableWriters {
 
   /** Changed under the monitor. */
   private final Map<Long, TableWriter> current = new ConcurrentHashMap<>();
+
+  /** Those that are not ready. One that has already been asked for its locks is only here. */
+  private final Set<TableWriter> opening = ConcurrentHashMap.newKeySet();
 
   /** The newest epoch heard of, for tables that have flipped. Guarded by the monitor. */
   private final Long2LongLinkedOpenHashMap epochs = new Long2LongLinkedOpenHashMap();
@@ -146,6 +150,7 @@ public final class TableWriters {
         return last;
       }
       flipped = hear(table.id(), epoch) < epoch;
+      opening.add(made);
       current.put(table.id(), made);
     }
     // Without word from the last writer, the table may have been locked until now.
@@ -172,6 +177,7 @@ public final class TableWriters {
     } finally {
       made.locks().noteLockedUntil(lockedUntil);
       made.ready().complete(null);
+      opening.remove(made);
     }
     return made;
   }
@@ -353,12 +359,12 @@ public final class TableWriters {
         services.ids().floor());
   }
 
-  /** Returns once any locks that are on their way to this table's writer have arrived. */
+  /** Returns once any locks that are on their way to this table's writers have arrived. */
   public void awaitReady(long tableId) {
-    TableWriter writer = current.get(tableId);
-    if (writer != null) {
-      writer.ready().join();
-    }
+    opening.stream()
+        .filter(writer -> writer.tableId() == tableId)
+        .toList()
+        .forEach(writer -> writer.ready().join());
   }
 
   void dropIdle() {
