@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
@@ -126,7 +127,7 @@ public final class ControllerNode implements AutoCloseable {
     every(IndexChore.PAUSE, "building indexes", new IndexChore(transport, catalog, entries)::run);
     every(Duration.ofSeconds(1), "collecting needs", shapes::collectNotes);
     every(Duration.ofSeconds(30), "saving shapes", shapes::save);
-    subscriptions = new Subscriptions(transport, entries, proxies);
+    subscriptions = new Subscriptions(transport, entries, records, proxies);
     repeat(Duration.ofMillis(250), "subscriptions", () -> subscriptions.tend(isActive()));
     storage = new StorageChores(transport, catalog, store);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);
@@ -204,8 +205,9 @@ public final class ControllerNode implements AutoCloseable {
     return ShapeArchive.saved(store);
   }
 
-  /** Saves what only this controller knows, for the next. */
-  public void leave() {
+  /** Finishes its commands, and saves what only this controller knows, for the next. */
+  public void leave(Consumer<String> waitingFor) {
+    subscriptions.awaitCommands(waitingFor);
     if (isActive()) {
       Futures.awaitFor(
           CompletableFuture.runAsync(shapes::save, Thread::startVirtualThread),

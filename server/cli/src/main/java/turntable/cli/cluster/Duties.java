@@ -54,7 +54,7 @@ interface Duties {
   record OfController(ControllerNode controller) implements Duties {
     @Override
     public void leave(Consumer<String> waitingFor) {
-      controller.leave();
+      controller.leave(waitingFor);
     }
   }
 

@@ -151,7 +151,8 @@ public final class Restart {
       Duration patience = settings.cut() ? settings.patience() : Duration.ofDays(1);
       if (standingBy != null) {
         if (node.memberRole() == Member.Role.ENGINE_A
-            || node.memberRole() == Member.Role.ENGINE_B) {
+            || node.memberRole() == Member.Role.ENGINE_B
+            || node.memberRole() == Member.Role.CONTROLLER) {
           // The successor would give its open statements less time than this.
           cluster.stop(List.of(node), run -> run.pid() != standingBy.pid(), patience, report);
         }

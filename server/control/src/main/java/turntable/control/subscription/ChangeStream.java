@@ -54,7 +54,7 @@ final class ChangeStream implements AutoCloseable {
 
   static ChangeStream open(Servers servers, Source source, Progress progress) throws SQLException {
     source.awaitFreeSlot();
-    History history = progress.history().of(source.system());
+    History history = progress.history().of(source);
     ChangeStream changes =
         new ChangeStream(servers.replication(), servers.subscription, progress.position(), history);
     // Asked while we hold the slot. The source would skip ahead without a word.

@@ -59,10 +59,10 @@ final class Progress {
   private final Map<String, Copy> byName = new ConcurrentHashMap<>();
   private final Map<Long, Copy> byId = new ConcurrentHashMap<>();
   private long position;
-  private History history = History.read("", 0);
+  private History history = History.NONE;
 
   Progress(Sql target, Subscription subscription) throws SQLException {
-    table = schemaOf(subscription) + ".progress";
+    table = tableOf(subscription);
     if (!target.has(table)) {
       target.run(
           "CREATE SCHEMA IF NOT EXISTS %s; CREATE TABLE %2$s (name text PRIMARY KEY, lsn bigint NOT NULL, memberships text NOT NULL); INSERT INTO %2$s VALUES (?, ?, '')"
@@ -88,6 +88,19 @@ final class Progress {
 
   static void drop(Sql target, Subscription subscription) throws SQLException {
     target.run("DROP SCHEMA IF EXISTS " + schemaOf(subscription) + " CASCADE");
+  }
+
+  /** Waits for a commit that is under way, and holds off others. Null if there is no table. */
+  static @Nullable Progress locked(Sql target, Subscription subscription) throws SQLException {
+    if (!target.has(tableOf(subscription))) {
+      return null;
+    }
+    target.run("LOCK " + tableOf(subscription));
+    return new Progress(target, subscription);
+  }
+
+  private static String tableOf(Subscription subscription) {
+    return schemaOf(subscription) + ".progress";
   }
 
   private static String schemaOf(Subscription subscription) {

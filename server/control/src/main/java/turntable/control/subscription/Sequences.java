@@ -14,13 +14,17 @@ record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) 
   /** A sequence and a column that owns it or draws from it, or else the sequence's own name. */
   private record Use(String sequence, String by) {}
 
-  record State(long value, boolean called) {}
+  record State(long value, boolean called, long start, boolean rises) {}
 
-  /** Has a row if a sequence here is behind the source's state. */
+  /**
+   * Has a row if a sequence here should take the source's state. An unused one is further on only
+   * if it was given a start of its own.
+   */
   private static final String TO_MOVE =
       """
-       FROM %s s, (VALUES (?::int8, ?::bool)) v (theirs, called), pg_sequence WHERE seqrelid = ?::regclass
-        AND CASE theirs WHEN last_value THEN called ELSE (theirs > last_value) = (seqincrement > 0) END
+       FROM %s s, (VALUES (?::int8, ?::bool, ?::int8)) v (theirs, called, their_start), pg_sequence WHERE seqrelid = ?::regclass
+        AND CASE theirs WHEN last_value THEN called ELSE (theirs > last_value) = (seqincrement > 0)
+          OR (NOT is_called AND last_value = seqstart AND seqstart IN (their_start, 1, -1)) END
       """;
 
   static Sequences pair(Sql source, Sql target) throws SQLException {
@@ -75,9 +79,19 @@ record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) 
     for (Map.Entry<String, Set<String>> each : counterparts.entrySet()) {
       for (String ours : each.getValue()) {
         State theirs = stateOf(each.getKey());
+        String opposed =
+            "SELECT 1 FROM pg_sequence WHERE seqrelid = ?::regclass AND (seqincrement > 0) <> ?::bool";
+        if (!target.texts(opposed, ours, theirs.rises()).isEmpty()) {
+          throw Sql.refusal(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "sequence %s counts in the other direction on the source; alter it here",
+              ours);
+        }
         String outside =
             "SELECT 1" + TO_MOVE.formatted(ours) + " AND theirs NOT BETWEEN seqmin AND seqmax";
-        if (!target.texts(outside, theirs.value(), theirs.called(), ours).isEmpty()) {
+        if (!target
+            .texts(outside, theirs.value(), theirs.called(), theirs.start(), ours)
+            .isEmpty()) {
           throw Sql.refusal(
               SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
               "the source's value %d is out of bounds for sequence %s",
@@ -109,14 +123,16 @@ record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) 
   private State stateOf(String theirs) throws SQLException {
     return source
         .query(
-            row -> new State(row.getLong(1), row.getBoolean(2)),
-            "SELECT last_value, is_called FROM " + theirs)
+            row -> new State(row.getLong(1), row.getBoolean(2), row.getLong(3), row.getBoolean(4)),
+            "SELECT last_value, is_called, seqstart, seqincrement > 0 FROM "
+                + theirs
+                + " s JOIN pg_sequence ON seqrelid = s.tableoid")
         .getFirst();
   }
 
   /**
-   * Gives the sequences here the source's states, and returns how many. None goes back, since a
-   * frozen controller may get here after clients have moved.
+   * Gives the sequences here the source's states, and returns how many. One that is further on
+   * stays so, since it has given out its values.
    */
   int copy() throws SQLException {
     Set<String> copied = new HashSet<>();
@@ -127,6 +143,7 @@ record Sequences(Sql source, Sql target, Map<String, Set<String>> counterparts) 
             "SELECT setval(seqrelid::regclass, theirs, called)" + TO_MOVE.formatted(ours),
             theirs.value(),
             theirs.called(),
+            theirs.start(),
             ours);
         copied.add(ours);
       }

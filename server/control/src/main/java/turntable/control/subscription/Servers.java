@@ -46,6 +46,7 @@ final class Servers implements AutoCloseable {
   final Subscription subscription;
   private final Subscriptions.Cluster cluster;
   private final Set<Connection> opened = Collections.newSetFromMap(new WeakHashMap<>());
+  private volatile boolean tookOver;
   private volatile boolean closed;
 
   Servers(Subscription subscription, Subscriptions.Cluster cluster) {
@@ -53,10 +54,21 @@ final class Servers implements AutoCloseable {
     this.cluster = cluster;
   }
 
+  /** The first one ends the subscription's earlier sessions. */
   Sql target() throws SQLException {
     requireOpen();
     Sql target = adopt(cluster.connect(subscription.owner(), subscription.database()));
-    target.run("SET session_replication_role = replica");
+    String application = Subscription.APPLICATION + " " + subscription.id();
+    target.run(
+        "SET session_replication_role = replica; SET application_name = "
+            + Identifiers.literal(application));
+    if (!tookOver) {
+      // The sessions of a frozen controller would keep their locks for as long as it stays so.
+      target.run(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = current_user AND pid <> pg_backend_pid()",
+          application);
+      tookOver = true;
+    }
     return target;
   }
 

@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import turntable.catalog.api.Entry;
 import turntable.client.Endpoint;
 import turntable.control.entries.EntryCache;
+import turntable.controlapi.LeftSlot;
+import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Subscription;
 import turntable.controlapi.Subscription.Answer;
 import turntable.net.Method;
@@ -34,6 +37,7 @@ public final class Subscriptions implements AutoCloseable {
 
   private final EntryCache entries;
   private final Cluster cluster;
+  private final LeftSlots leftSlots;
   private final Map<Long, Worker> workers = new ConcurrentHashMap<>();
 
   /** When each worker's record was last put. Putting it again, even unchanged, restarts that. */
@@ -48,7 +52,9 @@ public final class Subscriptions implements AutoCloseable {
 
   private boolean closed;
 
-  public Subscriptions(Transport transport, EntryCache entries, Cluster cluster) {
+  public Subscriptions(
+      Transport transport, EntryCache entries, RecordWriter records, Cluster cluster) {
+    leftSlots = new LeftSlots(entries, records);
     this.entries = entries;
     this.cluster = cluster;
     Map<Method<Subscription, Answer>, Errand> errands =
@@ -58,7 +64,7 @@ public final class Subscriptions implements AutoCloseable {
             Subscription.USE_SLOT,
             command -> prepare(command, false),
             Subscription.DISCARD,
-            Subscriptions::discard,
+            this::discard,
             Subscription.COMPARE,
             Subscriptions::compare,
             Subscription.CUT_OVER,
@@ -147,8 +153,7 @@ public final class Subscriptions implements AutoCloseable {
     }
   }
 
-  private static List<List<String>> prepare(Command command, boolean createsSlot)
-      throws SQLException {
+  private List<List<String>> prepare(Command command, boolean createsSlot) throws SQLException {
     Subscription asked = command.servers.subscription;
     Source source = new Source(command.servers.source(), asked);
     Sql target = command.servers.target();
@@ -160,11 +165,17 @@ public final class Subscriptions implements AutoCloseable {
       if (draft != null) {
         source.keepSlot(draft);
       }
-      long start = source.slotPosition();
+      long confirmed = source.slotPosition();
+      LeftSlot from =
+          leftSlots
+              .of(source)
+              .filter(left -> !createsSlot && !asked.copiesData() && left.position() > confirmed)
+              .orElse(new LeftSlot(confirmed, ""));
+      long start = from.position();
       Progress progress =
           new Progress(target, asked.with(asked.connection(), asked.slot(), start, false));
       target.atomically(() -> {
-        progress.advance(target, start, progress.history().of(source.system()));
+        progress.advance(target, start, History.read(from.history(), start).of(source));
         // As in PostgreSQL, copy_data speaks only of the tables that are published now.
         for (Published table : asked.copiesData() ? List.<Published>of() : published) {
           progress.noteUncopied(target, table);
@@ -184,11 +195,12 @@ public final class Subscriptions implements AutoCloseable {
     }
   }
 
-  private static List<List<String>> discard(Command command) throws SQLException {
+  private List<List<String>> discard(Command command) throws SQLException {
     Subscription subscription = command.servers.subscription;
     String unfinished = "the subscription is only partly dropped, so drop it again";
     if (subscription.slot() != null) {
       Source source = new Source(command.servers.source(), subscription);
+      History slot = History.NONE.of(source);
       source.awaitFreeSlot();
       command.resolveToFinish();
       try {
@@ -199,14 +211,22 @@ public final class Subscriptions implements AutoCloseable {
         }
         command.insist(unfinished, fresh -> new Source(fresh.source(), subscription).dropSlot());
       }
+      command.insist(unfinished, _ -> leftSlots.forget(slot));
     }
-    command.insist(unfinished, Subscriptions::dropProgress);
+    command.insist(unfinished, this::dropProgress);
     return List.of();
   }
 
-  private static void dropProgress(Servers servers) throws SQLException {
+  private void dropProgress(Servers servers) throws SQLException {
     try {
-      Progress.drop(servers.target(), servers.subscription);
+      Sql target = servers.target();
+      target.atomically(() -> {
+        if (servers.subscription.slot() == null
+            && Progress.locked(target, servers.subscription) instanceof Progress last) {
+          leftSlots.keep(last);
+        }
+        Progress.drop(target, servers.subscription);
+      });
     } catch (SQLException e) {
       // Its database is gone, or its owner cannot log in any more.
       if (!Sql.is(e, SqlState.INVALID_CATALOG_NAME, SqlState.INSUFFICIENT_PRIVILEGE)
@@ -239,6 +259,16 @@ public final class Subscriptions implements AutoCloseable {
                 String.valueOf(verdict.same())));
       }
       return rows;
+    }
+  }
+
+  /** For a planned stop, since no other controller can go on with a command. */
+  public void awaitCommands(Consumer<String> waitingFor) {
+    for (boolean busy = !commands.isEmpty(); busy; ) {
+      waitingFor.accept("a subscription's command");
+      busy = !commands.isEmpty();
+      // The last of these pauses lets the answer go out.
+      LockSupport.parkNanos(Worker.AFTER_FAULT.toNanos());
     }
   }
 

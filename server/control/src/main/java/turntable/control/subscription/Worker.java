@@ -1,6 +1,5 @@
 package turntable.control.subscription;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -8,7 +7,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.controlapi.Subscription;
-import turntable.sql.parse.Identifiers;
 
 /** Keeps one subscription following, on a thread of its own. */
 final class Worker implements AutoCloseable {
@@ -20,7 +18,6 @@ final class Worker implements AutoCloseable {
 
   final Subscription subscription;
   final Follower follower;
-  private final String application;
   private final Subscriptions.Cluster cluster;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final Thread thread;
@@ -29,15 +26,9 @@ final class Worker implements AutoCloseable {
 
   Worker(Subscription subscription, Subscriptions.Cluster cluster) {
     this.subscription = subscription;
-    application = Subscription.APPLICATION + " " + subscription.id();
-    this.cluster =
-        (role, database) -> {
-          Connection connection = cluster.connect(role, database);
-          new Sql(connection).run("SET application_name = " + Identifiers.literal(application));
-          return connection;
-        };
+    this.cluster = cluster;
     follower = new Follower(subscription);
-    servers = new Servers(subscription, this.cluster);
+    servers = new Servers(subscription, cluster);
     thread = Thread.ofPlatform().daemon().name("subscription").start(this::run);
   }
 
@@ -46,7 +37,6 @@ final class Worker implements AutoCloseable {
     try {
       for (; !closed; servers = new Servers(subscription, cluster)) {
         try (Servers attempt = servers) {
-          endEarlierSessions(attempt);
           follower.attempt(attempt, Follower.FOR_EVER);
         } catch (StartOver _) {
           LockSupport.parkNanos(AFTER_FAULT.toNanos());
@@ -63,15 +53,6 @@ final class Worker implements AutoCloseable {
       }
     } finally {
       ended.complete(true);
-    }
-  }
-
-  /** Those of a frozen controller would keep their locks for as long as it stays so. */
-  private void endEarlierSessions(Servers attempt) throws SQLException {
-    try (Sql target = attempt.target()) {
-      target.run(
-          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = current_user AND pid <> pg_backend_pid()",
-          application);
     }
   }
 

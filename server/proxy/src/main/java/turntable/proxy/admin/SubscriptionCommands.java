@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
@@ -62,12 +63,12 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
       ask(
           Subscription.DISCARD,
           old,
-          _ -> conclude(new EntryChange.Drop(entry.id(), EntryChange.Drop.IF_PRESENT)));
+          _ -> conclude(() -> new EntryChange.Drop(entry.id(), EntryChange.Drop.IF_PRESENT)));
     } catch (RuntimeException e) {
       if (old.enabled() && !isUnknown(e)) {
-        Transport.await(controller.catalog().entry(entry.name(), Deadline.after(CATALOG_WAIT)))
+        reread(entry)
             .filter(now -> Subscription.TYPE.read(now).equals(old.switched(false)))
-            .ifPresent(now -> conclude(Subscription.TYPE.replace(now, old)));
+            .ifPresent(now -> conclude(() -> Subscription.TYPE.replace(now, old)));
       }
       throw e;
     }
@@ -181,11 +182,21 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
       SessionInfo session) {
     Entry entry = require(Procedures.text(arguments, 0), session);
     Subscription subscription = enabled(entry);
-    EntryChange disable = Subscription.TYPE.replace(entry, subscription.switched(false));
-    List<List<String>> rows = ask(errand, subscription, _ -> conclude(disable));
+    List<List<String>> rows = ask(errand, subscription, _ -> conclude(() -> disabling(entry)));
     return rows.stream()
         .<@Nullable Object[]>map(row -> row.stream().map(Long::valueOf).toArray())
         .toList();
+  }
+
+  /** Another command may have put the record again meanwhile, even one that was refused. */
+  private EntryChange disabling(Entry entry) {
+    Entry now = reread(entry).orElse(entry);
+    return Subscription.TYPE.replace(now, Subscription.TYPE.read(now).switched(false));
+  }
+
+  private Optional<Entry> reread(Entry entry) {
+    return Transport.await(controller.catalog().entry(entry.name(), Deadline.after(CATALOG_WAIT)))
+        .filter(now -> now.id() == entry.id());
   }
 
   /** A second cutover would put back the sequences that clients have used here since the first. */
@@ -219,9 +230,9 @@ public record SubscriptionCommands(ControllerClient controller, RecordWriter rec
   }
 
   /** For a command that has had an effect already, and so cannot simply fail. */
-  private void conclude(EntryChange change) {
+  private void conclude(Supplier<EntryChange> change) {
     try {
-      commit(change);
+      commit(change.get());
     } catch (RuntimeException e) {
       throw SubscriptionErrand.unknown(
           "the command is not finished, so run it again: " + e.getMessage());

@@ -284,6 +284,37 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
   }
 
   @Test
+  void aSequenceThatTheSourceHasTurnedBackIsCopied() throws Exception {
+    onBoth(TABLE + "; CREATE SEQUENCE yearly START 900");
+    run(source, "CREATE SEQUENCE ahead", "ALTER SEQUENCE yearly RESTART 1");
+    run(cluster, "CREATE SEQUENCE ahead START 5000");
+    run(source, "ALTER SEQUENCE t_id_seq MINVALUE -99 START -99 RESTART");
+    String draws = "SELECT nextval('t_id_seq'), nextval('yearly')";
+    run(source, draws, "SELECT nextval('ahead')");
+    follow("ALL TABLES");
+    assertCutOverRefused("out of bounds");
+    run(cluster, "ALTER SEQUENCE t_id_seq MINVALUE -99 INCREMENT -1");
+    assertCutOverRefused("other direction");
+    run(cluster, "ALTER SEQUENCE t_id_seq INCREMENT 1", "CALL turntable.cut_over('s', false)");
+    assertSameRows(draws);
+    assertThat(ask(cluster, "SELECT nextval('ahead')")).isEqualTo("5000");
+  }
+
+  @Test
+  void aRefusedDropDoesNotFailARunningCutover() throws Exception {
+    follow("ALL TABLES");
+    try (Connection job = begin(source, "SELECT txid_current()");
+        Running running = new Running(CUT_OVER)) {
+      awaitWaitingSlot();
+      assertThatThrownBy(() -> run(cluster, "DROP SUBSCRIPTION s"))
+          .hasFieldOrPropertyWithValue("SQLState", "55006");
+      job.commit();
+      running.outcome.get();
+    }
+    assertThat(ask(cluster, "SELECT state FROM turntable.subscriptions")).isEqualTo("disabled");
+  }
+
+  @Test
   void aDropThatFailsLeavesItEnabled() throws Exception {
     follow("ALL TABLES");
     run(cluster, "ALTER SUBSCRIPTION s CONNECTION '" + connection() + " dbname=missing'");

@@ -13,6 +13,31 @@ import turntable.system.ToleratesPauses;
 class SubscriptionGapsTest extends SubscriptionFixture {
   private static final String TABLE = "CREATE TABLE t (id int PRIMARY KEY, v int)";
 
+  /** A slot is behind like this after a lost confirmation, or a restart of its server. */
+  @Test
+  void aSlotThatWasGivenUpGoesOnAfterTheLastAppliedCommit() throws Exception {
+    onBoth("CREATE TABLE t (n int)");
+    follow("ALL TABLES");
+    run(source, "SELECT pg_copy_logical_replication_slot('s', 'behind')");
+    run(source, "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)");
+    await("SELECT count(*) FROM t", "2");
+    disable();
+    run(cluster, "ALTER SUBSCRIPTION s SET (slot_name = NONE)", "DROP SUBSCRIPTION s");
+    run(
+        source,
+        "SELECT pg_drop_replication_slot('s')",
+        "SELECT pg_copy_logical_replication_slot('behind', 's')",
+        "INSERT INTO t VALUES (3)");
+    String again =
+        "CREATE SUBSCRIPTION %s CONNECTION '%s' PUBLICATION p WITH (create_slot = false, copy_data = false)";
+    run(cluster, again.formatted("s", connection()));
+    await("SELECT max(n) FROM t", "3");
+    assertSameRows("TABLE t");
+    // Another slot keeps its own position.
+    run(cluster, "DROP SUBSCRIPTION s", "TRUNCATE t", again.formatted("behind", connection()));
+    await("SELECT count(*) FROM t", "3");
+  }
+
   @Test
   void changesThatTheSourceNeverSendsStopItUntilTheTableIsCopiedAgain() throws Exception {
     onBoth(TABLE + "; CREATE SCHEMA aside");
@@ -31,7 +56,9 @@ class SubscriptionGapsTest extends SubscriptionFixture {
       awaitStop("public.t must be empty");
       run(cluster, "TRUNCATE t", "ALTER SUBSCRIPTION s REFRESH PUBLICATION");
       awaitFollowing();
-      assertSameRows("SELECT id, v FROM t");
+      String columns =
+          "SELECT string_agg(column_name, ', ') FROM information_schema.columns WHERE table_name = 't'";
+      assertSameRows("SELECT " + ask(source, columns) + " FROM t");
     }
   }
 
