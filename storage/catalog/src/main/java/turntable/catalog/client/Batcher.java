@@ -36,6 +36,9 @@ final class Batcher<I, O> {
      */
     CompletableFuture<Reply> send(List<I> batch, boolean last);
 
+    /** Called before it sends a batch that has no other in flight ahead of it. */
+    default void startOver() {}
+
     O result(Reply reply, int index);
 
     /** Roughly the request's bytes. */
@@ -57,6 +60,7 @@ final class Batcher<I, O> {
   private static final class Batch<I, O> {
     final List<Waiter<I, O>> waiters = new ArrayList<>();
 
+    boolean first;
     boolean last;
 
     /** Null unless one of its requests is traced. */
@@ -141,6 +145,7 @@ final class Batcher<I, O> {
     }
     lastSent = link.scheduler().nanoTime();
     Batch<I, O> batch = new Batch<>();
+    batch.first = inFlight.isEmpty();
     inFlight.add(batch);
     batch.last = inFlight.size() == maxInFlight;
     for (long weight = 0; weight < MAX_BATCH_WEIGHT && !waiting.isEmpty(); ) {
@@ -184,6 +189,9 @@ final class Batcher<I, O> {
 
   private CompletableFuture<Reply> send(Batch<I, O> batch) {
     try {
+      if (batch.first) {
+        exchange.startOver();
+      }
       List<I> requests = new ArrayList<>(batch.waiters.size());
       batch.waiters.forEach(waiter -> requests.add(waiter.request()));
       return batch.trace == null

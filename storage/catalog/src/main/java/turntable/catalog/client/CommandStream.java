@@ -37,6 +37,14 @@ public final class CommandStream {
             link,
             MAX_IN_FLIGHT,
             new Batcher.Exchange<>() {
+              /** Batches in flight share it, or one could pass another by a new leader or relay. */
+              private volatile LeaderLink.View view = link.view();
+
+              @Override
+              public void startOver() {
+                view = link.view();
+              }
+
               @Override
               public CompletableFuture<Reply> send(List<Noted> batch, boolean last) {
                 List<Command> commands = new ArrayList<>(batch.size());
@@ -47,7 +55,6 @@ public final class CommandStream {
                   }
                   commands.add(each.command());
                 }
-                LeaderLink.View view = link.view();
                 return link.attempt(
                     view,
                     new Request.Submit(

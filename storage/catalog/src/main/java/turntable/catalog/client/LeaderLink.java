@@ -207,7 +207,7 @@ public final class LeaderLink {
     CompletableFuture<Reply> call = call(seen, request, deadline);
     Attempt attempt = new Attempt(scheduler.after(SLOW));
     synchronized (this) {
-      if (!Objects.equals(relay, view.relay())) {
+      if (!Objects.equals(relay, view.relay()) || (relay == null && seen.term() != view.term())) {
         // The way changed meanwhile, and nothing else would abandon this attempt.
         return CompletableFuture.completedFuture(UNAVAILABLE);
       }
