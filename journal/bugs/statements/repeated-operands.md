@@ -6,8 +6,8 @@ Other forms of B166, B167 and B173. Found by model testers, and by counting call
 
 **Cause.** The binder copied operands, and rows were made before they were asked for.
 
-**Fix.** `Once`, `CallOrder` and `StableResults`. Copies of a subquery share a slot, and a loop over locks or effects has a cursor. Draws by an engine, and stable functions in conditions, still run ahead: `repeated-calls` stays open.
+**Fix.** `Once`, `CallOrder` and `StableResults`. Copies of a subquery share a slot, and a loop over locks or effects has a cursor. [More forms](repeated-calls.md) were fixed later.
 
-**Cost.** A loop that locks makes a round trip for each fetch; 5,000 rows took 8 to 20 s, so past 200 rows it locks ahead. A select list with a stable call of constants goes row by row.
+**Cost.** A loop that locks makes a round trip for each fetch; 5,000 rows took 8 to 20 s. A select list with a stable call of constants goes row by row.
 
 **Test.** `cases/counted-calls.txt`, `cases/routine-rows.txt`.

@@ -6,7 +6,7 @@ B179. Found by a model's review of the design.
 
 **Cause.** Each path chose its own moment to read the session.
 
-**Fix.** Conditions are read after the statement's triggers, a cursor's literals at `DECLARE`, and a routine gets the transaction's isolation back. The proxy follows the present zone, but for literals. An engine still has one zone for a run, and a cursor's condition is computed once: `stale-settings` stays open.
+**Fix.** Conditions are read after the statement's triggers, a cursor's literals at `DECLARE`, and a routine gets the transaction's isolation back. The proxy follows the present zone, but for literals. An engine still has one zone for a run. A cursor's condition was [fixed later](stale-settings.md).
 
 **Cost.** `DECLARE` binds a query with such literals twice.
 

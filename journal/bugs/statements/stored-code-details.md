@@ -6,7 +6,7 @@ B181. Found by model testers of stored code and of applications.
 
 **Cause.** Each had its own.
 
-**Fix.** All of those follow PostgreSQL. `RETURN QUERY` still drops the rows from before a caught error; no fix was tried.
+**Fix.** All of those follow PostgreSQL. So does `RETURN QUERY`, which dropped the rows of a read from before a caught error. Those of a write or a locking read are still dropped, as `stored-code-details`; no fix was tried.
 
 **Cost.** A `RETURNING` that reads a sequence or a setting under triggers goes row by row.
 

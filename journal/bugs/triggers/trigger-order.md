@@ -6,9 +6,9 @@ Found by a model tester of stored code.
 
 **Cause.** A writer reports the keys of a whole lot, and they were all dealt with at the first row's turn.
 
-**Fix.** A lot's parents are still locked at once. If one is missing or busy, `KeysByRow` puts each key before the triggers of the first row that has it. An action that can reach a trigger runs parent by parent.
+**Fix.** A lot's parents are still locked at once. If one is missing or busy, `KeysByRow` puts each key before the triggers of the first row that has it. An action that can reach a trigger runs parent by parent. A row whose `BEFORE` triggers have drawn or sent a notice is written at once, so none runs for the rows after a bad one.
 
-**Cost.** A statement for each such parent: 2,000 took 8 to 14 s on an overloaded machine, and 18,000 passed a limit of 60 s. So a write of over 1,000 parents still goes key by key.
+**Cost.** A round trip for each such row, and a statement for each such parent: 2,000 took 8 to 14 s on an overloaded machine, and 18,000 passed a limit of 60 s. So a write of over 1,000 parents still goes key by key.
 
 **Open,** as `trigger-order`: that, and the writes in one `WITH`, which run one after the other. No fix was tried for those.
 

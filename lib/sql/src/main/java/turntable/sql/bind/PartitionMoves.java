@@ -24,21 +24,7 @@ import turntable.sql.type.SqlType;
 
 /** Keeps ON CONFLICT DO UPDATE from moving a row out of its partition. */
 public final class PartitionMoves {
-  /** Gives true or fails. It is not immutable, so that it fails only if there is such a row. */
-  public static final ScalarFunction REQUIRE =
-      new ScalarFunction(
-          "require same partition",
-          List.of(SqlType.BOOL),
-          SqlType.BOOL,
-          ScalarFunction.Volatility.STABLE,
-          false,
-          ScalarFunction.Intrinsic.NONE,
-          (arguments, _) -> {
-            if (!Boolean.TRUE.equals(arguments[0])) {
-              throw refusal();
-            }
-            return true;
-          });
+  public static final ScalarFunction REQUIRE = Requirement.function("require same partition", List.of(SqlType.BOOL), _ -> refusal());
 
   private PartitionMoves() {}
 

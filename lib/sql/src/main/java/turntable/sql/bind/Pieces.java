@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import turntable.sql.plan.LiveSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -141,7 +142,7 @@ public record Pieces(
       Program<Plan> divided =
           whole
               .program()
-              .map(query -> CallOrder.forEachRow(withGuardedSides(withSteadyOperands(query))));
+              .map(query -> CallOrder.forEachRow(withGuardedSides(withSteadyOperands(withLiveSettings(query)))));
       List<Plan> saved =
           divided instanceof Program.Write<Plan> write
               ? write.saved().stream().map(query -> cutter.cut(query, STORED)).toList()
@@ -175,7 +176,12 @@ public record Pieces(
               .toList());
     }
 
-    private Plan withGuardedSides(Plan query) {
+    /** A query that needs no pieces by itself has them because it is read bit by bit. */
+private Plan withLiveSettings(Plan query) {
+ return division != Division.FIRST && (!areNeeded(whole) || LiveSettings.mayChangeIn(whole)) ? LiveSettings.marked(query, whole) : query;
+}
+
+private Plan withGuardedSides(Plan query) {
       return division == Division.FIRST ? query : SourceConditions.atCutJoins(query);
     }
 
@@ -184,7 +190,7 @@ public record Pieces(
       Plan plan =
           division == Division.FIRST
               ? written
-              : CallOrder.testedAfterSort(written, whole.sources());
+              : CallOrder.testedAfterSort(written, whole);
       UnaryOperator<Expr> inTurn = RoutineCall.inTurnAmong(Plans.expressions(plan));
       Plan node =
           Plans.mapExpressions(

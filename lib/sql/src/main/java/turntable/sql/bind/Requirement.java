@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -9,26 +11,18 @@ import turntable.sql.type.SqlType;
 
 /** Tests, as a statement runs, something that its binding had to assume. */
 public final class Requirement {
-  /** It is not immutable, so that it fails only if the statement gets to it. */
-  public static final ScalarFunction FUNCTION =
-      new ScalarFunction(
-          "require that",
-          List.of(SqlType.BOOL, SqlType.TEXT, SqlType.TEXT),
-          SqlType.BOOL,
-          ScalarFunction.Volatility.STABLE,
-          false,
-          ScalarFunction.Intrinsic.NONE,
-          (arguments, _) -> {
-            if (!Boolean.TRUE.equals(arguments[0])) {
-              throw new SqlException(
-                  SqlState.valueOf(String.valueOf(arguments[1])), String.valueOf(arguments[2]));
-            }
-            return true;
-          });
+  public static final ScalarFunction FUNCTION = function("require that", List.of(SqlType.BOOL, SqlType.TEXT, SqlType.TEXT),
+ arguments -> new SqlException(SqlState.valueOf(String.valueOf(arguments[1])), String.valueOf(arguments[2])));
 
   private Requirement() {}
 
-  /** Gives true, or fails. */
+  /** It gives true if its first argument is, and else fails. It is not immutable, so that it fails only if the statement gets to it. */
+static ScalarFunction function(String name, List<SqlType> parameters, Function<@Nullable Object[], SqlException> failure) {
+ return new ScalarFunction(name, parameters, SqlType.BOOL, ScalarFunction.Volatility.STABLE, false, ScalarFunction.Intrinsic.NONE,
+  (arguments, _) -> { if (!Boolean.TRUE.equals(arguments[0])) { throw failure.apply(arguments); } return true; });
+}
+
+/** Gives true, or fails. */
   static Expr that(Expr condition, SqlState state, String message, Binding binding) {
     return binding.call(
         FUNCTION,

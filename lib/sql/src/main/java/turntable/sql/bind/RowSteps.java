@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import turntable.sql.plan.CallOrder;
+import turntable.sql.plan.LiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -146,11 +148,16 @@ public record RowSteps(
       case Program.Write<Plan> write -> write.command().locksOnly();
       case Program.Read<Plan>(Plan query) ->
           statement.results().stream().anyMatch(it -> it.type().kind() == TypeKind.RECORD)
-              || endsWithCalls(query);
+              || endsWithCalls(query) || areFoundSingly(statement);
     };
   }
 
-  private static boolean endsWithCalls(Plan plan) {
+  /** Whether only the proxy can tell when to find each row, though it calls no routine. */
+public static boolean areFoundSingly(BoundStatement statement) {
+ return !Pieces.areNeeded(statement) && (LiveSettings.anyIn(statement) || CallOrder.actsAsRead(statement.program().queries().getFirst(), statement.sources()));
+}
+
+private static boolean endsWithCalls(Plan plan) {
     return switch (plan) {
       case Plan.Limit _, Plan.With _, Plan.Sort _ ->
           endsWithCalls(((Plan.SameColumns) plan).input());

@@ -8,26 +8,9 @@ import turntable.sql.type.SqlType;
 
 /** Stops a write through a view that has met a row which the view hides. */
 public final class VisibleRow {
-  /**
-   * Takes the view's condition and name, and gives true or fails. It is not immutable, so that a
-   * constant condition fails only if there is such a row.
-   */
-  public static final ScalarFunction REQUIRE =
-      new ScalarFunction(
-          "require visible",
-          List.of(SqlType.BOOL, SqlType.TEXT),
-          SqlType.BOOL,
-          ScalarFunction.Volatility.STABLE,
-          false,
-          ScalarFunction.Intrinsic.NONE,
-          (arguments, _) -> {
-            if (!Boolean.TRUE.equals(arguments[0])) {
-              throw new SqlException(
-                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                  "conflicting row is not visible through view \"" + arguments[1] + '"');
-            }
-            return true;
-          });
+  /** Takes the view's condition and name. */
+public static final ScalarFunction REQUIRE = Requirement.function("require visible", List.of(SqlType.BOOL, SqlType.TEXT),
+ arguments -> new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "conflicting row is not visible through view \"" + arguments[1] + '"'));
 
   private VisibleRow() {}
 }

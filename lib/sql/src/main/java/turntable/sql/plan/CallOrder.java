@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,14 +57,33 @@ public final class CallOrder {
   }
 
   /** So conditions and lateral items make their calls only as far as the sorted rows are read. */
-  public static Plan testedAfterSort(Plan rows, List<Source> sources) {
-    Plan moved = rows instanceof Plan.Sort sort ? belowCalls(sort, false, sources) : null;
-    return moved == null ? rows : moved;
+  public static Plan testedAfterSort(Plan rows, BoundStatement statement) {
+  if (rows instanceof Plan.Limit limit && limit.count() != null) {
+    return Plans.mapChildren(rows, input -> underLimit(input, statement));
   }
+  return moved(rows, sort -> isByKey(sort, statement.sources()));
+}
 
-  /** Null unless it passes a call, and gets to a table with that key. */
+/** For its first rows alone, PostgreSQL goes by any index. */
+private static Plan underLimit(Plan rows, BoundStatement statement) {
+  return rows instanceof Plan.Project ? Plans.mapChildren(rows, input -> underLimit(input, statement)) : moved(rows, sort -> isByIndex(sort, statement));
+}
+
+private static Plan moved(Plan rows, Predicate<Plan.Sort> isFree) {
+  Plan moved = rows instanceof Plan.Sort sort ? belowCalls(sort, false, isFree) : null;
+  return moved == null ? rows : moved;
+}
+
+private static boolean isByIndex(Plan.Sort sort, BoundStatement statement) {
+  ScannedTable table = sort.input() instanceof Plan.Scan scan ? ScannedTable.of(scan, statement) : null;
+  if (table == null) { return false; }
+  List<Integer> ids = sort.keys().stream().map(key -> table.columnIdOf(key.value())).toList();
+  return !ids.contains(0) && table.indexes().anyMatch(index -> Collections.indexOfSubList(index, ids) == 0);
+}
+
+  /** Null unless it passes a call, and gets to a table that has that order. */
   private static @Nullable Plan belowCalls(
-      Plan.Sort sort, boolean passedCall, List<Source> sources) {
+      Plan.Sort sort, boolean passedCall, Predicate<Plan.Sort> isFree) {
     Plan node = sort.input();
     Plan.Sort lower =
         switch (node) {
@@ -75,7 +95,7 @@ public final class CallOrder {
           default -> null;
         };
     if (lower == null) {
-      return passedCall && isByKey(sort, sources) ? sort : null;
+      return passedCall && isFree.test(sort) ? sort : null;
     }
     // A subquery may become a join, which keeps no order.
     if (!(node instanceof Plan.Filter filter && RoutineCall.anyVolatileIn(filter.condition()))
@@ -85,7 +105,7 @@ public final class CallOrder {
     boolean calls =
         node instanceof Plan.Join
             || (node instanceof Plan.Filter && anyIn(node, CallOrder::showsWhenMade));
-    Plan sorted = belowCalls(lower, passedCall || calls, sources);
+    Plan sorted = belowCalls(lower, passedCall || calls, isFree);
     return sorted == null
         ? null
         : Plans.mapChildren(node, child -> child.equals(lower.input()) ? sorted : child);
@@ -100,12 +120,38 @@ public final class CallOrder {
   }
 
   private static boolean showsWhenMade(Expr node) {
-    return hasEffect(node) || RoutineCall.isOne(node);
+    return hasEffect(node) || (RoutineCall.isOne(node) && !Exprs.freeColumns(node).isEmpty());
   }
 
-  private static Plan.Sort below(Plan.Project project, List<SortKey> keys) {
-    Map<Integer, Expr> values = new HashMap<>();
-    project.assignments().forEach(it -> values.put(it.column().id(), it.value()));
+  /** Whether it reads a row of its inputs only when it is asked for one. */
+static boolean passesRowsOn(Plan node, List<Source> sources) {
+  return switch (node) {
+    case Plan.Project _, Plan.Filter _, Plan.Limit _, Plan.With _ -> true;
+    case Plan.SetOperation set -> set.all() && set.kind() == Plan.SetKind.UNION;
+    case Plan.Sort sort -> belowCalls(sort, true, lowest -> isByKey(lowest, sources)) != null;
+    default -> false;
+  };
+}
+
+/** Whether a reader that stops early spares it some of its effects. */
+public static boolean actsAsRead(Plan node, List<Source> sources) {
+  return node instanceof Plan.Join || (node instanceof Plan.Values values && values.rows().size() > 1)
+     ? Plans.anyExpression(node, CallOrder::hasEffect)
+     : passesRowsOn(node, sources) && ((anyIn(node, CallOrder::hasEffect) && !hasOneRow(node)) || Plans.children(node).stream().anyMatch(child -> actsAsRead(child, sources)));
+}
+
+private static boolean hasOneRow(Plan node) {
+  return node instanceof Plan.Project || node instanceof Plan.Filter ? hasOneRow(Plans.children(node).getFirst()) : node instanceof Plan.Values values && values.rows().size() == 1;
+}
+
+static Map<Integer, Expr> valuesOf(Plan.Project project) {
+  Map<Integer, Expr> values = new HashMap<>();
+  project.assignments().forEach(it -> values.put(it.column().id(), it.value()));
+  return values;
+}
+
+private static Plan.Sort below(Plan.Project project, List<SortKey> keys) {
+  Map<Integer, Expr> values = valuesOf(project);
     return (Plan.Sort)
         Plans.mapExpressions(
             new Plan.Sort(project.input(), keys), key -> Exprs.substitute(key, values));

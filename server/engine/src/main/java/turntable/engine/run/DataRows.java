@@ -1,5 +1,6 @@
 package turntable.engine.run;
 
+import turntable.sql.SqlException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -33,13 +34,16 @@ public final class DataRows implements AutoCloseable {
   private final BatchStream stream;
   private final TypeCodec[] codecs;
   private final boolean[] binary;
-  private final boolean asValues;
+  private final boolean asValues; private boolean putsOffErrors;
   private final Environment session;
   private @Nullable Batch batch;
   private int row;
 
+/** It came after rows that the proxy gets first, and which may be all that it wants. */
+private @Nullable SqlException failure;
+
   DataRows(BatchStream stream, List<SqlType> types, Call call, Environment session) {
-    this(stream, types, call.binary(), call.asValues(), session);
+    this(stream, types, call.binary(), call.asValues(), session); putsOffErrors = call.asValues();
   }
 
   /** For rows that are for the proxy itself. */
@@ -64,12 +68,16 @@ public final class DataRows implements AutoCloseable {
     }
   }
 
-  Reply.Rows next() {
+  Reply.Rows next() { if (failure != null) { throw failure; }
     WireBuffer out = new WireBuffer(batch == null ? FIRST_BYTES : CHUNK_BYTES + FIRST_BYTES);
     int count = 0;
     while (true) {
       if (batch == null || row == batch.size()) {
-        batch = stream.next();
+        try { batch = stream.next(); } catch (SqlException error) {
+ if (!putsOffErrors || count == 0 || !error.state().code().matches("2[12]...")) { throw error; }
+ failure = error;
+ return new Reply.Rows(out.toBytes(), count, true);
+}
         row = 0;
       }
       if (batch == null || out.size() >= CHUNK_BYTES) {

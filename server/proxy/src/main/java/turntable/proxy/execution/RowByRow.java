@@ -67,10 +67,10 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
     if (call.place().isAlone()) {
       // Its locks and its portal end at once, but what it draws is gone.
       return !plan.writes()
-          && plan.bound().volatility() == Volatility.VOLATILE
+          && (plan.hasEffects() || plan.bound().volatility() == Volatility.VOLATILE)
           && RowSteps.showInFetches(plan.bound());
     }
-    return RowSteps.showInFetches(plan.bound())
+    return RowSteps.showInFetches(plan.sessionValues().statement())
         && (call.firstRows() == 0
             || RowSteps.areNeeded(plan.bound())
             || !(plan.statement().isKeyedWrite()

@@ -28,15 +28,15 @@ public record SteppedPlan(
     for (BoundStatement step : rows.steps()) {
       StatementText.Step form =
           new StatementText.Step(whole.statement().text(), whole.parameters().size(), plans.size());
-      // An engine would draw for all the rows at once.
-      boolean draws =
+      // An engine would draw, or read a setting, for all the rows at once.
+ boolean singly =
           step != null
               && plans.size() == RowSteps.FIND
-              && SharedDraws.anyIn(step.program().queries().getFirst());
+              && (SharedDraws.anyIn(step.program().queries().getFirst()) || RowSteps.areFoundSingly(step));
       plans.add(
           step == null
               ? null
-              : draws ? CachedPlan.inPieces(form, step, names) : new CachedPlan(form, step, names));
+              : singly ? CachedPlan.inPieces(form, step, names) : new CachedPlan(form, step, names));
     }
     return new SteppedPlan(
         rows,

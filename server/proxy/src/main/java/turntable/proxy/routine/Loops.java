@@ -1,5 +1,7 @@
 package turntable.proxy.routine;
 
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.LiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
@@ -88,7 +90,7 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
   private boolean goesByFetches(SqlRunner.Ready query, Procedural.Loop loop, boolean shared) {
     CachedPlan plan = query.plan();
     return plan != null
-        && (shared || plan.writes() || plan.hasEffects() || plan.callsRoutines())
+        && (shared || plan.writes() || plan.hasEffects() || (plan.callsRoutines() && (has(loop, Procedural.Jump.class) || has(loop, Procedural.Return.class))) || readsSettings(plan))
         && (shared || Meanings.onlyValue(plan) == null)
         && plan.steps().isEmpty()
         && onlyReads(query)
@@ -97,7 +99,11 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
                 || Nodes.all(Procedural.Run.class, loop).anyMatch(Loops::mayEndTransaction)));
   }
 
-  private static boolean onlyReads(SqlRunner.Ready query) {
+  private static boolean readsSettings(CachedPlan plan) {
+ return Plans.anyExpression(plan.sessionValues().statement().program().queries().getFirst(), LiveSettings::isRead);
+}
+
+private static boolean onlyReads(SqlRunner.Ready query) {
     return query.tree() instanceof Query && !has(query.tree(), Modification.class);
   }
 

@@ -1,5 +1,6 @@
 package turntable.proxy.routine;
 
+import turntable.sql.bind.RowSteps;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -251,7 +252,8 @@ final class SqlRunner {
       return command(statement, most);
     }
     long[] tables = plan.statement().tableIds();
-    if (tables.length == 0 && !plan.writes()) {
+    boolean stops = most != ALL && plan.hasEffects() && !plan.callsRoutines() && RowSteps.showInFetches(plan.bound());
+if (tables.length == 0 && !plan.writes() && !stops) {
       if (RelationLocks.readsSequence(plan, session.transaction().entries())) {
         routines.executor.lockTablesOf(
             routines.planning.plan(Planned.Recipe.of(statement.text(), statement.types())));

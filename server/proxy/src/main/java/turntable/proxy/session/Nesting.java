@@ -40,7 +40,7 @@ public final class Nesting implements RoutineCall.Runner {
 
   private long calls;
   private long statements;
-  private long effects;
+  private long effects; private long lastingEffects;
 
   public void runRoutinesWith(Routines routines) {
     runner = routines;
@@ -106,7 +106,12 @@ public final class Nesting implements RoutineCall.Runner {
     return effects;
   }
 
-  /** Counts the statements that routines have run on tables. */
+  public void noteLastingEffect() { lastingEffects++; }
+
+/** Counts the notices and the draws in this proxy, which no rollback takes back. */
+public long lastingEffects() { return lastingEffects; }
+
+/** Counts the statements that routines have run on tables. */
   public long statements() {
     return statements;
   }

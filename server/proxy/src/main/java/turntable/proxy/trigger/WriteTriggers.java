@@ -65,7 +65,10 @@ public final class WriteTriggers {
   private final RowShape shape;
   private final Map<Kind, List<Trigger>> found = new HashMap<>();
 
-  public WriteTriggers(Firing firing, Program.Fires fires, EventQueue queue, QueryView rowsBefore) {
+  /** The session's lasting effects before the last row's BEFORE triggers. */
+private long effectsBefore;
+
+public WriteTriggers(Firing firing, Program.Fires fires, EventQueue queue, QueryView rowsBefore) {
     this.rowsBefore = rowsBefore;
     this.firing = firing;
     this.queue = queue;
@@ -159,7 +162,7 @@ public final class WriteTriggers {
    * Fires a row's BEFORE triggers, and returns what is then to be done, if anything. An update that
    * moves its row becomes a delete if the new partition's triggers turn the row away.
    */
-  public @Nullable Change before(Change proposed, boolean mayMove) {
+  public @Nullable Change before(Change proposed, boolean mayMove) { effectsBefore = firing.session().nesting().lastingEffects();
     Item holder = holderOf(proposed);
     Change change = holder == null ? proposed : inTurn(holder, Timing.BEFORE, proposed);
     if (change != null && holder != null && moves(change)) {
@@ -305,9 +308,8 @@ public final class WriteTriggers {
   /**
    * Whether a row must be written by itself. Foreign keys act on all the rows of a write at once,
    * and this row's AFTER triggers must not see what they do for a later one. Nor must their
-   * conditions see that row.
-   */
-  public boolean goesAlone(Change change) {
+   * conditions see that row. BEFORE triggers that draw or send notices must stop at a row that fails. */
+public boolean goesAlone(Change change) { if (firing.session().nesting().lastingEffects() != effectsBefore) { return true; }
     List<Trigger> triggers = new ArrayList<>();
     boolean[] calls = {false};
     forEachAfter(

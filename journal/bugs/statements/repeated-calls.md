@@ -1,0 +1,15 @@
+# Calls ran, and failed, for rows that were never reached
+
+Found by model testers of stored code, and by counting calls beside PostgreSQL.
+
+**Showed.** Past the first row of `SELECT INTO`, a loop's `EXIT` or a `LIMIT`, `nextval`, `set_config` and stable functions still ran, and a later row's error failed the statement. A function in `FROM` ran under a false `NOT EXISTS`. A loop locked ahead after 200 rows.
+
+**Cause.** Only volatile routines and advisory locks waited for their rows. An engine dropped the rows of a chunk that ended in an error.
+
+**Fix.** Every routine is called row by row (`Pace`). A query with effects that is read bit by bit finds its rows in the proxy. An engine gives a routine the rows before an error. Loops with effects fetch as PostgreSQL's do.
+
+**Cost.** In a procedure or a `DO`, a loop that draws or locks makes a round trip for each row: 0.5 to 2 ms on an overloaded machine.
+
+**Open,** as `repeated-calls`: a stable call that reads no column runs once in a comparison, and PostgreSQL runs it for each row unless it uses an index. That is what lets a key be used, so no fix was tried.
+
+**Test.** `cases/rows-reached.txt`, `cases/routine-differences.txt`.
