@@ -168,13 +168,16 @@ public final class NodePlanner {
     }
     List<Expr> terms = Terms.concat(Exprs.conjuncts(filter.condition()), demand.filters());
     BitSet own = Terms.ids(filter.output());
-    boolean acts = Plans.anyExpression(filter.input(), Pace::hasEffect);
+
     List<Expr> gates =
         Terms.take(
             terms,
             term ->
                 Terms.isFixed(term, own)
-                    && (acts || !Terms.mayFail(term) || term instanceof Expr.Exists));
+                    && (!Terms.mayFail(term)
+                        || term instanceof Expr.Exists
+                        || term instanceof Expr.Not(Expr.Exists _)
+                        || Plans.anyExpression(filter.input(), Pace::hasEffect)));
     // The terms after a call with an effect wait too, or they would change how often it is made.
     int movable = (int) terms.stream().takeWhile(term -> !Terms.isVolatile(term)).count();
     List<Expr> here = new ArrayList<>(terms.subList(movable, terms.size()));

@@ -24,7 +24,8 @@ import turntable.sql.type.SqlType;
 
 /** Keeps ON CONFLICT DO UPDATE from moving a row out of its partition. */
 public final class PartitionMoves {
-  public static final ScalarFunction REQUIRE = Requirement.function("require same partition", List.of(SqlType.BOOL), _ -> refusal());
+  public static final ScalarFunction REQUIRE =
+      Requirement.function("require same partition", List.of(SqlType.BOOL), _ -> refusal());
 
   private PartitionMoves() {}
 

@@ -1,6 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.LiveSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +13,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.CallOrder;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.LiveSettings;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanCutter;
 import turntable.sql.plan.Plans;
@@ -142,7 +142,9 @@ public record Pieces(
       Program<Plan> divided =
           whole
               .program()
-              .map(query -> CallOrder.forEachRow(withGuardedSides(withSteadyOperands(withLiveSettings(query)))));
+              .map(query ->
+                  CallOrder.forEachRow(
+                      withGuardedSides(withSteadyOperands(withLiveSettings(query)))));
       List<Plan> saved =
           divided instanceof Program.Write<Plan> write
               ? write.saved().stream().map(query -> cutter.cut(query, STORED)).toList()
@@ -177,20 +179,19 @@ public record Pieces(
     }
 
     /** A query that needs no pieces by itself has them because it is read bit by bit. */
-private Plan withLiveSettings(Plan query) {
- return division != Division.FIRST && (!areNeeded(whole) || LiveSettings.mayChangeIn(whole)) ? LiveSettings.marked(query, whole) : query;
-}
+    private Plan withLiveSettings(Plan query) {
+      return division != Division.FIRST && (!areNeeded(whole) || LiveSettings.mayChangeIn(whole))
+          ? LiveSettings.marked(query, whole)
+          : query;
+    }
 
-private Plan withGuardedSides(Plan query) {
+    private Plan withGuardedSides(Plan query) {
       return division == Division.FIRST ? query : SourceConditions.atCutJoins(query);
     }
 
     /** PostgreSQL works these out while it plans, so they may fail even if no row needs them. */
     private Plan withSteadyOperands(Plan written) {
-      Plan plan =
-          division == Division.FIRST
-              ? written
-              : CallOrder.testedAfterSort(written, whole);
+      Plan plan = division == Division.FIRST ? written : CallOrder.testedAfterSort(written, whole);
       UnaryOperator<Expr> inTurn = RoutineCall.inTurnAmong(Plans.expressions(plan));
       Plan node =
           Plans.mapExpressions(

@@ -1,7 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.CallOrder;
-import turntable.sql.plan.LiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,8 +10,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.CallOrder;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.LiveSettings;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
@@ -148,16 +148,19 @@ public record RowSteps(
       case Program.Write<Plan> write -> write.command().locksOnly();
       case Program.Read<Plan>(Plan query) ->
           statement.results().stream().anyMatch(it -> it.type().kind() == TypeKind.RECORD)
-              || endsWithCalls(query) || areFoundSingly(statement);
+              || endsWithCalls(query)
+              || areFoundSingly(statement);
     };
   }
 
   /** Whether only the proxy can tell when to find each row, though it calls no routine. */
-public static boolean areFoundSingly(BoundStatement statement) {
- return !Pieces.areNeeded(statement) && (LiveSettings.anyIn(statement) || CallOrder.actsAsRead(statement.program().queries().getFirst(), statement.sources()));
-}
+  public static boolean areFoundSingly(BoundStatement statement) {
+    return !Pieces.areNeeded(statement)
+        && (LiveSettings.anyIn(statement)
+            || CallOrder.actsAsRead(statement.program().queries().getFirst(), statement.sources()));
+  }
 
-private static boolean endsWithCalls(Plan plan) {
+  private static boolean endsWithCalls(Plan plan) {
     return switch (plan) {
       case Plan.Limit _, Plan.With _, Plan.Sort _ ->
           endsWithCalls(((Plan.SameColumns) plan).input());

@@ -1,7 +1,7 @@
 package turntable.sql.plan;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -58,28 +58,34 @@ public final class CallOrder {
 
   /** So conditions and lateral items make their calls only as far as the sorted rows are read. */
   public static Plan testedAfterSort(Plan rows, BoundStatement statement) {
-  if (rows instanceof Plan.Limit limit && limit.count() != null) {
-    return Plans.mapChildren(rows, input -> underLimit(input, statement));
+    if (rows instanceof Plan.Limit limit && limit.count() != null) {
+      return Plans.mapChildren(rows, input -> underLimit(input, statement));
+    }
+    return moved(rows, sort -> isByKey(sort, statement.sources()));
   }
-  return moved(rows, sort -> isByKey(sort, statement.sources()));
-}
 
-/** For its first rows alone, PostgreSQL goes by any index. */
-private static Plan underLimit(Plan rows, BoundStatement statement) {
-  return rows instanceof Plan.Project ? Plans.mapChildren(rows, input -> underLimit(input, statement)) : moved(rows, sort -> isByIndex(sort, statement));
-}
+  /** For its first rows alone, PostgreSQL goes by any index. */
+  private static Plan underLimit(Plan rows, BoundStatement statement) {
+    return rows instanceof Plan.Project
+        ? Plans.mapChildren(rows, input -> underLimit(input, statement))
+        : moved(rows, sort -> isByIndex(sort, statement));
+  }
 
-private static Plan moved(Plan rows, Predicate<Plan.Sort> isFree) {
-  Plan moved = rows instanceof Plan.Sort sort ? belowCalls(sort, false, isFree) : null;
-  return moved == null ? rows : moved;
-}
+  private static Plan moved(Plan rows, Predicate<Plan.Sort> isFree) {
+    Plan moved = rows instanceof Plan.Sort sort ? belowCalls(sort, false, isFree) : null;
+    return moved == null ? rows : moved;
+  }
 
-private static boolean isByIndex(Plan.Sort sort, BoundStatement statement) {
-  ScannedTable table = sort.input() instanceof Plan.Scan scan ? ScannedTable.of(scan, statement) : null;
-  if (table == null) { return false; }
-  List<Integer> ids = sort.keys().stream().map(key -> table.columnIdOf(key.value())).toList();
-  return !ids.contains(0) && table.indexes().anyMatch(index -> Collections.indexOfSubList(index, ids) == 0);
-}
+  private static boolean isByIndex(Plan.Sort sort, BoundStatement statement) {
+    ScannedTable table =
+        sort.input() instanceof Plan.Scan scan ? ScannedTable.of(scan, statement) : null;
+    if (table == null) {
+      return false;
+    }
+    List<Integer> ids = sort.keys().stream().map(key -> table.columnIdOf(key.value())).toList();
+    return !ids.contains(0)
+        && table.indexes().anyMatch(index -> Collections.indexOfSubList(index, ids) == 0);
+  }
 
   /** Null unless it passes a call, and gets to a table that has that order. */
   private static @Nullable Plan belowCalls(
@@ -124,34 +130,39 @@ private static boolean isByIndex(Plan.Sort sort, BoundStatement statement) {
   }
 
   /** Whether it reads a row of its inputs only when it is asked for one. */
-static boolean passesRowsOn(Plan node, List<Source> sources) {
-  return switch (node) {
-    case Plan.Project _, Plan.Filter _, Plan.Limit _, Plan.With _ -> true;
-    case Plan.SetOperation set -> set.all() && set.kind() == Plan.SetKind.UNION;
-    case Plan.Sort sort -> belowCalls(sort, true, lowest -> isByKey(lowest, sources)) != null;
-    default -> false;
-  };
-}
+  static boolean passesRowsOn(Plan node, List<Source> sources) {
+    return switch (node) {
+      case Plan.Project _, Plan.Filter _, Plan.Limit _, Plan.With _ -> true;
+      case Plan.SetOperation set -> set.all() && set.kind() == Plan.SetKind.UNION;
+      case Plan.Sort sort -> belowCalls(sort, true, lowest -> isByKey(lowest, sources)) != null;
+      default -> false;
+    };
+  }
 
-/** Whether a reader that stops early spares it some of its effects. */
-public static boolean actsAsRead(Plan node, List<Source> sources) {
-  return node instanceof Plan.Join || (node instanceof Plan.Values values && values.rows().size() > 1)
-     ? Plans.anyExpression(node, CallOrder::hasEffect)
-     : passesRowsOn(node, sources) && ((anyIn(node, CallOrder::hasEffect) && !hasOneRow(node)) || Plans.children(node).stream().anyMatch(child -> actsAsRead(child, sources)));
-}
+  /** Whether a reader that stops early spares it some of its effects. */
+  public static boolean actsAsRead(Plan node, List<Source> sources) {
+    return node instanceof Plan.Join
+            || (node instanceof Plan.Values values && values.rows().size() > 1)
+        ? Plans.anyExpression(node, CallOrder::hasEffect)
+        : passesRowsOn(node, sources)
+            && ((anyIn(node, CallOrder::hasEffect) && !hasOneRow(node))
+                || Plans.children(node).stream().anyMatch(child -> actsAsRead(child, sources)));
+  }
 
-private static boolean hasOneRow(Plan node) {
-  return node instanceof Plan.Project || node instanceof Plan.Filter ? hasOneRow(Plans.children(node).getFirst()) : node instanceof Plan.Values values && values.rows().size() == 1;
-}
+  private static boolean hasOneRow(Plan node) {
+    return node instanceof Plan.Project || node instanceof Plan.Filter
+        ? hasOneRow(Plans.children(node).getFirst())
+        : node instanceof Plan.Values values && values.rows().size() == 1;
+  }
 
-static Map<Integer, Expr> valuesOf(Plan.Project project) {
-  Map<Integer, Expr> values = new HashMap<>();
-  project.assignments().forEach(it -> values.put(it.column().id(), it.value()));
-  return values;
-}
+  static Map<Integer, Expr> valuesOf(Plan.Project project) {
+    Map<Integer, Expr> values = new HashMap<>();
+    project.assignments().forEach(it -> values.put(it.column().id(), it.value()));
+    return values;
+  }
 
-private static Plan.Sort below(Plan.Project project, List<SortKey> keys) {
-  Map<Integer, Expr> values = valuesOf(project);
+  private static Plan.Sort below(Plan.Project project, List<SortKey> keys) {
+    Map<Integer, Expr> values = valuesOf(project);
     return (Plan.Sort)
         Plans.mapExpressions(
             new Plan.Sort(project.input(), keys), key -> Exprs.substitute(key, values));

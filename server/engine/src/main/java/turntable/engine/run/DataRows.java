@@ -1,6 +1,5 @@
 package turntable.engine.run;
 
-import turntable.sql.SqlException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +11,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
+import turntable.sql.SqlException;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.pack.FixedZone;
@@ -34,16 +34,18 @@ public final class DataRows implements AutoCloseable {
   private final BatchStream stream;
   private final TypeCodec[] codecs;
   private final boolean[] binary;
-  private final boolean asValues; private boolean putsOffErrors;
+  private final boolean asValues;
+  private boolean putsOffErrors;
   private final Environment session;
   private @Nullable Batch batch;
   private int row;
 
-/** It came after rows that the proxy gets first, and which may be all that it wants. */
-private @Nullable SqlException failure;
+  /** It came after rows that the proxy gets first, and which may be all that it wants. */
+  private @Nullable SqlException failure;
 
   DataRows(BatchStream stream, List<SqlType> types, Call call, Environment session) {
-    this(stream, types, call.binary(), call.asValues(), session); putsOffErrors = call.asValues();
+    this(stream, types, call.binary(), call.asValues(), session);
+    putsOffErrors = call.asValues();
   }
 
   /** For rows that are for the proxy itself. */
@@ -68,16 +70,23 @@ private @Nullable SqlException failure;
     }
   }
 
-  Reply.Rows next() { if (failure != null) { throw failure; }
+  Reply.Rows next() {
+    if (failure != null) {
+      throw failure;
+    }
     WireBuffer out = new WireBuffer(batch == null ? FIRST_BYTES : CHUNK_BYTES + FIRST_BYTES);
     int count = 0;
     while (true) {
       if (batch == null || row == batch.size()) {
-        try { batch = stream.next(); } catch (SqlException error) {
- if (!putsOffErrors || count == 0 || !error.state().code().matches("2[12]...")) { throw error; }
- failure = error;
- return new Reply.Rows(out.toBytes(), count, true);
-}
+        try {
+          batch = stream.next();
+        } catch (SqlException error) {
+          if (!putsOffErrors || count == 0 || !error.state().code().matches("2[12]...")) {
+            throw error;
+          }
+          failure = error;
+          return new Reply.Rows(out.toBytes(), count, true);
+        }
         row = 0;
       }
       if (batch == null || out.size() >= CHUNK_BYTES) {

@@ -29,14 +29,17 @@ public record SteppedPlan(
       StatementText.Step form =
           new StatementText.Step(whole.statement().text(), whole.parameters().size(), plans.size());
       // An engine would draw, or read a setting, for all the rows at once.
- boolean singly =
+      boolean singly =
           step != null
               && plans.size() == RowSteps.FIND
-              && (SharedDraws.anyIn(step.program().queries().getFirst()) || RowSteps.areFoundSingly(step));
+              && (SharedDraws.anyIn(step.program().queries().getFirst())
+                  || RowSteps.areFoundSingly(step));
       plans.add(
           step == null
               ? null
-              : singly ? CachedPlan.inPieces(form, step, names) : new CachedPlan(form, step, names));
+              : singly
+                  ? CachedPlan.inPieces(form, step, names)
+                  : new CachedPlan(form, step, names));
     }
     return new SteppedPlan(
         rows,

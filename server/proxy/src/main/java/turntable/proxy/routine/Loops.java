@@ -1,7 +1,5 @@
 package turntable.proxy.routine;
 
-import turntable.sql.plan.Plans;
-import turntable.sql.plan.LiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
@@ -16,6 +14,8 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.parse.Parser;
+import turntable.sql.plan.LiveSettings;
+import turntable.sql.plan.Plans;
 import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.Nodes;
 import turntable.sql.syntax.Procedural;
@@ -90,7 +90,12 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
   private boolean goesByFetches(SqlRunner.Ready query, Procedural.Loop loop, boolean shared) {
     CachedPlan plan = query.plan();
     return plan != null
-        && (shared || plan.writes() || plan.hasEffects() || (plan.callsRoutines() && (has(loop, Procedural.Jump.class) || has(loop, Procedural.Return.class))) || readsSettings(plan))
+        && (shared
+            || plan.writes()
+            || plan.hasEffects()
+            || (plan.callsRoutines()
+                && (has(loop, Procedural.Jump.class) || has(loop, Procedural.Return.class)))
+            || readsSettings(plan))
         && (shared || Meanings.onlyValue(plan) == null)
         && plan.steps().isEmpty()
         && onlyReads(query)
@@ -100,10 +105,11 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
   }
 
   private static boolean readsSettings(CachedPlan plan) {
- return Plans.anyExpression(plan.sessionValues().statement().program().queries().getFirst(), LiveSettings::isRead);
-}
+    return Plans.anyExpression(
+        plan.sessionValues().statement().program().queries().getFirst(), LiveSettings::isRead);
+  }
 
-private static boolean onlyReads(SqlRunner.Ready query) {
+  private static boolean onlyReads(SqlRunner.Ready query) {
     return query.tree() instanceof Query && !has(query.tree(), Modification.class);
   }
 

@@ -103,7 +103,8 @@ record Raising(Session session, Frame frame, SqlRunner sql) {
     if (raise.level().equals("info")
         || LEVELS.indexOf(raise.level())
             >= LEVELS.indexOf(session.settings().values().get(Settings.MIN_MESSAGES))) {
-      session.nesting().noteEffect(); session.nesting().noteLastingEffect();
+      session.nesting().noteEffect();
+      session.nesting().noteLastingEffect();
       session.client().notice(raise.level().toUpperCase(Locale.ROOT), raised);
     }
   }

@@ -1,6 +1,5 @@
 package turntable.proxy.routine;
 
-import turntable.sql.bind.RowSteps;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import turntable.proxy.transaction.Place;
 import turntable.proxy.transaction.RelationLocks;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.RowSteps;
 import turntable.sql.bind.VariableUses;
 import turntable.sql.bind.Variables;
 import turntable.sql.function.ScalarFunction;
@@ -252,8 +252,12 @@ final class SqlRunner {
       return command(statement, most);
     }
     long[] tables = plan.statement().tableIds();
-    boolean stops = most != ALL && plan.hasEffects() && !plan.callsRoutines() && RowSteps.showInFetches(plan.bound());
-if (tables.length == 0 && !plan.writes() && !stops) {
+    boolean stops =
+        most != ALL
+            && plan.hasEffects()
+            && !plan.callsRoutines()
+            && RowSteps.showInFetches(plan.bound());
+    if (tables.length == 0 && !plan.writes() && !stops) {
       if (RelationLocks.readsSequence(plan, session.transaction().entries())) {
         routines.executor.lockTablesOf(
             routines.planning.plan(Planned.Recipe.of(statement.text(), statement.types())));

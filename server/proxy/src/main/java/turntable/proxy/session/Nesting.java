@@ -40,7 +40,8 @@ public final class Nesting implements RoutineCall.Runner {
 
   private long calls;
   private long statements;
-  private long effects; private long lastingEffects;
+  private long effects;
+  private long lastingEffects;
 
   public void runRoutinesWith(Routines routines) {
     runner = routines;
@@ -106,12 +107,16 @@ public final class Nesting implements RoutineCall.Runner {
     return effects;
   }
 
-  public void noteLastingEffect() { lastingEffects++; }
+  public void noteLastingEffect() {
+    lastingEffects++;
+  }
 
-/** Counts the notices and the draws in this proxy, which no rollback takes back. */
-public long lastingEffects() { return lastingEffects; }
+  /** Counts the notices and the draws in this proxy, which no rollback takes back. */
+  public long lastingEffects() {
+    return lastingEffects;
+  }
 
-/** Counts the statements that routines have run on tables. */
+  /** Counts the statements that routines have run on tables. */
   public long statements() {
     return statements;
   }

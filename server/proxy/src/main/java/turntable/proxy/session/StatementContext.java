@@ -98,7 +98,8 @@ public final class StatementContext implements Environment, RowShape.Finder {
 
   @Override
   public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
-    session.nesting().noteLastingEffect(); return new StatementSequences(session, drawnLater).draw(sequence, count);
+    session.nesting().noteLastingEffect();
+    return new StatementSequences(session, drawnLater).draw(sequence, count);
   }
 
   @Override

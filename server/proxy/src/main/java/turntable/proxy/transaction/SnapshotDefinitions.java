@@ -145,20 +145,24 @@ record SnapshotDefinitions(long position, Entries entries) {
       return false;
     }
     List<TableColumn> kept = then.columns().stream().map(SnapshotDefinitions::stored).toList();
-boolean onlyAdded = statement.program() instanceof Program.Read && now.columns().stream().map(SnapshotDefinitions::stored).toList().containsAll(kept);
+    boolean onlyAdded =
+        statement.program() instanceof Program.Read
+            && now.columns().stream().map(SnapshotDefinitions::stored).toList().containsAll(kept);
     return now.columns().stream()
-        .filter(column -> !kept.contains(stored(column))) .filter(column -> !(onlyAdded && needsNoRewrite(column)))
+        .filter(column -> !kept.contains(stored(column)))
+        .filter(column -> !(onlyAdded && needsNoRewrite(column)))
         .noneMatch(column ->
             (now.primaryKey() != null && now.primaryKey().columnIds().contains(column.id()))
                 || statement.uses(table.id(), column.id()));
   }
 
   /** Whether older rows have a value for an added column, which its definition tells. */
-private static boolean needsNoRewrite(TableColumn added) {
-  return added.missingValue() != null || (added.defaultExpression() == null && !added.notNull() && !added.type().isDomain());
-}
+  private static boolean needsNoRewrite(TableColumn added) {
+    return added.missingValue() != null
+        || (added.defaultExpression() == null && !added.notNull() && !added.type().isDomain());
+  }
 
-/** Leaves out the one that comes and goes with indexes. */
+  /** Leaves out the one that comes and goes with indexes. */
   static List<Definition.Check> statedChecks(Definition.Table table) {
     return table.checks().stream()
         .filter(check -> !check.name().equals(Definition.Check.OF_INDEXES))

@@ -66,9 +66,9 @@ public final class WriteTriggers {
   private final Map<Kind, List<Trigger>> found = new HashMap<>();
 
   /** The session's lasting effects before the last row's BEFORE triggers. */
-private long effectsBefore;
+  private long effectsBefore;
 
-public WriteTriggers(Firing firing, Program.Fires fires, EventQueue queue, QueryView rowsBefore) {
+  public WriteTriggers(Firing firing, Program.Fires fires, EventQueue queue, QueryView rowsBefore) {
     this.rowsBefore = rowsBefore;
     this.firing = firing;
     this.queue = queue;
@@ -162,13 +162,18 @@ public WriteTriggers(Firing firing, Program.Fires fires, EventQueue queue, Query
    * Fires a row's BEFORE triggers, and returns what is then to be done, if anything. An update that
    * moves its row becomes a delete if the new partition's triggers turn the row away.
    */
-  public @Nullable Change before(Change proposed, boolean mayMove) { effectsBefore = firing.session().nesting().lastingEffects();
+  public @Nullable Change before(Change proposed, boolean mayMove) {
+    effectsBefore = firing.session().nesting().lastingEffects();
     Item holder = holderOf(proposed);
     Change change = holder == null ? proposed : inTurn(holder, Timing.BEFORE, proposed);
+    if (change != null
+        && !mayMove
+        && router != null
+        && change.oldRow != null
+        && router.applyAsLong(change.oldRow) != router.applyAsLong(change.row())) {
+      throw PartitionMoves.refusal();
+    }
     if (change != null && holder != null && moves(change)) {
-      if (!mayMove) {
-        throw PartitionMoves.refusal();
-      }
       change = beforeMove(holder, change);
     }
     if (change == null || change.newRow == null || generated.isEmpty()) {
@@ -308,8 +313,13 @@ public WriteTriggers(Firing firing, Program.Fires fires, EventQueue queue, Query
   /**
    * Whether a row must be written by itself. Foreign keys act on all the rows of a write at once,
    * and this row's AFTER triggers must not see what they do for a later one. Nor must their
-   * conditions see that row. BEFORE triggers that draw or send notices must stop at a row that fails. */
-public boolean goesAlone(Change change) { if (firing.session().nesting().lastingEffects() != effectsBefore) { return true; }
+   * conditions see that row. BEFORE triggers that draw or send notices must stop at a row that
+   * fails.
+   */
+  public boolean goesAlone(Change change) {
+    if (firing.session().nesting().lastingEffects() != effectsBefore) {
+      return true;
+    }
     List<Trigger> triggers = new ArrayList<>();
     boolean[] calls = {false};
     forEachAfter(
