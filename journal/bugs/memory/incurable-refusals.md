@@ -8,7 +8,8 @@
 
 **Test.** `WorkMemoryTest.workThatIsInItsOwnWayIsNotToldToTryAgain`.
 
-**Not done.** On an engine node the owner is one request. What other requests of the same session hold there still counts as other work.
+**On an engine node** the owner was one request, so the locks and cursors of a session's earlier requests counted as other work. They now count as its own. One that is still running does not, as it may be an attempt that was given up.
+`WorkMemoryTest.whatItsSessionsEarlierRequestsKeepIsNoOtherWork` shows the rule; it was not tried on a full node. `SERIALIZABLE` had [such refusals too](../transactions/needless-serialization-failures.md).
 
 **Independent try.** No node died. But a session that had filled half of the account got `40001` for each large message, since that is refused on a network thread, which knows
 no owner. The session's thread now chooses the error (`FramerTest.aSessionThatHasFilledTheBudgetItselfIsNotToldToTryAgain`).

@@ -1,6 +1,5 @@
 package turntable.sql.memory;
 
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
@@ -117,11 +116,18 @@ public final class Charge implements AutoCloseable {
   /** What the other charges of this thread's statement or session hold of the same account. */
   private long heldBesides() {
     WorkMemory asker = WorkMemory.current();
-    long bytes = 0;
-    for (Charge other : asker == null ? Set.<Charge>of() : asker.charges) {
-      bytes += !other.equals(this) && other.account.equals(account) ? other.bytes() : 0;
-    }
-    return bytes;
+    return asker == null
+        ? 0
+        : account.chargesOf(asker.client()).stream()
+            .filter(other -> !other.equals(this) && other.outlasts(asker))
+            .mapToLong(Charge::bytes)
+            .sum();
+  }
+
+  /** Another request that is still running may be one that was given up, and is about to end. */
+  private boolean outlasts(WorkMemory asker) {
+    WorkMemory last = owner;
+    return last != null && (last.equals(asker) || last.isResting());
   }
 
   private void noteTaken(long bytes) {
@@ -130,7 +136,7 @@ public final class Charge implements AutoCloseable {
     if (asker != null && !asker.equals(owner)) {
       disown();
       owner = asker;
-      asker.charges.add(this);
+      account.list(asker.client(), this);
     }
   }
 
@@ -138,7 +144,7 @@ public final class Charge implements AutoCloseable {
     WorkMemory last = owner;
     if (last != null) {
       owner = null;
-      last.charges.remove(this);
+      account.unlist(last.client(), this);
     }
   }
 

@@ -1,6 +1,9 @@
 package turntable.sql.memory;
 
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +46,9 @@ public final class MemoryAccount {
   private volatile boolean firstLacksMemory;
 
   private final RecentStarts starts;
+
+  /** By {@link WorkMemory#client}, every charge that has grown under it and is not empty. */
+  private final Map<Object, Set<Charge>> charges = new ConcurrentHashMap<>();
 
   /** How long to wait. {@code check} throws if the work was cancelled. */
   record Patience(Deadline deadline, Runnable check) {
@@ -132,6 +138,24 @@ public final class MemoryAccount {
       }
     }
     return false;
+  }
+
+  void list(Object client, Charge charge) {
+    charges.compute(
+        client,
+        (_, known) -> {
+          Set<Charge> all = known != null ? known : ConcurrentHashMap.newKeySet(1);
+          all.add(charge);
+          return all;
+        });
+  }
+
+  void unlist(Object client, Charge charge) {
+    charges.computeIfPresent(client, (_, all) -> all.remove(charge) && all.isEmpty() ? null : all);
+  }
+
+  Set<Charge> chargesOf(Object client) {
+    return charges.getOrDefault(client, Set.of());
   }
 
   void giveBack(long bytes) {

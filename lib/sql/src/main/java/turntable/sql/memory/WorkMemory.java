@@ -4,8 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +42,7 @@ public final class WorkMemory {
   private final Allowance allowance;
   private final boolean confined;
 
-  /** Every charge that has grown under it and is not empty, its own included. */
-  final Set<Charge> charges = ConcurrentHashMap.newKeySet();
+  private volatile int session;
 
   // Guarded by this.
   private long state;
@@ -65,7 +62,7 @@ public final class WorkMemory {
   private @Nullable Habit habit;
   private RecentStarts.@Nullable Start recent;
   private boolean hadTurn;
-  private boolean resting;
+  private volatile boolean resting;
   private boolean apart;
   private Standing standing = Standing.NEW;
   private volatile boolean heavy;
@@ -126,6 +123,19 @@ public final class WorkMemory {
   /** Has {@link Effort#pause} do this, on any thread, in place of only checking for a cancel. */
   public void pauseBy(Runnable action) {
     pause = action;
+  }
+
+  /** Makes it one of a session's several. What those keep would be in the way of a retry too. */
+  public void belongTo(int sessionId) {
+    session = sessionId;
+  }
+
+  Object client() {
+    return session == 0 ? this : Integer.valueOf(session);
+  }
+
+  boolean isResting() {
+    return resting;
   }
 
   void checkCancelled() {

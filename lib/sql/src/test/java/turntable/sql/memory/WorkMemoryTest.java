@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,21 @@ class WorkMemoryTest {
     memory.setStanding(WorkMemory.Standing.UNDER_WAY);
     assertThatThrownBy(() -> memory.hold(50 * MB)).hasMessageContaining("other work holds");
     assertThat(waits).hasValue(1);
+  }
+
+  @Test
+  void whatItsSessionsEarlierRequestsKeepIsNoOtherWork() {
+    MemoryAccount node = new MemoryAccount(64 << 20);
+    List<WorkMemory> requests = new ArrayList<>();
+    for (int session : new int[] {1, 1, 2}) {
+      requests.add(new WorkMemory(node, () -> {}));
+      requests.getLast().belongTo(session);
+    }
+    Runnable lockRows = () -> node.open("locks").add(30 << 20);
+    requests.getFirst().during(lockRows);
+    requests.getFirst().finish();
+    assertThatThrownBy(() -> requests.get(1).during(lockRows)).hasMessage("out of memory");
+    assertThatThrownBy(() -> requests.get(2).during(lockRows)).hasMessageStartingWith("other work");
   }
 
   @Test

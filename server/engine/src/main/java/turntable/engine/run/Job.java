@@ -106,6 +106,7 @@ public final class Job {
     this.owner = request.owner();
     this.caller = request.caller();
     this.terms = request.terms();
+    memory.belongTo(terms.session());
     this.patienceNanos = request.patienceNanos();
     this.reads = request.work() instanceof Request.Read;
     this.early = request.work() instanceof Request.Read read && read.call().isEarly();
