@@ -12,6 +12,10 @@ Rows that moved take about 600 bytes each. At first 200,000 of them got `53200` 
 
 **Independent try.** At first any 10,001 such keys had the change written again. That held the writers of a table of 2,000,000 rows back for 20 s, where listing the keys takes half a second.
 
+**Under frequent flips it never ended.** Three updates of the same 50,000 rows, with five flips a second, gave no answer in 70 s. Each new writer began to catch up from the start.
+A write that a second flip overtakes after 1,024 revisited rows now goes over to chunks, which keep their progress. It computes its rows once more for that.
+`OverlappingWritesTest.flipsThatComeFasterThanItCatchesUpMakeItGoInChunks` outlasted 200 flips before.
+
 **Test.** `OverlappingWritesTest` and `cases/two-large-writes.txt`. Both are far below the size that filled the heap.
 
 Found by: the tester of the core.

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import turntable.engineapi.BulkWrite;
+import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
 
-/** A large write meets the deletion of over 10,000 of its rows. */
+/** A large write meets a change to over 10,000 of its rows. */
 class OverlappingWritesTest extends TappedCluster {
   @Test
   void rowsThatAreGoneAreNeitherListedNorWritten() {
@@ -27,6 +31,33 @@ class OverlappingWritesTest extends TappedCluster {
     two.must("COMMIT");
     assertThat(insert.join()).isEqualTo("1 rows");
     assertThat(one.must("SELECT count(*), sum(v) FROM t")).isEqualTo("39001|39007");
+  }
+
+  @Test
+  void flipsThatComeFasterThanItCatchesUpMakeItGoInChunks() {
+    one.must("INSERT INTO t SELECT g, 0 FROM generate_series(3, 40000) g");
+    AtomicBoolean inChunks = new AtomicBoolean();
+    tap("proxy-2")
+        .holdRequest(message -> {
+          if (message instanceof Request request
+              && request.work() instanceof BulkWrite write
+              && write.input() instanceof Draft.Spooled) {
+            inChunks.set(true);
+          }
+          return false;
+        });
+    one.must("BEGIN", "UPDATE t SET v = v + 1");
+    CompletableFuture<String> update = two.start("UPDATE t SET v = v * 10");
+    one.awaitLockWaitOf(update);
+    one.must("COMMIT");
+    int flips = 0;
+    for (; flips < 200 && !update.isDone() && !inChunks.get(); flips++) {
+      one.must("ALTER TABLE t SET ENGINE " + "ba".charAt(flips % 2));
+      one.must("SELECT FROM t WHERE id = 0 FOR UPDATE", "SELECT pg_sleep(0.05)");
+    }
+    assertThat(update.join()).isEqualTo("40000 rows");
+    assertThat(one.must("SELECT min(v), max(v) FROM t")).isEqualTo("10|10");
+    assertThat(flips).isLessThan(200);
   }
 
   private long partBytes(int rows, int kept) {

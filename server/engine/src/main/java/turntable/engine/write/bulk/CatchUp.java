@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.apply.Constraints;
 import turntable.engine.write.apply.NewestRows;
@@ -25,6 +26,7 @@ import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.rows.RowMemory;
 import turntable.engine.write.rows.Version;
 import turntable.engine.write.table.Locking;
+import turntable.engineapi.BulkWrite;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.StagedPart;
@@ -80,6 +82,7 @@ public final class CatchUp implements WrittenRegion {
   private @Nullable Snapshot newest;
 
   private long caughtUpTo;
+  private long rowsVisited;
 
   public CatchUp(WriteRun run, Locking locking, Change draft, long draftRows) {
     this.run = run;
@@ -211,12 +214,28 @@ public final class CatchUp implements WrittenRegion {
     Predicate<Row> visit =
         row -> {
           run.job().checkCancelled();
+          if (++rowsVisited % ChunkedWrite.FIRST_RESUMED_ROWS == 0) {
+            stopIfOvertaken();
+          }
           layout.keys(row).stream().filter(key -> covers(key) && !isOwn(key)).forEach(visitor);
           return false;
         };
     return movedTo.isEmpty()
         ? run.changes().anyMeeting(draft, caughtUpTo, through, visit)
         : run.changes().anyBetween(caughtUpTo, through, visit);
+  }
+
+  /**
+   * The next writer would catch up from the start, so flips that come faster than that would never
+   * let it end. At the second it goes over to chunks, which keep their progress.
+   */
+  private void stopIfOvertaken() {
+    if (locking.writer().locks().retired()) {
+      boolean again = run.request() instanceof BulkWrite write && write.overtaken();
+      throw again && !inserts() && ChunkedWrite.suits(run.program())
+          ? new BulkDraft.KeysChange()
+          : AgainException.overtaken();
+    }
   }
 
   private boolean requireVacant(Version through, boolean patient) {
