@@ -27,6 +27,14 @@ byte rank;
 byte holder[2] = NOBODY;
 bool everFreed[2], stoodIn;
 
+/* Locks that were held side by side have no conflict. One that was ever taken may not have been held then. */
+#ifdef NO_UNBROKEN_HOLD
+#define wasTaken false
+#else
+#define wasTaken ((rank > 0 && revoked[0].from == _pid) || (rank > 1 && revoked[1].from == _pid))
+#endif
+#define heldBeside(i) (granted <= FIRST + i && !wasTaken)
+
 inline observe(i) {
   for (i : 0 .. REVOCATIONS - 1) {
     if
@@ -39,7 +47,7 @@ inline observe(i) {
 }
 
 active [WORKS] proctype transaction() {
-  byte own, since, read, i;
+  byte own, granted, since, read, i;
   bool exposed;
 end:
   atomic {
@@ -47,7 +55,7 @@ end:
     :: holder[KEY] == NOBODY -> holder[KEY] = _pid; own = FIRST + rank
     :: stoodIn = true; own = STAND_IN + 10 * _pid
     fi;
-    since = position
+    granted = own; since = position
   }
   read = counter[KEY];
   do
@@ -65,7 +73,7 @@ end:
         exposed = exposed || (i < rank && FIRST + i >= own && revoked[i].from == _pid);
 #endif
 #ifndef NO_LATE_COMMITS
-        exposed = exposed || (i < rank && revoked[i].key == KEY
+        exposed = exposed || (i < rank && !heldBeside(i) && revoked[i].key == KEY
           && revoked[i].lastChance > since && revoked[i].lastChance > revoked[i].seenThrough && lastAt > revoked[i].seenThrough);
 #endif
       }
@@ -87,7 +95,7 @@ end:
       break
     }
   od;
-  atomic { holder[KEY] = (holder[KEY] == _pid -> NOBODY : holder[KEY]); own = 0; since = 0; read = 0; exposed = false }
+  atomic { holder[KEY] = (holder[KEY] == _pid -> NOBODY : holder[KEY]); own = 0; granted = 0; since = 0; read = 0; exposed = false }
 }
 
 active proctype silences() {

@@ -20,6 +20,6 @@ Its mode now conflicts only with itself.
 Now later requests for that row join its line instead. A line for each obstacle still lost the order in one run of three, when waiters moved between obstacles. So each waiter has one number, and stands back for those with a lower one
 that have just been woken. `QueueOrderTest.largeAndShortWritesOfOneRowTakeTurns` failed before, and then held 82 times of 82. A flip keeps the order among long writes and among short ones, but not between the two.
 
-**Open.** A `nextval` and an alteration that wait for one sequence poll, and go on in either order.
+**Open.** A `nextval` and an alteration that wait for one sequence poll, and go on in either order (`QueueOrderTest.soDoADrawAndAnAlteration`). No fix was built. The draw would have to join the alterations' queue, and it may be made on an engine, in the middle of a request.
 
 Found by: the tester of the promises.

@@ -6,4 +6,4 @@ Found by a model tester of the core.
 
 **Cause,** by reading. `Patches.redo` undoes the draft at a key by writing the present row again, under the stamp of the statement.
 
-**Open.** No fix was tried. `cases/drafted-writes.txt` shows it, as `early-refusal`.
+**Open.** No fix was built. Keeping the row's own stamp is not enough: after a flip, `StagedRegion` knows a part's rows by their stamps, so that row would be free while the part still overwrites it. `cases/drafted-writes.txt` shows it, as `early-refusal`.

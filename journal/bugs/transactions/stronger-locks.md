@@ -51,4 +51,7 @@ A new name for a schema or a sequence kept writers off each table whose defaults
 A partitioned table is stored as one, with one writer and one fence. Emptying or dropping a partition is a new definition, which ends the staged rows of all partitions, so no writer can go on beside it.
 A statement that names the parent would have to lock just the partitions that it can reach, and the planner does not prune. For the unique index, the writer's keys, claims and hand-overs would all need the transaction's own definition.
 
+One more design was worked out for partitions, and not built. A reader that names only partitions would lock those and not the table, and every schema change would lock all partitions too.
+That frees readers of other partitions, but not their writers, who give the deadlocks. It costs each schema change a round trip for each partition, and proxies of the last release would pass such readers.
+
 Found by: the checker of the promises.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
 
@@ -195,6 +196,24 @@ class QueueOrderTest extends TappedCluster {
     two.must("COMMIT");
     assertThat(valueAtTheEnd()).isEqualTo("9");
     assertThat(seen).isEqualTo("2|1");
+  }
+
+  /** Chance can keep the order a few times. */
+  @Test
+  @ExpectedToFail("queue-order")
+  void soDoADrawAndAnAlteration() throws SQLException {
+    one.must("CREATE SEQUENCE s");
+    List<String> both = List.of("SELECT nextval('s')", "ALTER SEQUENCE s RESTART 200");
+    for (int round = 0; round < 40; round++) {
+      boolean drawFirst = round % 2 == 0;
+      two.must("BEGIN", "ALTER SEQUENCE s RESTART 100");
+      CompletableFuture<String> first = start("proxy-1", both.get(round % 2));
+      awaitWaiters(1, first);
+      CompletableFuture<String> second = start("proxy-2", both.get(1 - round % 2));
+      awaitWaiters(2, second);
+      two.must("COMMIT");
+      assertThat(List.of(first.join(), second.join())).contains(drawFirst ? "100" : "200");
+    }
   }
 
   @Test
