@@ -202,6 +202,7 @@ public record Request(
    * @param after its definition once the transaction commits
    * @param step in which the rows of any pending increments are locked
    * @param tenure that the transaction's locks are held under
+   * @param wide whether the commit asks for its tables all at once, and not in their order
    */
   public record Seal(
       Target target,
@@ -209,7 +210,8 @@ public record Request(
       Definition.Table after,
       long tenure,
       List<StagedPart> parts,
-      int step)
+      int step,
+      boolean wide)
       implements Work {}
 
   /**

@@ -287,6 +287,12 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aWideCommitAndANarrowOneDoNotWaitForEachOther() throws Exception {
+    assertThat(simulate(WideLoads.class, 0, 1))
+        .containsExactly("beside a narrow one: 0 s, 2200 rows");
+  }
+
+  @Test
   void readersAndExclusiveLocksWaitForEachOther() throws Exception {
     assertThat(simulate(ReaderScenarios.class, 0, 1))
         .containsExactly(

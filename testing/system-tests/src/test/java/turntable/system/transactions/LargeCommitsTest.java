@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 
@@ -19,12 +18,6 @@ class LargeCommitsTest extends TappedCluster {
   @ValueSource(ints = {2, 9})
   void itHoldsUpItsTablesInOneOrder(int tables) {
     assertSealedInTurn(tables);
-  }
-
-  @Test
-  @ExpectedToFail("wide-loads")
-  void soDoesOneOfVeryManyTables() {
-    assertSealedInTurn(129);
   }
 
   private void assertSealedInTurn(int tables) {

@@ -74,7 +74,7 @@ public final class Sealing {
     Sealing sealing =
         new Sealing(
             run.services(),
-            new Request.Seal(run.request().target(), definition, definition, 0, parts, 0));
+            new Request.Seal(run.request().target(), definition, definition, 0, parts, 0, false));
     Version base = new Version(last.baseVersion(), last.basePosition());
     return parts.size() == 1
         ? sealing.sealed(locking, change, base, keys)
@@ -112,10 +112,10 @@ public final class Sealing {
     Expectations expectations = expectations(writer);
     boolean listed =
         expectations.keys().size() <= MAX_LISTED_KEYS && parts.stream().allMatch(Sealing::isListed);
-    if (listed) {
+    if (listed && !request.wide()) {
       writer.gate().enter(transaction.id());
     } else {
-      writer.gate().close(transaction.id());
+      writer.gate().close(transaction.id(), request.wide());
       writer.head().drain();
     }
     Version base = writer.confirm(expectations);

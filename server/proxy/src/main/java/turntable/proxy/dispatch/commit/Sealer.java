@@ -40,7 +40,7 @@ record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
       } else if (ordered && !work.hasAlone(table.id())) {
         inTurn.add(table);
       } else {
-        asked.put(table, ask(table));
+        asked.put(table, ask(table, !ordered));
       }
     }
     asked.forEach((table, exchange) -> take(table, exchange, seals));
@@ -48,12 +48,12 @@ record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
     // commits that took their tables in different orders would wait for each other.
     inTurn.sort(Comparator.comparingLong(StagedTable::id));
     for (int i = 0; i < inTurn.size() && seals.size() == tables.size() - inTurn.size() + i; i++) {
-      take(inTurn.get(i), ask(inTurn.get(i)), seals);
+      take(inTurn.get(i), ask(inTurn.get(i), false), seals);
     }
     return seals.size() == tables.size() ? seals : null;
   }
 
-  private @Nullable Exchange ask(StagedTable table) {
+  private @Nullable Exchange ask(StagedTable table, boolean wide) {
     Member node = table.writerAmong(links.nodes());
     if (node == null) {
       return null;
@@ -65,7 +65,8 @@ record Sealer(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
             work.definitionAtCommit(table),
             table.hasLocks() ? table.locks().tenure() : 0,
             List.copyOf(table.parts()),
-            owner.nextStep());
+            owner.nextStep(),
+            wide);
     return owner.send(node, links.newId(), request, budget);
   }
 
