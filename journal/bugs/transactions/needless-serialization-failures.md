@@ -18,4 +18,4 @@ Ranges are in an interval tree, and the limit is gone.
 
 **What remains.** A condition with a subquery, a stored or volatile function, or another row's value narrows nothing.
 
-**Test.** `SerializableTest`: 21 of 28 new reads failed before, as did `manyRangesAreCheckedAgainstManyRows`, which replaces the test of the limit.
+**Test.** `SerializableTest`: 21 of 28 new reads failed before, as did `manyRangesAreCheckedAgainstManyRows`, which replaces the test of the limit. Of 2,860 random queries with joins and set operations, each beside one random change, all 179 whose answers changed were refused. So were 684 of the others.

@@ -12,9 +12,9 @@ On three cores, 16 loaders of two tables then made 172 and 218 loads in 10 s wit
 **Cost.** A round trip for each such table; short transactions have none. A first limit of eight tables made things worse for one loader of nine, as another tester showed.
 
 **Wide commits.** One of over 128 tables still asks all at once. In turn, it would hold the first for longer than its other writers wait, and they would overtake it for ever.
-Beside two loaders of 200 tables, other commits took up to 7.4 s, and two got `40001`. Such a commit now displaces a gate's holder, which gets it back next. Of two wide ones the lower id wins, so no two wait for each other.
+Beside two loaders of 200 tables, other commits took up to 7.4 s, and two got `40001`; after the fix the longest took 0.6 s. Such a commit now displaces a gate's holder, which gets it back next. Of two wide ones the lower id wins, so no two wait for each other.
 Others wait up to 3 s for a wide holder, and the displaced commit is sealed again. The request has a new field, which an engine of the last release ignores.
-The expected failure asked for seals in turn, so `ClusterSimulationTest.aWideCommitAndANarrowOneDoNotWaitForEachOther` replaces it: 1.2 simulated seconds without that field, and 0.7 with it.
+The expected failure asked for seals in turn, so `ClusterSimulationTest.aWideCommitAndANarrowOneDoNotWaitForEachOther` replaces it. Without that field its two commits take over a simulated second. It first read the real clock, and so passed and failed by chance.
 
 **Test.** `LargeCommitsTest.itHoldsUpItsTablesInOneOrder` and `GateTest`.
 

@@ -28,12 +28,12 @@ public final class WideLoads {
     load(wide, TABLES, 20_000);
     narrow.run("SELECT 1");
     bed.delayToAll(bed.proxy(1), Role.ENGINE_A, 50);
-    long start = System.nanoTime();
+    long start = bed.world().now();
     CompletableFuture<?> first = bed.meanwhile(() -> narrow.run("COMMIT"));
     bed.pause(160);
     wide.run("COMMIT");
     first.join();
-    long waited = Duration.ofNanos(System.nanoTime() - start).toSeconds();
+    long waited = Duration.ofNanos(bed.world().now() - start).toSeconds();
     return "%d s, %d rows".formatted(waited, wide.run("SELECT count(*) FROM u1").number());
   }
 
