@@ -5,4 +5,4 @@ A subscription applies changes in transactions that have no idle time-out. A con
 A time-out would also end the copy of a table whose source is slow. So each attempt now first ends the earlier sessions of its subscription, which it knows by their `application_name`.
 The slot on the source is left to that server's `wal_sender_timeout`, since its holder might be another program.
 
-`SubscriptionsTest` leaves such a session open, and starts a controller. It freezes no real process.
+`SubscriptionsTest` leaves such a session open, and starts a controller. `SubscriptionFrozenControllerTest` freezes a real one in the middle of a transaction, and later thaws it.

@@ -11,6 +11,6 @@ import org.junit.jupiter.api.Tag;
  * whose nodes take a pause of some seconds for no fault. All other tests keep the real limits.
  */
 @Tag("tolerant")
-@Target(ElementType.TYPE)
+@Target({ElementType.TYPE, ElementType.METHOD})
 @Retention(RetentionPolicy.RUNTIME)
 public @interface ToleratesPauses {}

@@ -85,7 +85,7 @@ public final class Drills {
 
   private static boolean applies(Fault fault, Victim victim) {
     if (victim == Victim.ZONE_AND_PROXY) {
-      return fault == Fault.SLOW_LINKS;
+      return fault.compareTo(Fault.SLOW_LINKS) >= 0;
     }
     return switch (fault) {
       case KILL, FREEZE, ISOLATE -> true;

@@ -36,7 +36,6 @@ import turntable.system.ToleratesPauses;
  * -Dturntable.spark.statements}, {@code .seed} and {@code .threads}.
  */
 @EnabledIfSystemProperty(named = "turntable.engines", matches = ".+")
-@ToleratesPauses
 class GeneratedOnSparkTest {
   private static final int STATEMENTS = Integer.getInteger("turntable.spark.statements", 16);
   private static final int THREADS = Integer.getInteger("turntable.spark.threads", 2);
@@ -68,11 +67,13 @@ class GeneratedOnSparkTest {
   }
 
   @Test
+  @ToleratesPauses
   void largeTablesInANode(@TempDir Path root) throws Exception {
     sparkGivesNoWrongAnswer(root, 0, true);
   }
 
   @Test
+  @ToleratesPauses
   void largeTablesOnACluster(@TempDir Path root) throws Exception {
     sparkGivesNoWrongAnswer(root, 2, true);
   }

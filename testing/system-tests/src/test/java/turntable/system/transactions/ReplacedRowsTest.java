@@ -3,8 +3,11 @@ package turntable.system.transactions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,13 +57,17 @@ class ReplacedRowsTest extends TappedCluster {
     }
   }
 
+  private boolean isSoonListed() {
+    return IntStream.range(0, 20).anyMatch(_ -> isListed());
+  }
+
   private boolean isListed() {
     return !two.must("SELECT count(*) FROM turntable.lock_waits WHERE table_name = 't'")
         .equals("0");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"%s", "BEGIN; %s; " + ONE_BY_ONE})
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT", "BEGIN; %s; " + ONE_BY_ONE})
   void norDoesOneWhoseReadPointIsLate(String form) {
     String write = form.formatted("UPDATE t SET v = 1 WHERE id = 1");
     sendEarly(write);
@@ -69,15 +76,36 @@ class ReplacedRowsTest extends TappedCluster {
         tap("proxy-1").holdRequest(turntable.catalog.protocol.Request.Heads.class::isInstance);
     CompletableFuture<String> written = one.start(write);
     late.awaitSprung();
-    boolean listed = false;
-    for (int look = 0; look < 20 && !listed; look++) {
-      listed = isListed();
-    }
+    boolean listed = isSoonListed();
     two.must("COMMIT");
     late.open();
     assertThat(written.join()).doesNotStartWith("error");
     assertThat(listed && two.must("SELECT v FROM t WHERE id = 1").equals("1"))
         .as("it was listed as waiting for the old row, and changed the new one")
         .isFalse();
+  }
+
+  /** One that was not seen to wait may meet the new row, but never a mix of both. */
+  @Test
+  void aPieceWhoseReadPointIsLateChangesJustWhatItReports() {
+    String write =
+        "UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v; UPDATE t SET v = v + 1 WHERE id = 2";
+    sendEarly(write);
+    two.must("UPDATE t SET v = 100", REPLACE);
+    AtomicInteger pieces =
+        tap("proxy-1")
+            .count(message ->
+                message instanceof Request request && request.work() instanceof Request.RunPiece);
+    Tap.Trap late =
+        tap("proxy-1").holdRequest(turntable.catalog.protocol.Request.Heads.class::isInstance);
+    CompletableFuture<String> written = one.start(write);
+    late.awaitSprung();
+    boolean listed = isSoonListed();
+    two.must("COMMIT");
+    late.open();
+    String missed = " leaves 0, 101";
+    assertThat(written.join() + " leaves " + two.must("SELECT v FROM t ORDER BY id"))
+        .isIn(listed ? List.of(missed) : List.of(missed, "1 leaves 1, 101"));
+    assertThat(pieces).hasPositiveValue();
   }
 }

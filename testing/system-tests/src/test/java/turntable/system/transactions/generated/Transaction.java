@@ -41,7 +41,8 @@ final class Transaction {
 
   private final List<Transaction> passed = new ArrayList<>();
   private final Set<String> lostKeysSinceSnapshot = new HashSet<>();
-  private final Set<String> changedSinceSnapshot = new HashSet<>();
+  private final Set<String> lockedSinceSnapshot = new HashSet<>();
+  private final Set<String> writtenSinceSnapshot = new HashSet<>();
   private final Set<String> redefinedSinceSnapshot = new HashSet<>();
   private boolean mayHaveLostRead;
   private boolean mayHaveLostLocks;
@@ -66,8 +67,17 @@ final class Transaction {
   boolean mayHaveStaleReads() {
     return isSerializable()
         && statements.stream()
+            .filter(this::readsRows)
             .flatMap(each -> Stream.concat(each.tables().stream(), each.targets().stream()))
-            .anyMatch(changedSinceSnapshot::contains);
+            .anyMatch(writtenSinceSnapshot::contains);
+  }
+
+  /** A plain insert has read its keys only if it is undone. */
+  private boolean readsRows(Statement statement) {
+    return statement.startsWith("INSERT") && lastStarting("ROLLBACK TO") < 0
+        ? statement.contains("SELECT", "CONFLICT", "; ")
+            || statement.targets().equals(Statement.FAMILY)
+        : statement.takesSnapshot();
   }
 
   boolean mayHaveLostLocks() {
@@ -143,7 +153,10 @@ final class Transaction {
   void sawCommit(Transaction other) {
     if (keepsSnapshot()) {
       for (Statement statement : other.statements) {
-        changedSinceSnapshot.addAll(statement.targets());
+        lockedSinceSnapshot.addAll(statement.targets());
+        if (statement.changesRows() || statement.redefines()) {
+          writtenSinceSnapshot.addAll(statement.targets());
+        }
         if (statement.mayRemoveKey()) {
           lostKeysSinceSnapshot.addAll(statement.targets());
         }
@@ -212,6 +225,6 @@ final class Transaction {
         .filter(Statement::redefines)
         .flatMap(change -> change.targets().stream())
         .anyMatch(
-            table -> changedSinceSnapshot.contains(table) && statement.tables().contains(table));
+            table -> lockedSinceSnapshot.contains(table) && statement.tables().contains(table));
   }
 }
