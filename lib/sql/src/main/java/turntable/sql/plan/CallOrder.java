@@ -141,16 +141,16 @@ public final class CallOrder {
 
   /** Whether a reader that stops early spares it some of its effects. */
   public static boolean actsAsRead(Plan node, List<Source> sources) {
-    return node instanceof Plan.Join
-            || (node instanceof Plan.Values values && values.rows().size() > 1)
-        ? Plans.anyExpression(node, CallOrder::hasEffect)
-        : passesRowsOn(node, sources)
-            && ((anyIn(node, CallOrder::hasEffect) && !hasOneRow(node))
-                || Plans.children(node).stream().anyMatch(child -> actsAsRead(child, sources)));
+    if (node instanceof Plan.Join || (node instanceof Plan.Values && !hasOneRow(node))) {
+      return Plans.anyExpression(node, CallOrder::hasEffect);
+    }
+    return passesRowsOn(node, sources)
+        && ((anyIn(node, CallOrder::hasEffect) && !hasOneRow(node))
+            || Plans.children(node).stream().anyMatch(child -> actsAsRead(child, sources)));
   }
 
   private static boolean hasOneRow(Plan node) {
-    return node instanceof Plan.Project || node instanceof Plan.Filter
+    return (node instanceof Plan.Project || node instanceof Plan.Filter)
         ? hasOneRow(Plans.children(node).getFirst())
         : node instanceof Plan.Values values && values.rows().size() == 1;
   }
