@@ -37,7 +37,7 @@ public final class CommandStream {
             link,
             MAX_IN_FLIGHT,
             new Batcher.Exchange<>() {
-              /** Batches in flight share it, or one could pass another by a new leader or relay. */
+              // Batches in flight share it, or one could pass another by a new leader or relay.
               private volatile LeaderLink.View view = link.view();
 
               @Override
