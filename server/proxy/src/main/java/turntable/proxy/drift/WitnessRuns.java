@@ -176,6 +176,11 @@ final class WitnessRuns {
         difference =
             comparisons.get(i).inAnySpelling(query).difference(expected.get(i), actual.get(i));
       }
+      if (difference.isPresent() && actual.get(i).error() == SqlState.UNDEFINED_FUNCTION) {
+        // As a node of an earlier release may. The shape is checked again when the builds change.
+        throw new SqlException(
+            SqlState.BEYOND_ENGINE, "a node of engine B lacks a function that it needs");
+      }
       if (difference.isPresent()) {
         findings.report(
             watch,

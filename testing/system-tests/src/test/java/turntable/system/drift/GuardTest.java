@@ -374,6 +374,17 @@ class GuardTest {
     assertThat(answer("SELECT sum(cents) FROM @_twin WHERE cents > 1")).isEqualTo("300");
   }
 
+  /** As a node of an earlier release may, during an upgrade. */
+  @Test
+  void aFunctionThatEngineBLacksIsNoDrift() {
+    ENGINE_B.plant("pg_call\\('[^(]*", "pg_call('newer", false);
+    String query = "SELECT (cents / 4.0)::int FROM @ WHERE id = 1";
+    assertThat(answer(query)).isEqualTo("25");
+    assertThat(finders()).isEmpty();
+    answer("SET turntable.engine = b");
+    assertThat(answer(query)).isEqualTo("error 0A000");
+  }
+
   /** Gives the open report a key and a rule that this build does not have. */
   private static void restateAsAnotherBuild(boolean rewrittenAnew) throws Exception {
     boolean committed =
