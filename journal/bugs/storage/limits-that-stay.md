@@ -1,10 +1,11 @@
-# Three limits of storage that stay
+# Limits of storage that stay
 
 | Name | Why no fix was made |
 | --- | --- |
-| `majority-restart` | Two restarted members cannot tell their own disks from old ones, and the third may alone hold a commit. The nodes' sightings do not prove otherwise, since the node that saw it may have died. Serving would risk a loss. |
+| `majority-restart` | [No safe fix exists](majority-restart.md). |
 | `past-forgotten` | The bound keeps a member's memory finite. [Temporary tables now go first](past-crowded-by-temporary.md). For lasting ones, a fix would keep old definitions and tails in the blob store. That was not built. |
-| `single-copy` | S3 keeps its own copies, and sharing files is what `backup --since` is for. Reads, `check`, `restore` and the next incremental backup all find the damage. |
+| `single-copy` | S3 keeps its own copies, and sharing files is what `backup --since` is for. Reads, `check`, `restore` and the next incremental backup all find the damage: `--since` reads every file of the earlier backup before it links one, so it never succeeds over a damaged file. |
+| `sequence-values` | A backup cannot know what was drawn after it, and any jump could be too short. PostgreSQL's restores repeat values too. No restored row's value is repeated, which is what the runbook promises. |
 
 **Test.** The first two are expected failures in `RejoinTest` and `PastTest`.
 

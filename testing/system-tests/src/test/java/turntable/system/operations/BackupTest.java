@@ -271,6 +271,32 @@ class BackupTest {
   }
 
   @Test
+  void noBackupIsMadeOverADamagedSharedFile(@TempDir Path place) throws Exception {
+    String first = place.resolve("first").toString();
+    String source = place.resolve("source").toString();
+    Path second = place.resolve("second");
+    try (EmbeddedCluster cluster = new EmbeddedCluster(Path.of(source))) {
+      cluster.client("psql", "-c", "CREATE TABLE t AS SELECT generate_series(1, 50000)").checked();
+      Shell.run(Map.of(), ProcessCluster.command("backup", first, "--dir", source)).checked();
+      try (Stream<Path> files = Files.walk(Path.of(first))) {
+        Path shared =
+            files.filter(file -> file.toString().endsWith(".parquet")).findFirst().orElseThrow();
+        byte[] bytes = Files.readAllBytes(shared);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(shared, bytes);
+      }
+      Shell.Result result =
+          Shell.run(
+              Map.of(),
+              ProcessCluster.command(
+                  "backup", second.toString(), "--since", first, "--dir", source));
+      assertThat(result.status()).isNotZero();
+      assertThat(result.output()).contains("fails its checksum");
+      assertThat(second).doesNotExist();
+    }
+  }
+
+  @Test
   void anIncrementalBackupSharesFilesAndOutlivesTheEarlierOne(@TempDir Path place)
       throws Exception {
     Path first = place.resolve("first");
