@@ -6,4 +6,6 @@ Found by a model tester of the fix for mixed collations.
 
 **Cause.** Only `CREATE INDEX` makes the new check.
 
-**Open,** with no test. No fix was tried.
+**Fix.** A change of type makes it too, for each index that reads the column.
+
+**Test.** `cases/collations.txt`, "a new type cannot leave an index without a collation".

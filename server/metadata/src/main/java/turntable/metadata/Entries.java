@@ -325,9 +325,12 @@ public final class Entries {
 
   /** The tables, partitions and domains whose defaults or checks name a relation. */
   public Stream<Item> naming(Item relation) {
-    return Stream.of(relation.oid(), relation.id())
-        .distinct()
-        .flatMap(id -> dependents(Item.idOfNamed(id)));
+    return Stream.of(relation.oid(), relation.id()).distinct().flatMap(this::naming);
+  }
+
+  /** The same by one oid, which may also be a row type's. */
+  public Stream<Item> naming(long oid) {
+    return dependents(Item.idOfNamed(oid));
   }
 
   /**

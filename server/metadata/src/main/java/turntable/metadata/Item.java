@@ -259,6 +259,10 @@ public final class Item {
     }
     if (decoded() instanceof Rel rel) {
       ids.addAll(rel.typeIds());
+      rel.expressions()
+          .flatMap(tree -> tree.named(TypeKind.REGTYPE))
+          .filter(oid -> !rel.typeIds().contains(oid))
+          .forEach(oid -> ids.add(idOfNamed(oid)));
       for (Trigger trigger : rel.triggers()) {
         ids.add(idOfTrigger(trigger.id()));
         ids.add(trigger.constraint() == null ? 0 : idOfTrigger(trigger.constraint().id()));

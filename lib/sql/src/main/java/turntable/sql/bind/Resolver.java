@@ -3,9 +3,12 @@ package turntable.sql.bind;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Expr;
@@ -14,12 +17,15 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Nodes;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.Environment;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
@@ -85,10 +91,38 @@ public record Resolver(Namespace namespace, Constants.Reader constants, boolean 
             });
     Bound<Query> bound =
         bind(
-            RangeIds.numbered(named, false),
+            RangeIds.numbered(withFieldsOf(inputs, named), false),
             (tree, root) -> QueryBinder.bind(tree, root.overRowOf(inputs)));
     Query query = resolved(bound);
     return new Resolved(query, bound.found().dependencies());
+  }
+
+  /** In {@code r.x}, r is an input that is a row, unless a table has that name. */
+  private static Query withFieldsOf(Relation inputs, Query body) {
+    Set<String> tables =
+        Stream.of(
+                Nodes.all(QualifiedName.class, body).map(QualifiedName::name),
+                Nodes.all(FromItem.Alias.class, body).map(FromItem.Alias::name),
+                Nodes.all(FromItem.Joined.class, body)
+                    .flatMap(join -> Stream.ofNullable(join.usingAlias())))
+            .flatMap(names -> names)
+            .collect(Collectors.toSet());
+    Set<List<String>> rows =
+        inputs.definition().columns().stream()
+            .filter(input -> input.type().kind() == TypeKind.RECORD)
+            .map(input -> input.name())
+            .filter(name -> !tables.contains(name) && !name.equals(inputs.name()))
+            .flatMap(name -> Stream.of(List.of(name), List.of(inputs.name(), name)))
+            .collect(Collectors.toSet());
+    return Nodes.map(
+        body,
+        Expression.ColumnName.class,
+        name -> {
+          List<String> row = name.parts().subList(0, name.parts().size() - 1);
+          return rows.contains(row)
+              ? new Expression.FieldOf(new Expression.ColumnName(row, 0), name.parts().getLast(), 0)
+              : name;
+        });
   }
 
   /** Puts a cast on each literal of a stored expression that takes its type from its place. */

@@ -282,11 +282,16 @@ public final class Indexes {
 
   /** Checks that indexes still make sense, now that a column's type has changed. */
   void recheck(List<Item> indexes, Item table) {
-    indexes.forEach(index -> requireSound(shape(editor.get(index.id())), table));
+    indexes.forEach(index -> requireSoundAndCollated(shape(editor.get(index.id())), table));
   }
 
   /** The shape as it is to be stored. */
   private IndexShape checked(IndexShape shape, Item table) {
+    requireSoundAndCollated(shape, table);
+    return resolved(shape, table);
+  }
+
+  private void requireSoundAndCollated(IndexShape shape, Item table) {
     requireSound(shape, table);
     if (!shape.keys().stream()
         .allMatch(key -> key.collation() != null || bind(key.value(), false, table).collated())) {
@@ -295,7 +300,6 @@ public final class Indexes {
               "could not determine which collation to use for index expression")
           .with('H', "Use the COLLATE clause to set the collation explicitly.");
     }
-    return resolved(shape, table);
   }
 
   IndexShape resolved(IndexShape shape, Item table) {

@@ -146,6 +146,10 @@ final class Partitions {
       new PartitionIndexes(editor).attach(Editor.ofKind(parent, Entry.Kind.INDEX), table);
       return;
     }
+    RenumberedNames.follow(editor, table, () -> attach(parent, table, attach));
+  }
+
+  private void attach(Item parent, Item table, SchemaChange.Attach attach) {
     requireDivided(parent, SqlState.INVALID_OBJECT_DEFINITION);
     editor.rights().requireOwner(table);
     if (table.partition() != null) {
@@ -342,6 +346,10 @@ final class Partitions {
   public void detach(Item parent, QualifiedName name) {
     requireDivided(parent, SqlState.INVALID_OBJECT_DEFINITION);
     Item partition = editor.relation(name);
+    RenumberedNames.follow(editor, partition, () -> detach(parent, partition));
+  }
+
+  private void detach(Item parent, Item partition) {
     if (!(partition.partition() instanceof Partition bound) || bound.parentId() != parent.id()) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE,

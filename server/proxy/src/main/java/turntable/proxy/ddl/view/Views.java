@@ -25,6 +25,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange.CreateView;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.TypeKind;
 
 /** CREATE VIEW, and what views need of the tables under them. */
@@ -177,20 +178,30 @@ public final class Views {
       throw SqlException.unsupported("a view that reads itself");
     }
     Definition.View was = (Definition.View) old.rel().definition();
-    List<TableColumn> before = was.columns();
+    List<TableColumn> before = withoutNamesOfRows(was.columns());
     if (view.columns().size() < before.size()) {
       throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
     }
-    if (!withoutCollations(view.columns().subList(0, before.size()))
-        .equals(withoutCollations(before))) {
+    List<TableColumn> after = withoutNamesOfRows(view.columns().subList(0, before.size()));
+    if (!withoutCollations(after).equals(withoutCollations(before))) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change name or data type of a view column");
     }
-    if (was.hasSureCollations() && !view.columns().subList(0, before.size()).equals(before)) {
+    if (was.hasSureCollations() && !after.equals(before)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change collation of a view column");
     }
     editor.replace(old, old.rel().with(view));
+  }
+
+  /** A column of rows keeps the name that their table had when the view was made. */
+  private static List<TableColumn> withoutNamesOfRows(List<TableColumn> columns) {
+    return columns.stream()
+        .map(column ->
+            column.type().named() instanceof NamedType.Row row
+                ? column.withType(column.type().as(new NamedType.Row(row.entryId(), "")), null)
+                : column)
+        .toList();
   }
 
   private static List<TableColumn> withoutCollations(List<TableColumn> columns) {
