@@ -60,5 +60,5 @@ Under load, a cluster of fd38b102 went to a017a427, back, there again, and was f
 - Replayed interleavings: seeds 851 and 856 give `0A000`, and 404 took a late snapshot before the last fixes.
 - `to_regclass` misses a table that its statement's function made, and a guard over a correlated `INTERSECT` gives `22012`.
 - `SqlRunner` may still repeat checks that `Refusals` has.
-- A restore of 270 `NOT VALID` checks did not end in 150 s.
+- A restore of 270 `NOT VALID` checks did not end in 150 s. Since such a check [reads no rows](../bugs/definitions/unvalidated-check-ran.md), adding 270 to a table of 50,000 rows took 13 s on three cores.
 - The design review's six leads, and most of those on Spark and stored code, have not been tried.

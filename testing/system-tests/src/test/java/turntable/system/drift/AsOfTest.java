@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.blob.BlobStore;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
@@ -139,6 +140,18 @@ class AsOfTest {
         .isEqualTo("0");
     // Its own names could come to mean lasting tables.
     assertThat(now.answer(back)).isEqualTo("error 72000");
+  }
+
+  @Test
+  @ExpectedToFail(value = "past-event-triggers", withExceptions = AssertionError.class)
+  void thePastHasNoLaterEventTrigger() throws Exception {
+    String back = mark();
+    now.run("CREATE FUNCTION later() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'");
+    now.run("CREATE EVENT TRIGGER later ON ddl_command_end EXECUTE FUNCTION later()");
+    then.run(back);
+    String shown = then.answer("SELECT count(*) FROM pg_event_trigger");
+    now.run("DROP FUNCTION later CASCADE");
+    assertThat(shown).isEqualTo("0");
   }
 
   private void flush(String table) throws Exception {
