@@ -11,37 +11,14 @@ import turntable.system.ProcessCluster;
 import turntable.system.Shell;
 
 /**
- * The short form of {@code turntable faults}: three kinds of fault, each on the catalog's leader
- * and a node of each other kind together.
+ * The short form of {@code turntable faults}: three kinds of fault and a restart, each on the
+ * catalog's leader and a node of each other kind together.
  */
 class FaultsTest {
   @Test
   void keepsEveryPromise(@TempDir Path directory) {
     String report =
-        Shell.run(
-                // On few cores, thirteen optimising compilers would leave little for the nodes.
-                Map.of("TURNTABLE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"),
-                ProcessCluster.command(
-                    "faults",
-                    "--seed",
-                    "1",
-                    "--clients",
-                    "4",
-                    "--flip-millis",
-                    "300",
-                    "--count",
-                    "3",
-                    "--seconds",
-                    "400",
-                    "--faults",
-                    "corrupt-disk:one-of-each,freeze:one-of-each,mute:one-of-each",
-                    "--port",
-                    String.valueOf(FreePorts.block()),
-                    "--dir",
-                    directory.resolve("cluster").toString(),
-                    "--history",
-                    directory.resolve("history").toString()))
-            .checked();
+        run(directory, "corrupt-disk:one-of-each", "freeze:one-of-each", "mute:one-of-each");
 
     assertThat(report)
         .contains("3 faults")
@@ -53,5 +30,38 @@ class FaultsTest {
         .containsPattern("log in +[1-9]")
         .containsPattern("order +[1-9]")
         .containsPattern("read tables +[1-9]");
+  }
+
+  @Test
+  void aRestartShowsToNoClient(@TempDir Path directory) {
+    assertThat(run(directory, "replace:one-of-each"))
+        .contains("1 faults", "kept: the restart command ends no connection");
+  }
+
+  private static String run(Path directory, String... faults) {
+    return Shell.run(
+            // On few cores, thirteen optimising compilers would leave little for the nodes.
+            Map.of("TURNTABLE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"),
+            ProcessCluster.command(
+                "faults",
+                "--seed",
+                "1",
+                "--clients",
+                "4",
+                "--flip-millis",
+                "300",
+                "--count",
+                String.valueOf(faults.length),
+                "--seconds",
+                "400",
+                "--faults",
+                String.join(",", faults),
+                "--port",
+                String.valueOf(FreePorts.block()),
+                "--dir",
+                directory.resolve("cluster").toString(),
+                "--history",
+                directory.resolve("history").toString()))
+        .checked();
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
@@ -69,6 +70,16 @@ class UnevenRestartsTest {
         successors.forEach(Process::destroyForcibly);
       }
     }
+  }
+
+  /** The command refuses a proxy that cannot run beside its successor. */
+  @Test
+  @ExpectedToFail(value = "restart-conditions", withExceptions = AssertionError.class)
+  void aProxyBehindAForwardedPortCanBeReplaced() {
+    NodeDescription proxy =
+        new NodeDescription(
+            "proxy-1", "proxy", "127.0.0.1", 7003, "127.0.0.1:8003", null, 7004, null, 512, null);
+    assertThat(LocalCluster.canOverlap(proxy)).isTrue();
   }
 
   @Test

@@ -223,7 +223,10 @@ class ClusterSimulationTest {
   void aSlowQueueStarvesNoPieceAndWastesNoTurn() throws Exception {
     assertThat(simulate(SlowQueues.class, 0, 2))
         .containsExactly(
-            "a piece in two slow queues: 1, the others [done]", "a turn after eight seconds: 1");
+            "a piece in two slow queues: 1, the others [done]",
+            "a turn after eight seconds: 0",
+            "a piece that times out for a place: 57014, n = 2",
+            "a release between two flips: 1");
   }
 
   @Test

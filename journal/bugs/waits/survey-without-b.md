@@ -1,0 +1,11 @@
+# With engine B down, the move's views never answered (B250)
+
+Found by: the checker of the promises, as a wait of 10.2 s. A model tester of faults then made it last as long as the outage.
+
+**Cause.** The controller reported progress for as long as a proxy that checked a shape was in the fleet. That proxy only waited for a node of B. Each new attempt put the deadline off again.
+
+**Fix.** The controller asks the proxy whether the check has got on, and a check that fails is no progress. After two attempts that failed early, a statement believes no progress, since each repeats the same first steps.
+
+**Cost.** One new request between nodes. An earlier proxy lacks it, so during an upgrade only finished checks count there.
+
+**Test.** `SilencesTest.aSurveyThatWaitsForEngineBIsNotGettingOn`.
