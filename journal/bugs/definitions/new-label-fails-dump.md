@@ -6,7 +6,7 @@
 
 **Fix.** It first brings the snapshot's copies up to date, where the change leaves their values as they were.
 
-**Still refused.** After `RENAME VALUE`, since a dump's rows would not match its own `CREATE TYPE`. Also a write after a domain has gained a check, as with a table's check (`early-refusal`).
+**Still refused.** After `RENAME VALUE`, since a dump's rows would not match its own `CREATE TYPE`. Also a write after a domain has gained a check (`early-refusal`).
 
 **Cost.** None.
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,15 +132,15 @@ record SnapshotDefinitions(long position, Entries entries) {
     return view.rel().options().contains(StoredObject.Rel.UNPOPULATED);
   }
 
-  /** Whether old rows keep all that the statement relies on: the keys, and the columns it uses. */
+  /**
+   * Whether old rows keep all that the statement relies on: the keys, and the columns it uses. It
+   * does not rely on checks, as it tests each row that it writes by the newest.
+   */
   private static boolean rowsFit(Definition.Table then, Item table, BoundStatement statement) {
     Definition.Table now = table.table();
-    if (!Objects.equals(then.primaryKey(), now.primaryKey())
-        || !then.uniqueKeys().containsAll(now.uniqueKeys())) {
-      return false;
-    }
-    if (statement.program() instanceof Program.Write
-        && !then.checks().containsAll(statedChecks(now))) {
+    if (!nameless(Stream.ofNullable(then.primaryKey()))
+            .equals(nameless(Stream.ofNullable(now.primaryKey())))
+        || !nameless(then.uniqueKeys().stream()).containsAll(nameless(now.uniqueKeys().stream()))) {
       return false;
     }
     List<TableColumn> kept = then.columns().stream().map(SnapshotDefinitions::stored).toList();
@@ -162,11 +161,8 @@ record SnapshotDefinitions(long position, Entries entries) {
         || (added.defaultExpression() == null && !added.notNull() && !added.type().isDomain());
   }
 
-  /** Leaves out the one that comes and goes with indexes. */
-  static List<Definition.Check> statedChecks(Definition.Table table) {
-    return table.checks().stream()
-        .filter(check -> !check.name().equals(Definition.Check.OF_INDEXES))
-        .toList();
+  private static List<Definition.Key> nameless(Stream<Definition.Key> keys) {
+    return keys.map(key -> key.withName("")).toList();
   }
 
   private static TableColumn stored(TableColumn column) {
