@@ -6,10 +6,10 @@ Found by a model tester of rights in routines.
 
 **Cause.** An index holds a copy of the body, so no call was bound.
 
-**Fix.** An insert needs the right, unless the call is a key of a partial index. `CREATE INDEX` needs it only if the table has rows.
+**Fix.** An insert needs the right, unless the call is a key of a partial index. That, and any update, depends on the row. So if the role or the table's owner lacks the right, the session takes its writes of that table through the proxy, which tests each row (`IndexRights`). `CREATE INDEX` needs it only if the table has rows.
 
-**Failed try.** Asking it of every update that sets such a column, and for partial indexes, refused writes that PostgreSQL takes. Only the writer knows which rows get a new entry, so these stay open (`index-execute`). The body is one expression that any role can read and compute.
+**Failed try.** Asking it of every update that sets such a column, and for partial indexes, refused writes that PostgreSQL takes.
 
-**Cost.** An insert needs the right even if it adds no row. These writes share no template.
+**Cost.** An insert needs the right even if it adds no row. Writes of such a table share no template. Once a session has lacked the right, its writes of that table cost as much as with a trigger.
 
 **Test.** `cases/owners-code.txt`.

@@ -1,11 +1,15 @@
-# A failing insert looks past its first bad row
+# An insert gave a later row's error before an earlier row's duplicate
 
 Found by a model tester of clients.
 
-**Open,** as `failing-insert`. Nothing has been tried.
+**Showed.** `INSERT ... VALUES (1, 1), (2, 0)` gave `23514` for the second row, where PostgreSQL gives `23505` for the first.
 
-**Shows.** A later row's `23514` comes in place of an earlier row's `23505`. Serial values are used up for the rows after the bad one. No value repeats, and nothing is stored.
+**Cause.** The writer tested all rows' checks before it looked at any key.
 
-**Cause.** A writer computes all rows, then checks them all, and only then looks at keys.
+**Fix.** Once a check has failed, it takes the rows one by one. Updates, and loads that are written as files, still test their checks first.
 
-**Test.** `cases/failing-writes.txt`.
+**Open,** as `failing-insert`: serial values are used up for the rows after the bad one, since a writer computes all rows first. No value repeats. Nothing has been tried.
+
+**Cost.** Such a failing insert waits for the keys of its earlier rows, as in PostgreSQL.
+
+**Test.** `cases/failing-writes.txt` and `cases/other-paths.txt`.

@@ -10,6 +10,8 @@ Found by the replay of the cases with a trigger, with a check and through a curs
 
 **Still open** (`draws-by-path`): a write with a trigger whose rows a locking subquery picks.
 
+**Failed try.** Leaving those draws to the proxy gave the right order, but lost the second draw that PostgreSQL makes for a row that changed during a wait. Only the writer knows of that change. It was undone.
+
 **Cost.** A round trip for each row of such a write or cursor.
 
 **Test.** `cases/other-paths.txt`, and the replays of `draws.txt`.

@@ -84,7 +84,7 @@ public record Rights(Entries entries, long roleId) {
     requireNames(uses);
     for (BoundStatement.Use use : uses) {
       Item object = administrator && use.viaViewId() == 0 ? null : entries.byId(use.relationId());
-      if (object == null || namesOnlyType(use, object) || isOfCheck(use)) {
+      if (object == null || namesOnlyType(use, object) || dependsOnRows(use)) {
         continue;
       }
       Item view = entries.byId(use.viaViewId());
@@ -124,7 +124,7 @@ public record Rights(Entries entries, long roleId) {
   /** Checks only a statement's calls: of stored functions, and of nextval. */
   public void requireCalls(List<BoundStatement.Use> uses) {
     for (BoundStatement.Use use : uses) {
-      Item object = isOfCheck(use) ? null : entries.byId(use.relationId());
+      Item object = dependsOnRows(use) ? null : entries.byId(use.relationId());
       if (object != null && object.kind() == Entry.Kind.ROUTINE) {
         require(object, use.privilege());
       } else if (object != null && object.kind() == Entry.Kind.SEQUENCE && isDraw(use)) {
@@ -139,6 +139,22 @@ public record Rights(Entries entries, long roleId) {
         .filter(Rights::isOfCheck)
         .flatMap(use -> Stream.ofNullable(entries.byId(use.relationId())))
         .forEach(routine -> require(routine, Privilege.EXECUTE));
+  }
+
+  /** Whether a write may be refused for some rows, as an index would compute a function of them. */
+  public boolean lacksAnyForIndexes(List<BoundStatement.Use> uses) {
+    for (BoundStatement.Use use : uses) {
+      Item routine =
+          use.viaViewId() == BoundStatement.Use.OF_INDEX ? entries.byId(use.relationId()) : null;
+      if (routine != null && !allows(routine, Privilege.EXECUTE)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean dependsOnRows(BoundStatement.Use use) {
+    return isOfCheck(use) || use.viaViewId() == BoundStatement.Use.OF_INDEX;
   }
 
   private static boolean isOfCheck(BoundStatement.Use use) {

@@ -150,8 +150,8 @@ final class Slots {
     long own = inDefault || namespace.isAlias(relation) ? Use.UNNAMED : 0;
     uses.add(
         new Use(relation.id(), openViews.isEmpty() ? own : openViews.getLast().id(), privilege));
-    if (privilege == Privilege.INSERT) {
-      needIndexedCalls(relation);
+    if (privilege == Privilege.INSERT || privilege == Privilege.UPDATE) {
+      needIndexedCalls(relation, privilege == Privilege.INSERT);
     }
   }
 
@@ -161,12 +161,17 @@ final class Slots {
         new Use(routine.id(), named ? 0 : inCheck ? Use.OF_CHECK : Use.UNNAMED, Privilege.EXECUTE));
   }
 
-  /** An index holds only a copy of a function's body, but an insert needs the right to call it. */
-  private void needIndexedCalls(Relation written) {
+  /** An index holds only a copy of a function's body, but a write needs the right to call it. */
+  private void needIndexedCalls(Relation written, boolean inserts) {
     if (written.definition() instanceof Definition.Table table) {
-      table.indexedCalls().stream()
-          .flatMap(StoredTree::routines)
-          .forEach(id -> uses.add(new Use(id, Use.UNNAMED, Privilege.EXECUTE)));
+      for (Definition.Index index : table.callingIndexes()) {
+        for (StoredTree tree : index.calls()) {
+          boolean always = inserts && (index.where() == null || tree.equals(index.where()));
+          tree.routines()
+              .forEach(id ->
+                  uses.add(new Use(id, always ? Use.UNNAMED : Use.OF_INDEX, Privilege.EXECUTE)));
+        }
+      }
     }
   }
 

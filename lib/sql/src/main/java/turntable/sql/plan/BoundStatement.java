@@ -105,6 +105,9 @@ public record BoundStatement(
     /** The same for the function of a check, which is needed only once there is a row to test. */
     public static final long OF_CHECK = -2;
 
+    /** And for that of an index, which is needed only for a row that has it computed. */
+    public static final long OF_INDEX = -3;
+
     /** For a text that was printed from a stored tree, whose names were looked up long ago. */
     public static List<Use> unnamed(List<Use> uses) {
       return uses.stream()

@@ -47,17 +47,16 @@ public sealed interface Definition {
       return new Table(columns, primaryKey, uniqueKeys, checks, nextColumnId, others);
     }
 
-    /** The parts of its indexes that hold a copy of a stored function, and that every row meets. */
-    public List<StoredTree> indexedCalls() {
-      return Stream.concat(indexes.stream(), uniqueKeys.stream().map(Key::index))
-          .flatMap(index ->
-              Stream.concat(
-                  Stream.ofNullable(index.where()),
-                  index.parts().stream()
-                      .filter(_ -> index.where() == null)
-                      .flatMap(part -> Stream.ofNullable(part.expression()))))
-          .filter(tree -> tree.olderText() == null && tree.routines().findAny().isPresent())
-          .toList();
+    /** Those of its keys too. */
+    public Stream<Index> allIndexes() {
+      return Stream.concat(
+          indexes.stream(),
+          Stream.concat(Stream.ofNullable(primaryKey), uniqueKeys.stream()).map(Key::index));
+    }
+
+    /** The indexes that hold a copy of a stored function. */
+    public List<Index> callingIndexes() {
+      return allIndexes().filter(index -> !index.calls().isEmpty()).toList();
     }
 
     public Table keeping(Predicate<Check> kept) {
@@ -396,6 +395,20 @@ public sealed interface Definition {
       @Since(3) @Nullable Long candidate) {
     public Index(List<IndexPart> parts, @Nullable StoredTree where) {
       this(parts, where, List.of(), null);
+    }
+
+    /** Its condition and its expressions. */
+    public Stream<StoredTree> trees() {
+      return Stream.concat(
+          Stream.ofNullable(where),
+          parts.stream().flatMap(part -> Stream.ofNullable(part.expression())));
+    }
+
+    /** The trees that hold a copy of a stored function. */
+    public List<StoredTree> calls() {
+      return trees()
+          .filter(tree -> tree.olderText() == null && tree.routines().findAny().isPresent())
+          .toList();
     }
 
     public Index asCandidate(long number) {

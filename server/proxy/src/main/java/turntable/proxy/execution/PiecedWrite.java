@@ -28,6 +28,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
+import turntable.metadata.Rights;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
@@ -37,6 +38,7 @@ import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.PiecedPlan;
+import turntable.proxy.planning.IndexRights;
 import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
@@ -104,6 +106,7 @@ final class PiecedWrite {
   private final LongSet changedRows = new LongOpenHashSet();
   private final long statementsBefore;
   private final int[] keyPlaces;
+  private final @Nullable IndexRights indexRights;
 
   private final long wantedRows;
 
@@ -148,6 +151,11 @@ final class PiecedWrite {
             && table.definition() instanceof Definition.Table stored
             && stored.uniqueKeys().stream().allMatch(key -> key.computed() == null);
     this.keyPlaces = keyPlaces(table);
+    Rights rights = session.roles().rights(confirmed.entries());
+    this.indexRights =
+        rights.lacksAnyForIndexes(confirmed.plan().bound().uses())
+            ? IndexRights.lackedFor(table, rights)
+            : null;
     this.statementsBefore = session.nesting().statements();
     if (confirmed.runner() instanceof QueryView view
         && view.isOvertaken(table.id())
@@ -449,6 +457,12 @@ final class PiecedWrite {
               (String) broken[0])
           .close();
       throw new IllegalStateException("a writer took a row that breaks a check");
+    }
+  }
+
+  void requireIndexRights(@Nullable Object @Nullable [] before, @Nullable Object @Nullable [] row) {
+    if (indexRights != null && row != null) {
+      indexRights.requireFor(before, row, new StatementContext(session));
     }
   }
 

@@ -273,6 +273,7 @@ final class TriggeredWrite {
   }
 
   private void noteWritten(Passed passed) {
+    write.requireIndexRights(passed.change().oldRow(), passed.change().newRow());
     triggers.after(passed.change(), passed.meant());
     if (passed.change().newRow() != null || passed.meant() == Trigger.Event.DELETE) {
       count++;

@@ -68,7 +68,7 @@ public final class Names implements Namespace {
             name,
             item.partition() == null ? item.rel().definition() : withKeys(item, schema),
             item.oid(),
-            item.rel().triggered(scope.replica()));
+            scope.triggered(item));
   }
 
   private Definition withKeys(Item partition, String schema) {
@@ -163,7 +163,8 @@ public final class Names implements Namespace {
     Names theirs =
         new Names(
             entries,
-            new Scope(scope.searchPath(), schema, scope.database(), scope.replica()),
+            new Scope(
+                scope.searchPath(), schema, scope.database(), scope.replica(), scope.watched()),
             system,
             aliases);
     theirs.database = database;
@@ -230,7 +231,7 @@ public final class Names implements Namespace {
       throw new StalePlanException();
     }
     lookups.add(new Lookup(table.schema(), table.name(), item));
-    return table.triggeredBy(item.rel().triggered(scope.replica()));
+    return table.triggeredBy(scope.triggered(item));
   }
 
   public List<Lookup> lookups() {

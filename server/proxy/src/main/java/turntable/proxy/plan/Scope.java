@@ -3,10 +3,12 @@ package turntable.proxy.plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.sql.schema.Trigger;
 
 /**
  * Everything about a session that decides what a name means.
@@ -15,23 +17,39 @@ import turntable.metadata.Item;
  * @param tempSchema the stored schema that {@code pg_temp} stands for, if the session has one
  * @param database as {@link Entries#database()}
  * @param replica whether it fires the triggers of a replica
+ * @param watched the ids of the tables whose writes pass through the proxy, triggers or none
  */
 public record Scope(
-    List<String> searchPath, @Nullable String tempSchema, long database, boolean replica) {
+    List<String> searchPath,
+    @Nullable String tempSchema,
+    long database,
+    boolean replica,
+    Set<Long> watched) {
   public static final String TEMP = "pg_temp";
   public static final String TEMP_PREFIX = Entry.TEMPORARY_PREFIX;
   private static final String CATALOG = "pg_catalog";
 
   public Scope(List<String> searchPath, @Nullable String tempSchema) {
-    this(searchPath, tempSchema, Entries.FIRST_DATABASE, false);
+    this(searchPath, tempSchema, Entries.FIRST_DATABASE, false, Set.of());
   }
 
   public Scope in(long other) {
-    return new Scope(searchPath, tempSchema, other, replica);
+    return new Scope(searchPath, tempSchema, other, replica, watched);
   }
 
   public Scope asReplica(boolean is) {
-    return new Scope(searchPath, tempSchema, database, is);
+    return new Scope(searchPath, tempSchema, database, is, watched);
+  }
+
+  public Scope watching(Set<Long> tables) {
+    return new Scope(searchPath, tempSchema, database, replica, tables);
+  }
+
+  /** The writes of a relation that the proxy takes row by row. */
+  List<Trigger.Event> triggered(Item relation) {
+    return watched.contains(relation.id())
+        ? List.of(Trigger.Event.INSERT, Trigger.Event.UPDATE, Trigger.Event.DELETE)
+        : relation.rel().triggered(replica);
   }
 
   /** Adds the implicit schemas to those that a session has named. */

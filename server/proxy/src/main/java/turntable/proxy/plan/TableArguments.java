@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Slots;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
-import turntable.sql.schema.StoredTree;
 import turntable.sql.schema.Trigger;
 
 /** What a template needs of each table, worked out once for all the statements on it. */
@@ -25,7 +24,7 @@ final class TableArguments {
       @Nullable List<Integer> primaryKey,
       List<Definition.Index> uniqueKeys,
       List<Definition.Check> checks,
-      List<StoredTree> indexedCalls,
+      List<Definition.Index> callingIndexes,
       List<Trigger.Event> triggered) {}
 
   /** Equal structures are mostly one instance, and so are quick to compare. */
@@ -57,7 +56,7 @@ final class TableArguments {
                 definition.primaryKey() == null ? null : definition.primaryKey().columnIds(),
                 definition.uniqueKeys().stream().map(Definition.Key::index).toList(),
                 definition.checks(),
-                definition.indexedCalls(),
+                definition.callingIndexes(),
                 table.triggered()));
     Argument made =
         new Argument(table, structure, structure.hashCode(), Slots.CODEC.toBytes(table));

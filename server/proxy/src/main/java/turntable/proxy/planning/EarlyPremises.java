@@ -45,6 +45,9 @@ public final class EarlyPremises {
             for (CachedPlan plan : plans) {
               plan.lookups().forEach(name -> plan.scope().find(noted, name.schema(), name.name()));
               rights.requireAll(plan.bound().uses());
+              if (rights.lacksAnyForIndexes(plan.bound().uses())) {
+                throw Rights.denied("permission denied for a function of an index");
+              }
             }
             for (long id : tableIds) {
               var _ = noted.byId(id);

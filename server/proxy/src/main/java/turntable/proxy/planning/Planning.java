@@ -10,10 +10,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.metadata.Premises;
+import turntable.metadata.Rights;
 import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.EarlyWrite;
@@ -356,7 +359,8 @@ public final class Planning {
       // A right on a schema decides whether it is on the search path.
       if (plan.agreesWith(entries)
           && plan.agreesWith(point)
-          && plan.scope().equals(session.scope())) {
+          && plan.scope().equals(session.scope())
+          && !startsWatching(plan, entries)) {
         transaction.view().pin(point);
         transaction.view().reads().noteReadAt(point);
         transaction.view().requireSuitable(plan);
@@ -364,6 +368,24 @@ public final class Planning {
       }
     }
     throw Conflicts.definitionChanged();
+  }
+
+  /** Whether the plan must be bound again, for {@link IndexRights}. An owner runs keys' actions. */
+  private boolean startsWatching(CachedPlan plan, Entries entries) {
+    boolean starts = false;
+    for (CachedPlan.Step step : plan.steps()) {
+      starts |= startsWatching(step.plan(), entries);
+    }
+    Relation target = plan.statement().target();
+    Item table = target == null ? null : entries.byId(target.id());
+    if (table != null
+        && table.kind() == Entry.Kind.TABLE
+        && (session.roles().rights(entries).lacksAnyForIndexes(plan.bound().uses())
+            || new Rights(entries, table.access().owner())
+                .lacksAnyForIndexes(plan.bound().uses()))) {
+      starts |= session.watch(table.id());
+    }
+    return starts;
   }
 
   /**

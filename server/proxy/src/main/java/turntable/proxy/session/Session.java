@@ -3,8 +3,10 @@ package turntable.proxy.session;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -203,9 +205,20 @@ public final class Session implements AdvisoryLocks.Holder {
       scope =
           Scope.of(namedSchemas(entries), temporary.name())
               .in(database.id())
-              .asReplica(settings.values().isReplica());
+              .asReplica(settings.values().isReplica())
+              .watching(scope.watched());
     }
     return scope;
+  }
+
+  /** Adds a table to {@link Scope#watched}. False if it was there. */
+  public boolean watch(long tableId) {
+    Set<Long> tables = new HashSet<>(scope().watched());
+    if (!tables.add(tableId)) {
+      return false;
+    }
+    scope = scope.watching(Set.copyOf(tables));
+    return true;
   }
 
   /** Without those that the current role may not use. */

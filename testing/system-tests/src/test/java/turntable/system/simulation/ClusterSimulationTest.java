@@ -348,6 +348,12 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aLateDismissalOfAPartnerFreesNoLaterLocks() throws Exception {
+    assertThat(simulate(LateDismissal.class, 0, 3))
+        .containsExactly("a late dismissal: [done], lost 0");
+  }
+
+  @Test
   void anInsertThatRunsTwiceDrawsOnce() throws Exception {
     assertThat(simulate(EarlyDraws.class, 0, 1))
         .containsExactly(

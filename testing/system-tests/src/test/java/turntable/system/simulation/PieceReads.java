@@ -96,7 +96,7 @@ public final class PieceReads {
   }
 
   /** A transaction goes in one piece only once it is prepared, and definitions have settled. */
-  private static void warmUp(Testbed bed, Client client, String piece) {
+  static void warmUp(Testbed bed, Client client, String piece) {
     bed.pause(2_000);
     for (int i = 0; i < WARM_UP_RUNS; i++) {
       client.runInBlock(piece);

@@ -41,6 +41,9 @@ final class Wires {
   /** Sees each request that expects a reply. */
   Consumer<Object> listener = _ -> {};
 
+  /** What the handler of a request waits for, as a thread of its own might. */
+  Function<Object, CompletableFuture<?>> servedAfter = _ -> CompletableFuture.completedFuture(null);
+
   Wires(World world, Weather weather) {
     this.world = world;
     this.weather = weather;
@@ -162,6 +165,7 @@ final class Wires {
         Method<Q, R> method, Q request, CompletableFuture<R> reply, Deadline deadline) {
       long number = ++lastCall;
       byte[] bytes = method.request().toBytes(request);
+      CompletableFuture<?> turn = servedAfter.apply(request);
       if (reply != null) {
         calls.put(number, reply);
         world.at(
@@ -187,7 +191,7 @@ final class Wires {
             }
             target.loop.execute(() -> {
               var _ =
-                  CompletableFuture.completedFuture(bytes)
+                  turn.thenApply(_ -> bytes)
                       .thenCompose(handler)
                       .whenComplete((replied, failure) -> {
                         if (reply != null && !lost) {

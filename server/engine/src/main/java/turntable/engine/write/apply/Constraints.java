@@ -36,14 +36,19 @@ public final class Constraints {
   private Constraints() {}
 
   public static void check(WriteRun run, List<Proposal> proposals) {
+    check(run, proposals, 0);
+  }
+
+  /** They follow {@code before} rows of the write. */
+  static void check(WriteRun run, List<Proposal> proposals, long before) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (Proposal proposal : proposals) {
       if (proposal.makesNewRow()) {
-        checkNotNull(run, proposal.changed(), rows.size());
+        checkNotNull(run, proposal.changed(), before + rows.size());
         rows.add(proposal.changed());
       }
     }
-    checkConditions(run, rows, 0);
+    checkConditions(run, rows, before);
     if (run.layout().computesKeys()) {
       proposals.stream()
           .filter(Proposal::makesNewRow)

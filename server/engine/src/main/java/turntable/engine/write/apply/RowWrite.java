@@ -51,7 +51,7 @@ public final class RowWrite {
     // first.
     boolean checksFirst = run.program().subqueryLock() == null;
     if (checksFirst) {
-      Constraints.check(run, atReadPoint);
+      checkInTurn(atReadPoint);
     }
     List<Proposal> proposals = lock(atReadPoint);
     if (!checksFirst || !proposals.equals(atReadPoint)) {
@@ -77,6 +77,23 @@ public final class RowWrite {
       }
     }
     return changed;
+  }
+
+  /** If a new row fails, a taken key of an earlier one is the error that PostgreSQL gives. */
+  private void checkInTurn(List<Proposal> proposals) {
+    try {
+      Constraints.check(run, proposals);
+    } catch (SqlException error) {
+      if (error.code().startsWith("23")
+          && run.program().command() == Program.Command.INSERT
+          && proposals.size() > 1) {
+        for (int i = 0; i < proposals.size(); i++) {
+          Constraints.check(run, proposals.subList(i, i + 1), i);
+          apply(proposals.subList(i, i + 1));
+        }
+      }
+      throw error;
+    }
   }
 
   private List<Proposal> lock(List<Proposal> atReadPoint) {

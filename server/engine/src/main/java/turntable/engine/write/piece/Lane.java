@@ -99,7 +99,7 @@ final class Lane {
       }
       try {
         // A batch has one owner, and would have to wait for the locks of any other.
-        loans.stream().skip(1).forEach(Loan::end);
+        loans.stream().skip(1).forEach(Loan::abandon);
         if (partner == null
             && loans.isEmpty()
             && !waitsForStorage
@@ -144,12 +144,18 @@ final class Lane {
       loan.end();
       loan = null;
     }
+    List<Arrival> members;
     synchronized (this) {
       vigils.remove(vigil.path(), vigil);
-      vigil.dismiss().reversed().forEach(queue::addFirst);
-      if (loan != null) {
+      members = vigil.dismiss();
+      members.reversed().forEach(queue::addFirst);
+      if (loan != null && !members.isEmpty()) {
         granted.add(loan);
       }
+    }
+    if (loan != null && members.isEmpty()) {
+      // The last to leave has dismissed the partner, which may free the locks at any moment.
+      loan.abandon();
     }
     wake();
   }

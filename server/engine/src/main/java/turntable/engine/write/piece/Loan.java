@@ -115,6 +115,12 @@ final class Loan {
     shop.borrowers().remove(id());
   }
 
+  /** Ends it on both writers, if no batch has used it. It does not block either. */
+  void abandon() {
+    partner.dismiss();
+    end();
+  }
+
   /** For when a commit that relied on the locks may yet apply. It does not block either. */
   void endInDoubt() {
     Thread.startVirtualThread(() -> finish(EngineProtocol.Finish.IN_DOUBT, Map.of()));

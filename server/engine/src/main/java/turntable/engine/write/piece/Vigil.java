@@ -134,8 +134,7 @@ final class Vigil {
       }
       return loan;
     } catch (RuntimeException failure) {
-      loan.partner().dismiss();
-      loan.end();
+      loan.abandon();
       throw failure;
     }
   }
