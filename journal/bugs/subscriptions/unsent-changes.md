@@ -10,4 +10,6 @@ B197, found by a model tester of subscriptions, and by a model tester who retold
 
 **Cost.** After such a command on the source, following waits for the source's open transactions and for a read of that table on both sides. Later changes can be visible, under `waiting`, before the stop. A table that is meant to differ then stops the subscription. One with replica triggers is let pass if it is empty here or was truncated, so only the cutover's comparison guards it then.
 
+**Open,** as `excused-gaps`. A comparison cannot tell missing rows from those that a trigger sent elsewhere, or that the publication leaves out. A new copy would fire the trigger twice.
+
 **Test.** `SubscriptionGapsTest` and `RandomSubscriptionTest`.

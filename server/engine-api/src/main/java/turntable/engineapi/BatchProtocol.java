@@ -23,6 +23,10 @@ public final class BatchProtocol {
   public static final Method<Verdict, Method.Nothing> CHECKED =
       Method.of("batch.checked", Verdict.class, Method.Nothing.class);
 
+  /** Engine nodes serve this one. A batch node sends it twice a second while it starts Spark. */
+  public static final Method<Method.Nothing, Method.Nothing> STARTING =
+      Method.of("batch.starting", Method.Nothing.class, Method.Nothing.class);
+
   public static final Method<Method.Nothing, Jobs> JOBS =
       Method.of("batch.jobs", Method.Nothing.class, Jobs.class);
 

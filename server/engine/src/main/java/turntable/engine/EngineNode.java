@@ -113,6 +113,7 @@ public final class EngineNode implements AutoCloseable {
     serve(transport, tables);
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);
+      services.batchStart().listen(transport);
     }
     // Proxies report the positions of all that an engine reads.
     catalog.join(settings.self(), () -> Long.MAX_VALUE);

@@ -23,6 +23,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Member.Role;
 import turntable.engine.batch.SparkRoles;
+import turntable.engine.run.BatchStart;
 import turntable.kernel.Resources;
 import turntable.net.Address;
 import turntable.net.Credentials;
@@ -127,6 +128,7 @@ record SparkNodes(
   void startBatchNode(
       Member member, Transport transport, Catalog catalog, BlobStore store, Tables tables)
       throws IOException {
+    BatchStart.announce(transport, catalog, member);
     int executorMb =
         cluster.withRole(Role.SPARK_WORKER).stream()
             .mapToInt(NodeDescription::memoryMb)

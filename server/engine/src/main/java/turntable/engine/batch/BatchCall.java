@@ -40,7 +40,10 @@ import turntable.sql.plan.Rewritten;
  * that it can start over, and so that a slow client holds nothing of the cluster's.
  */
 public final class BatchCall {
-  /** For a batch node that was lost under a job. It is about twice what a restart takes. */
+  /**
+   * For a batch node that was lost under a job that may run nowhere else. It is about twice what a
+   * restart takes.
+   */
   private static final Duration WAIT_FOR_RESTART = Duration.ofSeconds(60);
 
   private static final Duration WAIT_FOR_ANY = Duration.ofSeconds(5);
@@ -139,10 +142,14 @@ public final class BatchCall {
 
   /** This node does the work, unless the session insists on the cluster. */
   private Outcome instead(SqlException error) {
-    if (job.terms().batchRows() == Terms.ALWAYS_BATCH) {
+    if (insists()) {
       throw error;
     }
     return new Computed(execution.open(query));
+  }
+
+  private boolean insists() {
+    return job.terms().batchRows() == Terms.ALWAYS_BATCH;
   }
 
   /** One job, and what has come of it so far. */
@@ -245,12 +252,12 @@ public final class BatchCall {
                     .transport()
                     .call(node.address(), method, request, Deadline.after(CALL_WAIT));
         if (reply != null && succeeds(reply)) {
-          patience = Deadline.after(WAIT_FOR_RESTART);
+          patience = Deadline.after(insists() ? WAIT_FOR_RESTART : WAIT_FOR_ANY);
           return reply.join();
         }
         succeeds(
             new CompletableFuture<>().orTimeout(RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS));
-      } while (!patience.passed());
+      } while (!patience.passed() || (insists() && services.batchStart().isUnderWay()));
       return null;
     } finally {
       job.setIdle(false);

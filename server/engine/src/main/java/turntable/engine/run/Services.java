@@ -24,7 +24,8 @@ public record Services(
     PlanCache plans,
     StagedViews staged,
     @Nullable Resources batchAnswers,
-    Profiles profiles) {
+    Profiles profiles,
+    BatchStart batchStart) {
   public Services(
       Engine engine,
       Transport transport,
@@ -34,7 +35,17 @@ public record Services(
       PlanCache plans,
       StagedViews staged,
       @Nullable Resources batchAnswers) {
-    this(engine, transport, catalog, tables, ids, plans, staged, batchAnswers, new Profiles());
+    this(
+        engine,
+        transport,
+        catalog,
+        tables,
+        ids,
+        plans,
+        staged,
+        batchAnswers,
+        new Profiles(),
+        new BatchStart());
   }
 
   public static Deadline catalogDeadline() {

@@ -11,6 +11,7 @@ import turntable.controlapi.Caller;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.EngineGuard;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
@@ -59,6 +60,13 @@ public final class EngineCalls {
   public Result dispatch(Confirmed confirmed) {
     return dispatch(
         confirmed, confirmed.plan().statement(), invocation(List.of(), List.of(), null));
+  }
+
+  /** For one of a statement's steps. If the whole started again, earlier ones would draw twice. */
+  Result dispatchStep(Confirmed step, Invocation invocation) {
+    return step.plan().callsRoutines() || step.runner() instanceof EarlyWrite
+        ? dispatch(step, step.plan().statement(), invocation)
+        : dispatchPart(step, invocation);
   }
 
   /** For a part of a statement that cannot start again as a whole. */

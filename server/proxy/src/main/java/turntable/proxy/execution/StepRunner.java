@@ -237,7 +237,7 @@ public final class StepRunner {
             ? engines.invocation(arguments, List.of(), null).forValues().wanting(wanted)
             : engines.invocation(arguments, binary, null);
     if (!plan.writes()) {
-      return engines.dispatch(step, plan.statement(), invocation);
+      return engines.dispatchStep(step, invocation);
     }
     return writes.stage(step, invocation, queue);
   }

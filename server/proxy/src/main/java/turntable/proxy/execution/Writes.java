@@ -97,10 +97,7 @@ final class Writes {
         write.runner() instanceof EarlyWrite
             ? write
             : new Confirmed(write.plan(), transaction.work(), write.point(), write.entries());
-    return queue.watch(
-        staged,
-        invocation,
-        watched -> engines.dispatch(staged, staged.plan().statement(), watched));
+    return queue.watch(staged, invocation, watched -> engines.dispatchStep(staged, watched));
   }
 
   /**

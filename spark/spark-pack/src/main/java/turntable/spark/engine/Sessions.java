@@ -38,6 +38,10 @@ final class Sessions {
           // Overflows on an infinite date.
           "UnwrapCastInBinaryComparison");
 
+  /** Between a job's stages, these take a guessed number of rows for the most that there can be. */
+  private static final List<String> TRUST_GUESSES =
+      List.of("EliminateLimits", "OptimizeOneRowPlan");
+
   private Sessions() {}
 
   static SparkSession local(Path scratch) {
@@ -60,6 +64,7 @@ final class Sessions {
         SparkSession.builder()
             .config(longQueries())
             .config(Map.<String, Object>copyOf(given))
+            .config("spark.sql.adaptive.optimizer.excludedRules", classNames(TRUST_GUESSES))
             .config("spark.sql.execution.topKSortFallbackThreshold", KeepOrder.MAX_FIRST_ROWS)
             .withExtensions(hooks -> {
               hooks.injectOptimizerRule(session -> new LongSums(session.sparkContext()));
@@ -90,6 +95,7 @@ final class Sessions {
     List<Rule<LogicalPlan>> rules =
         List.of(
             new UnequalCopies(onCluster),
+            new HashedLookUps(session.sparkContext(), onCluster),
             new SinglePartitions(session.sparkContext()),
             new KeepOrder(onCluster),
             new CopyKeptStrings());
@@ -108,9 +114,7 @@ final class Sessions {
         "spark.sql.cteRecursionRowLimit",
         -1,
         "spark.sql.optimizer.excludedRules",
-        FAULTY_RULES.stream()
-            .map("org.apache.spark.sql.catalyst.optimizer."::concat)
-            .collect(Collectors.joining(",")),
+        classNames(FAULTY_RULES),
         // Otherwise parameters are pasted in as text, and lose their exact types.
         "spark.sql.legacy.parameterSubstitution.constantsOnly",
         true,
@@ -125,6 +129,12 @@ final class Sessions {
         1,
         "spark.sql.runSQLOnFiles",
         false);
+  }
+
+  private static String classNames(List<String> rules) {
+    return rules.stream()
+        .map("org.apache.spark.sql.catalyst.optimizer."::concat)
+        .collect(Collectors.joining(","));
   }
 
   private static Map<String, Object> housing(Path scratch) {

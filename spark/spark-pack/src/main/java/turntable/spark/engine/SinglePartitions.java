@@ -42,7 +42,7 @@ final class SinglePartitions extends Rule<LogicalPlan> {
     return switch (plan) {
       case Repartition done -> done;
       case Join join
-          when !join.hint().equals(MERGE)
+          when join.hint().equals(JoinHint.NONE())
               && (!hasPartitionedScan(join)
                   || !Shortcut.BROADCASTS.isAllowed(context::getLocalProperty)) ->
           mark(

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
 
@@ -186,6 +187,18 @@ class DriftTest {
         assertThat(other.answer(query)).isEqualTo("error 0A000");
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "unsampled-drift", withExceptions = AssertionError.class)
+  void noClientSeesAFaultOnARareValue() throws SQLException {
+    ENGINE_B.plant("sum\\((r\\d+)\\.qty\\)", "sum(IF($1.big = 77000231, 0, $1.qty))", false);
+    String query = "SELECT sum(qty) FROM " + table;
+    sql.run("SET turntable.engine = 'b'");
+    String first = sql.answer(query);
+    sql.run("RESET turntable.engine");
+    sql.await(reports(), "sample", query);
+    assertThat(first).isIn("error 0A000", sql.answer(query + "_on_a"));
   }
 
   @Test

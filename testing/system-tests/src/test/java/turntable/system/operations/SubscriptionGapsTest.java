@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 
@@ -136,6 +137,20 @@ class SubscriptionGapsTest extends SubscriptionFixture {
     run(source, "TRUNCATE t; INSERT INTO t VALUES (1, 1)");
     await("SELECT sum(v) FROM t", "0");
     awaitFollowing();
+  }
+
+  @Test
+  @ExpectedToFail(value = "excused-gaps", withExceptions = AssertionError.class)
+  void unsentRowsAreNoticedInAnEmptyTableWithATrigger() throws Exception {
+    onBoth(TABLE);
+    logChangesTo("t");
+    follow("ALL TABLES");
+    disable();
+    run(source, "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED");
+    run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+    await("SELECT state IN ('following', 'stopped') FROM turntable.subscriptions", "t");
+    assertThat(ask(cluster, "SELECT state FROM turntable.subscriptions") + rows(cluster, "TABLE t"))
+        .isNotEqualTo("following[]");
   }
 
   @Test

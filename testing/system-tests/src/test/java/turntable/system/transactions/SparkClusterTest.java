@@ -3,6 +3,8 @@ package turntable.system.transactions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -132,11 +135,11 @@ class SparkClusterTest {
   }
 
   private static ProcessHandle executorOf(String worker) {
-    return ProcessHandle.of(cluster.node(worker).get("pid").asLong())
-        .orElseThrow()
-        .children()
-        .findFirst()
-        .orElseThrow();
+    return processOf(worker).children().findFirst().orElseThrow();
+  }
+
+  private static ProcessHandle processOf(String node) {
+    return ProcessHandle.of(cluster.node(node).get("pid").asLong()).orElseThrow();
   }
 
   private static void signal(String signal, ProcessHandle process) {
@@ -164,12 +167,15 @@ class SparkClusterTest {
   /** Its witness check takes longer than a statement may wait, but gets on all the while. */
   @Test
   void aFirstRunOutlastsABatchNodeThatStutters() {
-    ProcessHandle node =
-        ProcessHandle.of(cluster.node("batch-1").get("pid").asLong()).orElseThrow();
+    ProcessHandle node = processOf("batch-1");
     both("SELECT count(*) FROM t");
     String sql = "SELECT count(*), max(v) FROM t WHERE length(md5(s || id)) = 32";
+    requireAnswerWhileStuttering(node, 20, sql);
+  }
+
+  private void requireAnswerWhileStuttering(ProcessHandle node, int times, String sql) {
     CompletableFuture<String> job = startLong(sql);
-    for (int pauses = 0; pauses < 20 && !job.isDone(); pauses++) {
+    for (int pauses = 0; pauses < times && !job.isDone(); pauses++) {
       LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
       signal("STOP", node);
       LockSupport.parkNanos(Duration.ofMillis(800).toNanos());
@@ -298,6 +304,91 @@ class SparkClusterTest {
     batch.must("SET turntable.batch = on");
     both(sql);
     assertThat(other.must("SELECT count(*) FROM turntable.drift")).isEqualTo("0");
+  }
+
+  @Test
+  void aFirstRunRepeatsNoEarlierWrite() {
+    both(
+        "CREATE TABLE runs (n serial)",
+        "WITH run AS (INSERT INTO runs DEFAULT VALUES RETURNING n) UPDATE t SET s = n FROM run WHERE length(s) = 9",
+        "SELECT nextval('runs_n_seq')");
+  }
+
+  @Test
+  void eachRowCanLookAnotherUp() {
+    batch.must("SET statement_timeout = '2min'");
+    both("SELECT sum((SELECT length(b.s) FROM t b WHERE b.id = t.id * 7 % 900000)) FROM t");
+  }
+
+  @Test
+  @ExpectedToFail(value = "spark-memory-limit", withExceptions = AssertionError.class)
+  void aJobKeepsToItsSessionsMemoryLimit() {
+    batch.must("SET turntable.memory_limit = '1MB'");
+    assertThat(batch.run("SELECT cardinality(array_agg(md5(s))) FROM t WHERE id < 300000"))
+        .isEqualTo("error 53200");
+  }
+
+  /** The new process is slowed down, as on a busy machine. */
+  @Test
+  void aRestartOfTheBatchNodeFailsNoStatement() {
+    String sql = "SELECT count(*) FROM t";
+    int door = portOf("batch-1") + 1;
+    ProcessHandle old = processOf("batch-1");
+    CompletableFuture<?> restart =
+        CompletableFuture.runAsync(
+            () -> cluster.turntable("restart", "batch-1").checked(), Thread::startVirtualThread);
+    try {
+      // It opens its door just before it starts Spark.
+      while (!restart.isDone() && (old.info().command().isPresent() || !isOpen(door))) {
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+      }
+      requireAnswerWhileStuttering(processOf("batch-1"), 8, sql);
+    } finally {
+      restart.join();
+    }
+    rehearse(sql);
+  }
+
+  private static boolean isOpen(int port) {
+    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Test
+  void underAutoAJobSoonGivesUpOnAFrozenBatchNode() {
+    assertThat(endWithoutBatchNode("auto", Duration.ofSeconds(25))).isEqualTo(String.valueOf(ROWS));
+  }
+
+  @Test
+  @ExpectedToFail(value = "spark-waits", withExceptions = AssertionError.class)
+  void aJobWaitsTenSecondsAtMost() {
+    assertThat(endWithoutBatchNode("on", Duration.ofSeconds(10))).isEqualTo("error 40001");
+  }
+
+  /** The executors are frozen first, so that the job is still running. */
+  private String endWithoutBatchNode(String mode, Duration limit) {
+    String sql = "SELECT count(*) FROM t";
+    rehearse(sql);
+    batch.must(
+        "SET turntable.batch = " + mode, "SET turntable.batch_rows = 10000", "SET test.cost = 1");
+    List<ProcessHandle> executors =
+        List.of(executorOf("spark-worker-1"), executorOf("spark-worker-2"));
+    executors.forEach(executor -> signal("STOP", executor));
+    CompletableFuture<String> job = startLong(sql + " WHERE " + SLOWLY);
+    try {
+      awaitJob("tasks > 0");
+      cluster.signal("STOP", "batch-1");
+      assertThat(job).succeedsWithin(limit);
+    } finally {
+      executors.forEach(executor -> signal("CONT", executor));
+      cluster.signal("CONT", "batch-1");
+      job.join();
+      batch.must("SET turntable.batch = on", sql);
+    }
+    return job.join();
   }
 
   /** What the cluster cannot run then stays on its engine node. */
