@@ -163,12 +163,23 @@ class ExecutorTest {
   @Test
   void writesInWithAreUndoneBeforeTheyAreRepeated() {
     writer.thenSucceed();
+    writer.thenFail(2, new RerunException.TableMoved());
+    run(
+        "WITH gone AS (DELETE FROM child RETURNING n) INSERT INTO plain TABLE gone",
+        Place.FOLLOWED);
+    writer.log.removeIf(line -> line.startsWith("lock"));
+    assertLog("stage child", "stage plain", "stage plain", "undo", "stage child", "stage plain");
+  }
+
+  @Test
+  void aStepThatNeedsAnotherEngineIsSentAgainAlone() {
+    writer.thenSucceed();
     writer.thenFail(1, new RerunException.TableMoved());
     run(
         "WITH gone AS (DELETE FROM child RETURNING n) INSERT INTO plain TABLE gone",
         Place.FOLLOWED);
     writer.log.removeIf(line -> line.startsWith("lock"));
-    assertLog("stage child", "stage plain", "undo", "stage child", "stage plain");
+    assertLog("stage child", "stage plain", "stage plain");
   }
 
   @Test
