@@ -14,5 +14,7 @@ These runs had 13 nodes and their clients on five cores of a machine that others
 | Fixed | `faults --faults replace:one-of-each`, twice | None |
 | Fixed | Promises, 91106, no faults, 60 s | None |
 | Fixed | Promises, 91101, the usual faults, 120 s | A login took over 3 s just after all nodes had started. The longest short wait was 9.2 s. |
+| Fixed | Promises, 91105, `zones`, 100 s | None |
+| Fixed | Promises, 91104, `replace` | 35 refusals, 34 of them payments, and three gaps. The longest short wait was 9.4 s. |
 
 Eleven further runs of 22 s, without faults, were only for tracing and were not judged. The old code had 0 to 15 refusals in three of them, and the drafts 0 to 11 in the seven that were counted.
