@@ -221,8 +221,11 @@ public final class Subscriptions implements AutoCloseable {
     try {
       Sql target = servers.target();
       target.atomically(() -> {
-        if (servers.subscription.slot() == null
-            && Progress.locked(target, servers.subscription) instanceof Progress last) {
+        Progress last =
+            servers.subscription.slot() == null
+                ? Progress.locked(target, servers.subscription)
+                : null;
+        if (last != null) {
           leftSlots.keep(last);
         }
         Progress.drop(target, servers.subscription);

@@ -21,7 +21,10 @@ final class KeysByRow {
 
   void add(KeyChange change, Link.End child) {
     Map<ByteBuffer, List<@Nullable Object>> keys = new LinkedHashMap<>();
-    change.rows().forEach(key -> keys.put(bytesOf(key), key));
+    for (List<Object> row : change.rows()) {
+      List<@Nullable Object> key = new ArrayList<>(row);
+      keys.put(bytesOf(key), key);
+    }
     List<Definition.TableColumn> columns = child.table().table().columns();
     left.add(new Left(change, child.columns().stream().map(columns::indexOf).toList(), keys));
   }

@@ -160,7 +160,8 @@ final class Partitions {
     if (Editor.ordinaryTable(table).id() == tree.table().id()) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "circular inheritance not allowed");
     }
-    Partition bound = new PartitionBounds(editor).bound(attach.bound(), parent, table.name());
+    Partition bound =
+        new PartitionBounds(editor).bound(requireNonNull(attach.bound()), parent, table.name());
     requireAlike(table, tree);
     if (new Constraints(editor).anyRow(table, "NOT " + tree.sql(tree.condition(parent, bound)))) {
       throw new SqlException(
