@@ -6,6 +6,8 @@
 
 **Fix.** It forgets temporary objects first. A read of such a time sees none of them. It is refused only in a session that has had temporary objects since before then, whose names could come to mean lasting tables.
 
+**Tries.** At first they always went first. A model tester showed that a full past then forgot each one at once, so they now keep 8 MB of each bound (`PastTest`).
+
 **Cost.** A second request for such a read. Lasting definitions [keep their bound](limits-that-stay.md), and a temporary table's foreign keys count among them.
 
 **Test.** `AsOfTest.temporaryTablesDoNotCrowdOutThePastOfOthers`.

@@ -46,7 +46,9 @@ class CarriedStateTest {
             "feed reader databaseId processId memory missedSome"),
         Arguments.of(SessionRoles.class, "authenticated assumed", "settings owner confined"),
         Arguments.of(
-            PastReading.class, "named carried", "cluster transaction settings entered shown"),
+            PastReading.class,
+            "named carried",
+            "cluster transaction settings temporarySchema entered shown"),
         Arguments.of(DrawnValues.class, "values cache", "transaction"),
         Arguments.of(TemporarySchema.class, "name", "services processId"),
         Arguments.of(Settings.class, "initial sources declared committed", "state reported"),

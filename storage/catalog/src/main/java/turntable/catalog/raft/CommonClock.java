@@ -16,11 +16,21 @@ final class CommonClock {
   private static final long TOLERANCE_MILLIS = 100;
 
   /** Bounds on a member's clock, less this one's steady clock. */
-  private record Offset(long least, long most) {}
+  private record Offset(long least, long most) {
+    /** A slow answer says little, and must not undo what quick ones have shown. */
+    Offset within(Offset newer) {
+      return new Offset(
+          Math.clamp(least, newer.least, newer.most), Math.clamp(most, newer.least, newer.most));
+    }
+  }
+
+  /** Time stands still rather than go back by this much, which is as exact as the past is. */
+  private static final long MAX_HALT_MILLIS = 1_000;
 
   private final Address self;
   private final Scheduler scheduler;
   private final Map<Address, Offset> offsets = new HashMap<>();
+  private long last;
 
   CommonClock(Address self, Scheduler scheduler) {
     this.self = self;
@@ -29,11 +39,12 @@ final class CommonClock {
 
   void heard(Standing answer, long askedAtNanos) {
     if (answer.clockMillis() != 0 && !answer.address().equals(self)) {
-      offsets.put(
+      offsets.merge(
           answer.address(),
           new Offset(
-              answer.clockMillis() - scheduler.nanoTime() / 1_000_000 - TOLERANCE_MILLIS,
-              answer.clockMillis() - askedAtNanos / 1_000_000 + TOLERANCE_MILLIS));
+              answer.clockMillis() - scheduler.nanoTime() / 1_000_000,
+              answer.clockMillis() - askedAtNanos / 1_000_000),
+          Offset::within);
     }
   }
 
@@ -47,9 +58,15 @@ final class CommonClock {
             .mapToLong(offset ->
                 offset == null
                     ? own
-                    : Math.clamp(own, steady + offset.least(), steady + offset.most()))
+                    : Math.clamp(
+                        own,
+                        steady + offset.least() - TOLERANCE_MILLIS,
+                        steady + offset.most() + TOLERANCE_MILLIS))
             .sorted()
             .toArray();
-    return Math.clamp(own, times[(times.length - 1) / 2], times[times.length / 2]);
+    long common = Math.clamp(own, times[(times.length - 1) / 2], times[times.length / 2]);
+    // A commit's time must show the moment before it. So time goes back only if our own clock has.
+    last = Math.max(common, last - common <= MAX_HALT_MILLIS ? last : Math.min(last, own));
+    return last;
   }
 }

@@ -44,6 +44,9 @@ public final class Past {
   /** Enough for the longest tail, and small beside all tails. */
   private static final long MAX_TABLE_BYTES = 40 << 20;
 
+  /** Of either bound, or a full past would lose even the last moment to one temporary table. */
+  private static final long TEMPORARY_SHARE_BYTES = 8 << 20;
+
   private final Timeline timeline = new Timeline();
   private final Replaced lasting = new Replaced();
 
@@ -85,14 +88,14 @@ public final class Past {
     among.knownFrom = Math.max(among.knownFrom, lasting.knownFrom);
     among.add(entry, table, position);
     while (lasting.entryBytes + temporary.entryBytes > MAX_ENTRY_BYTES) {
-      if (temporary.entryBytes > 0) {
+      if (temporary.entryBytes > TEMPORARY_SHARE_BYTES) {
         temporary.forgetBefore(temporary.entries.first().until());
       } else {
         forgetBefore(lasting.entries.first().until());
       }
     }
     while (lasting.tableBytes + temporary.tableBytes > MAX_TABLE_BYTES) {
-      (temporary.tableBytes > 0 ? temporary : lasting).forgetOldestTable();
+      (temporary.tableBytes > TEMPORARY_SHARE_BYTES ? temporary : lasting).forgetOldestTable();
     }
   }
 

@@ -3,10 +3,14 @@ package turntable.catalog.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.Outcome.Committed;
+import turntable.catalog.api.TableLog;
 import turntable.catalog.state.Past;
 import turntable.net.Address;
 
@@ -39,6 +43,37 @@ class WrongClockTest extends ThreeMembers {
     Committed last = (Committed) create(writer, 3);
     assertThat(positionAt(15)).isEqualTo(first.position());
     assertThat(positionAt(35)).isEqualTo(last.position());
+  }
+
+  @Test
+  void aFollowersPauseDoesNotSetTheTimeOfALeaderThatIsAheadBack() {
+    network.calm();
+    members.forEach(SimulatedMember::startIfDown);
+    create(writer, 1);
+    members.stream()
+        .filter(SimulatedMember::leads)
+        .forEach(leader -> leader.process().stepClock(Duration.ofHours(1)));
+    SimulatedProcess follower =
+        members.stream().filter(each -> !each.leads()).findFirst().orElseThrow().process();
+    for (int link = 0; link < 40; link++) {
+      var _ =
+          writer.flip(
+              new CommitId(link, 10 + link),
+              new long[] {1},
+              link % 2 == 0 ? Engine.B : Engine.A,
+              false,
+              deadline());
+      world.runFor(Duration.ofMillis(5));
+      if (link == 2) {
+        follower.freeze();
+        world.runFor(Duration.ofMillis(1_500));
+        follower.thaw();
+      }
+    }
+    assertThat(finish(writer.allTables(deadline())).tables().get(1L).version()).isEqualTo(40);
+    assertThat(finish(writer.tableLog(1, 0, 0, deadline())).orElseThrow().tail())
+        .extracting(TableLog.Version::timeMillis)
+        .isSorted();
   }
 
   private long positionAt(long hour) {

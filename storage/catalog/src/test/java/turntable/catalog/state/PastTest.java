@@ -54,6 +54,21 @@ class PastTest {
   }
 
   @Test
+  void aFullPastStillKeepsRecentTemporaryTables() {
+    Entry.Name name = new Entry.Name(Entry.Space.RELATION, 1, "t");
+    for (int position = 1; position <= 110; position++) {
+      past.advance(position, position);
+      Entry entry = new Entry(name, position, Entry.Kind.TABLE, position - 1, new byte[1 << 19]);
+      if (position <= 100) {
+        past.noteReplaced(entry, null, position);
+      } else {
+        past.noteTemporary(entry, null, position);
+      }
+    }
+    assertThat(past.entriesAt(100).get()).isPresent();
+  }
+
+  @Test
   void definitionsPastTheBoundAreForgottenWithTheirPositions() {
     byte[] large = new byte[(int) (Past.MAX_ENTRY_BYTES / 4)];
     for (int position = 1; position <= 6; position++) {
