@@ -32,8 +32,9 @@ public final class ShapeChecks {
     this.catalog = catalog;
   }
 
+  /** Without engine B, a proxy's half of each check is only thrown away. */
   public long progress() {
-    return progress.get();
+    return catalog.fleet().withRole(Member.Role.ENGINE_B).isEmpty() ? 0 : progress.get();
   }
 
   KnownShape check(KnownShape shape) {
