@@ -74,7 +74,7 @@ final class Transaction {
 
   /** A plain insert has read its keys only if it is undone. */
   private boolean readsRows(Statement statement) {
-    return statement.startsWith("INSERT") && lastStarting("ROLLBACK TO") < 0
+    return (statement.startsWith("INSERT") && lastStarting("ROLLBACK TO") < 0)
         ? statement.contains("SELECT", "CONFLICT", "; ")
             || statement.targets().equals(Statement.FAMILY)
         : statement.takesSnapshot();
