@@ -8,7 +8,7 @@ Found by a model tester of stored code.
 
 **Fix.** A lot's parents are still locked at once. If one is missing or busy, `KeysByRow` puts each key before the triggers of the first row that has it. An action that can reach a trigger runs parent by parent. A row whose `BEFORE` triggers have drawn or sent a notice is written at once, so none runs for the rows after a bad one.
 
-**Cost.** A round trip for each such row, and a statement for each such parent: 2,000 took 8 to 14 s on an overloaded machine, and 18,000 passed a limit of 60 s. So a write of over 1,000 parents still goes key by key.
+**Cost.** A round trip for each such row, and a statement for each such parent: 2,000 took 8 to 14 s on an overloaded machine, and 18,000 passed a limit of 60 s. So past 1,000 parents a statement still goes key by key. A model tester of the fix found that nested cascades multiplied that limit, even for triggers of another event; it is now shared, and the event must match.
 
 **Open,** as `trigger-order`: that, and the writes in one `WITH`, which run one after the other. No fix was tried for those.
 

@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import turntable.sql.function.ScalarFunction;
 
@@ -51,13 +52,30 @@ public final class LiveSettings {
               terms,
               term ->
                   isTestedOnEachRow(term, input)
-                      ? Exprs.rewrite(term, LiveSettings::asEffect)
+                      ? Exprs.rewrite(term, part -> isRead(part) ? asEffect(part) : part)
                       : term);
-      return new Plan.Filter(mark(input), marked.equals(terms) ? condition : Exprs.and(marked));
+      Plan rows = mark(input);
+      boolean guarded = !rows.equals(input);
+      return guarded || !marked.equals(terms)
+          ? new Plan.Filter(rows, behindGuards(marked, guarded))
+          : node;
     }
     return CallOrder.passesRowsOn(node, statement.sources())
         ? Plans.mapChildren(node, this::mark)
         : node;
+  }
+
+  /** A term that may fail must not go to an engine without an earlier one that guards it. */
+  private static Expr behindGuards(List<Expr> terms, boolean guardedBelow) {
+    List<Expr> kept = new ArrayList<>();
+    boolean guarded = guardedBelow;
+    for (Expr term : terms) {
+      boolean mayFail =
+          SourceConditions.mayFail(term) || Exprs.any(term, node -> Exprs.subquery(node) != null);
+      kept.add(guarded && mayFail ? asEffect(term) : term);
+      guarded |= Exprs.any(term, SessionValues::isSessionCall);
+    }
+    return Exprs.and(kept);
   }
 
   private boolean isTestedOnEachRow(Expr term, Plan rows) {
@@ -84,17 +102,15 @@ public final class LiveSettings {
   }
 
   private static Expr asEffect(Expr node) {
-    return !isRead(node)
-        ? node
-        : new Expr.Call(
-            new ScalarFunction(
-                "present setting",
-                List.of(node.type()),
-                node.type(),
-                ScalarFunction.Volatility.VOLATILE,
-                false,
-                ScalarFunction.Intrinsic.NONE,
-                PASS_ON),
-            List.of(node));
+    return new Expr.Call(
+        new ScalarFunction(
+            "present setting",
+            List.of(node.type()),
+            node.type(),
+            ScalarFunction.Volatility.VOLATILE,
+            false,
+            ScalarFunction.Intrinsic.NONE,
+            PASS_ON),
+        List.of(node));
   }
 }

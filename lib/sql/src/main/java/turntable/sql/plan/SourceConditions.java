@@ -158,7 +158,7 @@ public final class SourceConditions {
     return !Exprs.any(term, part -> Exprs.subquery(part) != null || SavedSources.isVolatile(part));
   }
 
-  private static boolean mayFail(Expr term) {
+  static boolean mayFail(Expr term) {
     return Exprs.any(
         term,
         part ->

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,6 +69,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
   private final Executor executor;
 
   private final EventQueue events;
+  private final AtomicInteger rowsInTurn = new AtomicInteger();
 
   /** Some keys of one side of a foreign key. */
   private record Keys(KeyChange change, List<SqlType> types, List<List<@Nullable Object>> values) {
@@ -146,7 +148,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
         checkAmongTriggers(key, change);
         continue;
       }
-      new KeyOrder(transaction.entries(), this::anyChildren, this::act)
+      new KeyOrder(transaction.entries(), this::anyChildren, this::act, rowsInTurn)
           .actOn(withSiblings(key, change));
     }
   }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -17,13 +18,20 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.transaction.KeyChange;
 import turntable.sql.schema.KeyRules.Action;
+import turntable.sql.schema.Trigger;
 
 /**
  * PostgreSQL goes through a parent's rows, and for each through its keys. Taking a key at a time
  * has the same outcome, unless two keys treat one table's rows in different ways, or fire triggers.
  * The parent's rows are then halved until they no longer do.
+ *
+ * @param rowsInTurn how many parents the statement has taken singly for the sake of triggers
  */
-record KeyOrder(Entries entries, Predicate<KeyChange> hasChildren, Consumer<KeyChange> act) {
+record KeyOrder(
+    Entries entries,
+    Predicate<KeyChange> hasChildren,
+    Consumer<KeyChange> act,
+    AtomicInteger rowsInTurn) {
   /** For so many, looking for children first would cost more than it can save. */
   private static final int FEW_ROWS = 16;
 
@@ -32,11 +40,16 @@ record KeyOrder(Entries entries, Predicate<KeyChange> hasChildren, Consumer<KeyC
 
   /** The changes are those of one write, as a parent. */
   void actOn(List<KeyChange> changes) {
-    boolean fires =
+    int rows =
         changes.stream()
-            .anyMatch(change ->
-                mayFire(entries.byId(change.keyId()), new HashSet<>())
-                    && change.rows().size() <= MOST_ROWS_IN_TURN);
+            .filter(this::mayFire)
+            .mapToInt(change -> change.rows().size())
+            .max()
+            .orElse(0);
+    actOn(changes, rows > 1 && rowsInTurn.addAndGet(rows) <= MOST_ROWS_IN_TURN);
+  }
+
+  private void actOn(List<KeyChange> changes, boolean fires) {
     if (!fires && (changes.size() < 2 || !meet(changes, _ -> true))) {
       changes.forEach(act);
       return;
@@ -46,26 +59,41 @@ record KeyOrder(Entries entries, Predicate<KeyChange> hasChildren, Consumer<KeyC
         && (fires
             ? rows <= FEW_ROWS || changes.stream().anyMatch(hasChildren)
             : meet(changes, hasChildren))) {
-      actOn(part(changes, 0, rows / 2));
-      actOn(part(changes, rows / 2, rows));
+      actOn(part(changes, 0, rows / 2), fires);
+      actOn(part(changes, rows / 2, rows), fires);
     } else {
       changes.forEach(act);
     }
   }
 
-  /** Whether the key's action, or one that follows from it, writes a table with triggers. */
-  private boolean mayFire(@Nullable Item key, Set<Long> seen) {
-    if (key == null
-        || Stream.of(key.foreignKey().rules().onDelete(), key.foreignKey().rules().onUpdate())
-            .allMatch(action -> action == Action.NO_ACTION || action == Action.RESTRICT)) {
+  private boolean mayFire(KeyChange change) {
+    Item key = entries.byId(change.keyId());
+    return key != null
+        && Stream.of(true, false)
+            .anyMatch(deleted ->
+                mayFire(key, deleted, new HashSet<>())
+                    && change.rows().stream()
+                        .anyMatch(row ->
+                            deleted
+                                == (row.size() == key.foreignKey().parent().columnIds().size())));
+  }
+
+  /** Whether the key's action, or one that follows from it, is an event of some trigger. */
+  private boolean mayFire(Item key, boolean deleted, Set<List<?>> seen) {
+    Action action =
+        deleted ? key.foreignKey().rules().onDelete() : key.foreignKey().rules().onUpdate();
+    if (action == Action.NO_ACTION
+        || action == Action.RESTRICT
+        || !seen.add(List.of(key.id(), deleted))) {
       return false;
     }
+    boolean deletes = deleted && action == Action.CASCADE;
+    Trigger.Event event = deletes ? Trigger.Event.DELETE : Trigger.Event.UPDATE;
     Item child = requireNonNull(entries.byId(key.foreignKey().child().tableId()));
-    return seen.add(child.id())
-        && (Stream.concat(Stream.of(child), new PartitionTree(entries, child).partitions().stream())
-                .flatMap(each -> each.triggers().stream())
-                .anyMatch(each -> each.mode().firesIn(false))
-            || entries.foreignKeysTo(child.id()).anyMatch(next -> mayFire(next, seen)));
+    return Stream.concat(Stream.of(child), new PartitionTree(entries, child).partitions().stream())
+            .flatMap(each -> each.triggers().stream())
+            .anyMatch(each -> each.mode().firesIn(false) && each.events().contains(event))
+        || entries.foreignKeysTo(child.id()).anyMatch(next -> mayFire(next, deletes, seen));
   }
 
   private static List<KeyChange> part(List<KeyChange> changes, int from, int to) {
