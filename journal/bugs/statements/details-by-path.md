@@ -4,11 +4,12 @@ Found by the replay of the cases.
 
 **Fixed.** `pg_stat_user_tables` lacked an uncommitted table, which has no head yet. `pg_prepared_statements` showed one statement of a string, and a time of its own. It now has the request's time, and its whole text up to 1,024 characters. `conkey` is NULL for a check of no column.
 
-**Open.** No fix was tried for these.
+**Open.** These remain.
 
 | Difference | Cause |
 | --- | --- |
 | `pg_relation_size` is zero for an uncommitted table | It reads the committed head |
+| A [deferred `SET DEFAULT`](deferred-set-default.md) from over 100 parents can give `23503` before its check | They are not taken in turn |
 | `PG_CONTEXT` leaves out a function's schema | A call knows only its bare name |
 | An access list is sent in binary, where PostgreSQL fails | It is a `text[]` here |
 | A `MERGE` with a trigger keeps a weaker lock on a row that it no longer deletes | One piece locks the rows of all its branches |

@@ -6,10 +6,10 @@ Found by the replay of the cases with a trigger and with a check.
 
 **Cause.** Only the writer knew to fall back on the order of writing, and it saw one lot at a time.
 
-**Fix.** Such a write cannot start over, so it first reads the old and new values of its unique keys (`KeyShift`). If they collide, an engine sorts the rows as they were written. If a volatile call decides a key or a row, they are always sorted so, unless the condition is on the primary key.
+**Fix.** Such a write cannot start over, so it first reads the old and new values of its unique keys (`KeyShift`). If they collide, an engine sorts the rows as they were written. If a stored function or a volatile call decides a key or a row, they are always sorted so, unless the condition is on the primary key.
 
-**Failed try.** Sorting the rest once one lot collided on the primary key missed other keys, and a key that lay in another lot.
+**Failed try.** Sorting the rest once one lot collided on the primary key missed other keys, and a key that lay in another lot. Reading the keys through a stable function called it twice, as a model tester found.
 
-**Cost.** One more read for such an update if it computes a unique column from other columns. A stable function in that value or in the condition is called twice.
+**Cost.** One more read for such an update if it computes a unique column from other columns.
 
 **Test.** `cases/other-paths.txt`.

@@ -169,15 +169,20 @@ public final class NodePlanner {
     List<Expr> terms = Terms.concat(Exprs.conjuncts(filter.condition()), demand.filters());
     BitSet own = Terms.ids(filter.output());
 
-    List<Expr> gates =
-        Terms.take(
-            terms,
-            term ->
-                Terms.isFixed(term, own)
-                    && (!Terms.mayFail(term)
-                        || term instanceof Expr.Exists
-                        || term instanceof Expr.Not(Expr.Exists _)
-                        || Plans.anyExpression(filter.input(), Pace::hasEffect)));
+    List<Expr> gates = new ArrayList<>();
+    // An EXISTS cannot pass a term that stays, which may be its guard.
+    boolean anyStays = false;
+    for (Expr term : terms.stream().filter(each -> Terms.isFixed(each, own)).toList()) {
+      boolean exists = term instanceof Expr.Exists || term instanceof Expr.Not(Expr.Exists _);
+      if (!Terms.mayFail(term)
+          || (exists && !anyStays)
+          || Plans.anyExpression(filter.input(), Pace::hasEffect)) {
+        gates.add(term);
+      } else {
+        anyStays = true;
+      }
+    }
+    terms.removeAll(gates);
     // The terms after a call with an effect wait too, or they would change how often it is made.
     int movable = (int) terms.stream().takeWhile(term -> !Terms.isVolatile(term)).count();
     List<Expr> here = new ArrayList<>(terms.subList(movable, terms.size()));

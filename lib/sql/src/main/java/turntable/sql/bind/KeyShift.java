@@ -17,6 +17,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanCutter;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.SortKey;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
@@ -140,7 +141,13 @@ public record KeyShift(@Nullable Plan keys, List<Integer> widths, Plan asWritten
   }
 
   private static boolean hasEffect(Plan query, List<Source> sources) {
-    return Plans.anyExpression(query, PlanCutter::isVolatile)
+    // Even a stable routine may draw or raise notices.
+    return Plans.anyExpression(
+            query,
+            node ->
+                PlanCutter.isVolatile(node)
+                    || (node instanceof Expr.Call call
+                        && call.function().body() instanceof RoutineCall))
         || IntStream.range(0, sources.size())
             .anyMatch(slot ->
                 sources.get(slot).role() == Source.Role.SAVED && JoinedPairs.scans(query, slot));

@@ -57,6 +57,8 @@ import turntable.sql.type.Types;
  * old ones.
  */
 final class KeyEnforcer implements AfterWrites.Queue {
+  /** Each takes two statements, so more would be slow. */
+  private static final int MOST_DEFAULTS_IN_TURN = 100;
 
   /** Many keys are checked in one statement, and it is unlikely that all could be spared. */
   private static final int MAX_KEYS_TO_SPARE = 16;
@@ -474,7 +476,10 @@ final class KeyEnforcer implements AfterWrites.Queue {
             change.with(rows.stream().map(row -> holders.lost(row, change.namedId())).toList()),
             rows);
     Action action = deleted ? link.key().rules().onDelete() : link.key().rules().onUpdate();
-    if (action == Action.SET_DEFAULT && rows.size() > 1 && transaction.checks().defers(key)) {
+    if (action == Action.SET_DEFAULT
+        && rows.size() > 1
+        && rows.size() <= MOST_DEFAULTS_IN_TURN
+        && transaction.checks().defers(key)) {
       // A child that gets a key which has had its turn is left to its own, later check.
       rows.forEach(row -> act(key, change, List.of(row), deleted));
       return;
