@@ -8,7 +8,7 @@ Found by model testers of stored code, and by counting calls beside PostgreSQL.
 
 **Fix.** Every routine is called row by row (`Pace`). A query with effects that is read bit by bit finds its rows in the proxy. An engine gives a routine the rows before an error. Loops with effects fetch as PostgreSQL's do.
 
-**Cost.** In a procedure or a `DO`, a loop that draws or locks makes a round trip for each row: 0.5 to 2 ms on an overloaded machine.
+**Cost.** In a procedure or a `DO`, a loop that draws or locks makes a round trip for each row: 0.5 to 4.5 ms on an overloaded machine. A model tester's loop over 3,000 draws went from 0.1 to 13.6 s.
 
 **Open,** as `repeated-calls`: a stable call that reads no column runs once in a comparison, and PostgreSQL runs it for each row unless it uses an index. That is what lets a key be used, so no fix was tried.
 

@@ -111,7 +111,7 @@ public final class Nesting implements RoutineCall.Runner {
     lastingEffects++;
   }
 
-  /** Counts the notices and the draws in this proxy, which no rollback takes back. */
+  /** Counts the draws in this proxy, which no rollback takes back. */
   public long lastingEffects() {
     return lastingEffects;
   }

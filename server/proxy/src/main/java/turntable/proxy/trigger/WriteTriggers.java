@@ -313,8 +313,7 @@ public final class WriteTriggers {
   /**
    * Whether a row must be written by itself. Foreign keys act on all the rows of a write at once,
    * and this row's AFTER triggers must not see what they do for a later one. Nor must their
-   * conditions see that row. BEFORE triggers that draw or send notices must stop at a row that
-   * fails.
+   * conditions see that row. BEFORE triggers that draw must stop at a row that fails.
    */
   public boolean goesAlone(Change change) {
     if (firing.session().nesting().lastingEffects() != effectsBefore) {
