@@ -10,7 +10,7 @@ These runs had 13 nodes and their clients on five cores of a machine that others
 | Draft | Promises, 91101, the usual faults, 180 s | Waits of 10.2 and 11.7 s |
 | Draft | Promises, 91104, `replace` | 22 refusals, and gaps |
 | Draft, with no optimising compiler | The same | 47 refusals, and gaps |
-| Fixed | `faults --faults replace:all` | None |
+| Fixed | `faults --faults replace:all`, seeds 1 and 2 | None. The longest stalls were 8.7 and 8.3 s. |
 | Fixed | `faults --faults replace:one-of-each`, twice | None |
 | Fixed | Promises, 91106, no faults, 60 s | None |
 | Fixed | Promises, 91101, the usual faults, 120 s | A login took over 3 s just after all nodes had started. The longest short wait was 9.2 s. |
