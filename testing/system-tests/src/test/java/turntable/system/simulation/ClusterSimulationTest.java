@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.Attributes;
@@ -15,6 +16,7 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 class ClusterSimulationTest {
+  private static final String SPREAD = "transfers to many";
 
   @TempDir Path directory;
 
@@ -367,14 +370,27 @@ class ClusterSimulationTest {
   /** A count that rises is a regression. One that falls belongs here and in the manual. */
   @Test
   void transactionsTakeNoMoreRoundTrips() throws Exception {
+    double[] spread = mediansOfSpread();
     assertThat(simulate(RoundTrips.class, 0, 1))
         .zipSatisfy(
             Files.readAllLines(Path.of("src/test/round-trips.txt")),
             (counted, expected) ->
                 // Less than one message's way. Waits for a batch move a mean by a tenth or two.
-                assertThat(figuresOf(counted))
+                assertThat(counted.startsWith(SPREAD) ? spread : figuresOf(counted))
                     .as("%s%nin place of%n%s", counted, expected)
                     .containsExactly(figuresOf(expected), within(0.35)));
+  }
+
+  /** Its queues' means differ by up to 0.6 from seed to seed, on the same code. */
+  private double[] mediansOfSpread() throws IOException, InterruptedException {
+    List<double[]> runs = new ArrayList<>();
+    for (int seed = 0; seed < 5; seed++) {
+      runs.add(figuresOf(simulate(RoundTrips.class, seed, 1, SPREAD + ".*").getFirst()));
+    }
+    return IntStream.range(0, runs.getFirst().length)
+        .mapToDouble(
+            i -> runs.stream().mapToDouble(run -> run[i]).sorted().toArray()[runs.size() / 2])
+        .toArray();
   }
 
   private static double[] figuresOf(String line) {
