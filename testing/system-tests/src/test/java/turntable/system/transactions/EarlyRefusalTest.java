@@ -27,4 +27,10 @@ class EarlyRefusalTest extends TwoClients {
         "UPDATE t SET v = 100");
     assertThat(one.run("UPDATE t SET v = less(v) WHERE id = 1")).isEqualTo("error 23514");
   }
+
+  @Test
+  void aNewCheckDoesNotStopADelete() {
+    other.must("ALTER TABLE t ADD CHECK (v < 100)");
+    assertThat(one.run("DELETE FROM t WHERE id = 4")).isEqualTo("0 rows");
+  }
 }
