@@ -387,10 +387,13 @@ class ClusterSimulationTest {
     for (int seed = 0; seed < 5; seed++) {
       runs.add(figuresOf(simulate(RoundTrips.class, seed, 1, SPREAD + ".*").getFirst()));
     }
-    return IntStream.range(0, runs.getFirst().length)
-        .mapToDouble(
-            i -> runs.stream().mapToDouble(run -> run[i]).sorted().toArray()[runs.size() / 2])
-        .toArray();
+    double[] medians =
+        IntStream.range(0, runs.getFirst().length)
+            .mapToDouble(
+                i -> runs.stream().mapToDouble(run -> run[i]).sorted().toArray()[runs.size() / 2])
+            .toArray();
+    runs.forEach(run -> assertThat(run).containsExactly(medians, within(0.75)));
+    return medians;
   }
 
   private static double[] figuresOf(String line) {
