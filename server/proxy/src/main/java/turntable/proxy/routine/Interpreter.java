@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.NestedRows;
 import turntable.proxy.session.Session;
 import turntable.proxy.transaction.Savepoints;
@@ -410,5 +411,8 @@ final class Interpreter {
               : "invalid transaction termination");
     }
     routines.commits.end(end.commit(), end.chain());
+    if (end.commit()) {
+      RetryBudget.current().noteProcedureCommit();
+    }
   }
 }

@@ -1,6 +1,7 @@
 package turntable.proxy.dispatch.retry;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -96,6 +97,11 @@ public final class RetryBudget implements AutoCloseable {
 
   /** The work of the pieces that were finished since the allowance was last renewed. */
   private long piecesNanos;
+
+  /** When the request's procedure last committed. */
+  private OptionalLong committedAt = OptionalLong.empty();
+
+  private long leftAtCommitNanos;
 
   private @Nullable Member firstLost;
   private boolean lostTwo;
@@ -239,6 +245,7 @@ public final class RetryBudget implements AutoCloseable {
   public void begin(long arrivedAt) {
     goOnToNext();
     piecesNanos = 0;
+    committedAt = OptionalLong.empty();
     long now = System.nanoTime();
     Deadline own = new Deadline(arrivedAt + TimeLimits.STATEMENT.toNanos());
     EagerThreads.beLateFrom(new Deadline(arrivedAt + LATE_NANOS));
@@ -419,6 +426,19 @@ public final class RetryBudget implements AutoCloseable {
       throw refusal("the commit could not be made in time");
     }
     pace.noteCommit();
+  }
+
+  /**
+   * A procedure that commits again before a fault could show is getting on, however busy the
+   * machine. So that transaction costs it no time.
+   */
+  public void noteProcedureCommit() {
+    long now = System.nanoTime();
+    if (committedAt.isPresent() && now - committedAt.getAsLong() < TimeLimits.SILENCE.toNanos()) {
+      deadline = new Deadline(now + Math.max(leftAtCommitNanos, deadline.nanoTime() - now));
+    }
+    committedAt = OptionalLong.of(now);
+    leftAtCommitNanos = deadline.nanoTime() - now;
   }
 
   /** For when no node is left. One that came back any later could not answer in time. */

@@ -36,6 +36,20 @@ class RetryBudgetTest {
   }
 
   @Test
+  void butNotBetweenAProceduresCommits() {
+    RetryBudget budget = new RetryBudget();
+    long before = budget.deadline().nanoTime();
+    budget.during(() -> {
+      for (int i = 0; i < 20; i++) {
+        RetryBudget.waitFor(_ -> Futures.awaitFor(new CompletableFuture<>(), 20_000_000));
+        budget.noteProcedureCommit();
+      }
+    });
+    assertThat(Duration.ofNanos(budget.deadline().nanoTime() - before))
+        .isGreaterThan(Duration.ofMillis(200));
+  }
+
+  @Test
   void aColdNodesFirstComputingEarnsNothing() {
     RetryBudget budget = new RetryBudget();
     Deadline first = budget.deadline();
