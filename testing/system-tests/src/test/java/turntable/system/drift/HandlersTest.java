@@ -38,7 +38,7 @@ class HandlersTest {
     sql.run("CREATE TABLE payments (id int); CREATE TABLE audit (payment int)");
     try (Sql payer = new Sql(cluster.connect())) {
       payer.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM payments");
-      sql.run("ALTER TABLE audit ADD CHECK (payment > 0)");
+      sql.run("ALTER TABLE audit ALTER payment TYPE bigint");
       assertThat(payer.answer("SELECT caught('INSERT INTO audit VALUES (1)')"))
           .isEqualTo("error 40001");
     }

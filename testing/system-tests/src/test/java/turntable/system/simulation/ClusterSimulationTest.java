@@ -37,11 +37,18 @@ class ClusterSimulationTest {
   void promisesHoldUnderFaultsAndASeedReplaysExactly() throws Exception {
     long first = Long.getLong("simulation.first", 0);
     long count = Long.getLong("simulation.count", 100);
-    List<String> report = simulate(Seeds.class, first, count);
-    report.forEach(System.out::println);
-    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
+    List<String> report = new ArrayList<>();
+    List<String> summaries = new ArrayList<>();
+    // A JVM keeps some of its finished runs, so they are shared out.
+    for (long done = 0; done < count; done += 50) {
+      long some = Math.min(50, count - done);
+      report = simulate(Seeds.class, first + done, some);
+      report.forEach(System.out::println);
+      assertThat(report.getFirst()).startsWith("0 of " + some + " seeds failed");
+      summaries.add(report.getFirst());
+    }
     if (count >= 100) {
-      assertThat(report.getFirst())
+      assertThat(String.join("\n", summaries))
           .contains(
               "files deleted",
               "commits handed over",
@@ -178,8 +185,10 @@ class ClusterSimulationTest {
   /** A wait for that node at a flip shows in only about one seed of five. */
   @Test
   void writesLeaveAnEngineNodeThatStutters() throws Exception {
-    String line = simulate(Drills.class, 0, 60, "STUTTER ENGINE_A").getLast();
-    assertThat(Integer.parseInt(line.split(" ", -1)[3])).isLessThan(200);
+    for (int first = 0; first < 60; first += 20) {
+      String line = simulate(Drills.class, first, 20, "STUTTER ENGINE_A").getLast();
+      assertThat(Integer.parseInt(line.split(" ", -1)[3])).isLessThan(200);
+    }
   }
 
   @Test
