@@ -6,8 +6,8 @@ Found by a model tester of the operator's tools, as a lead.
 
 **Cause.** Its row type and indexes get new ids, and the constants kept the old ones.
 
-**Fix.** Columns' defaults and tables' checks get the new ids.
+**Fix.** Each stored tree of each definition that names them gets the new ids. The first fix covered only defaults and checks, and a model tester of that fix found bare numbers in views and domains.
 
-**Cost.** The command also locks the tables that have such a default or check. Such names in views, domains, routines and triggers, and stored values, are not renumbered.
+**Cost.** The command also locks the tables that have such a default or check. Numbers stored in rows, or compared in a domain's check, are not renumbered.
 
 **Test.** `cases/stored-names.txt`.

@@ -12,4 +12,6 @@ Found by a model tester of rights in routines.
 
 **Cost.** An insert needs the right even if it adds no row. Writes of such a table share no template. Once a session has lacked the right, its writes of that table cost as much as with a trigger.
 
-**Test.** `cases/owners-code.txt`.
+A model tester of that fix found that a row which moves to another partition passed. It now counts as an insert.
+
+**Test.** `cases/owners-code.txt` and `cases/index-rights.txt`.

@@ -4,9 +4,9 @@
 
 **Cause.** An extension made only its common functions, and no operator.
 
-**Fix.** `ExtensionOperators` refuses the ten operators if `pg_trgm` is on the search path. `pgcrypto` makes 14 more functions, which are refused when called.
+**Fix.** `ExtensionOperators` refuses the ten operators if `pg_trgm` is on the search path. `pgcrypto` makes 14 more functions and `pg_trgm` ten, which are refused when called.
 
-**Left.** A `pgcrypto` that an earlier release made keeps its shorter list. The functions behind the operators, `pgp_armor_headers` and `unaccent` with a dictionary still give `42883`.
+**Left.** An extension that an earlier release made keeps its shorter list. `pgp_armor_headers` and `unaccent` with a dictionary still give `42883`.
 
 **Test.** `RefusedFormsTest` and `cases/extension-operators.txt`.
 

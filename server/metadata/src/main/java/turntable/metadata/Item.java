@@ -259,7 +259,11 @@ public final class Item {
     }
     if (decoded() instanceof Rel rel) {
       ids.addAll(rel.typeIds());
-      rel.expressions()
+      Stream.of(
+              rel.expressions(),
+              rel.triggerConditions(),
+              Stream.ofNullable(rel.view()).map(Definition.View::query))
+          .flatMap(trees -> trees)
           .flatMap(tree -> tree.named(TypeKind.REGTYPE))
           .filter(oid -> !rel.typeIds().contains(oid))
           .forEach(oid -> ids.add(idOfNamed(oid)));

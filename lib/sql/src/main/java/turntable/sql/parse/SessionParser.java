@@ -252,6 +252,12 @@ final class SessionParser {
     }
     boolean hold = !in.accept("without", "hold") && in.accept("with", "hold");
     in.expect("for");
+    var query = in.sourced(QueryParser::query);
+    if (options.contains("insensitive") && !query.tree().locking().isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_DEFINITION,
+          "DECLARE INSENSITIVE CURSOR ... FOR UPDATE is not valid");
+    }
     return new Declare(
         name,
         options.contains("binary"),
@@ -259,7 +265,7 @@ final class SessionParser {
             ? Boolean.TRUE
             : options.contains("no scroll") ? Boolean.FALSE : null,
         hold,
-        in.sourced(QueryParser::query));
+        query);
   }
 
   static Fetch fetch(Tokens in, boolean move) {

@@ -73,7 +73,7 @@ public final class CursorCommands {
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     context.portals().requireFree(declare.name());
-    Refusals.ofCursor(declare.query().tree());
+    Refusals.ofDeclare(declare);
     Planned query =
         planning.forCursor(
             planning.planToRun(

@@ -196,7 +196,7 @@ final class EngineWork {
       case CallProcedure call when RoutineCommands.isStored(call) ->
           sent(planning.plan(Recipe.of(RoutineForms.procedureCall(call.text()), types)));
       case Declare declare -> {
-        Refusals.ofCursor(declare.query().tree());
+        Refusals.ofDeclare(declare);
         yield of(declare.query(), types);
       }
       case CopyTo copy when copy.query() != null -> of(copy.query(), types);

@@ -43,6 +43,7 @@ import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.transaction.Conflicts;
+import turntable.proxy.trigger.WriteTriggers;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.KeyShift;
@@ -460,9 +461,13 @@ final class PiecedWrite {
     }
   }
 
-  void requireIndexRights(@Nullable Object @Nullable [] before, @Nullable Object @Nullable [] row) {
-    if (indexRights != null && row != null) {
-      indexRights.requireFor(before, row, new StatementContext(session));
+  void requireIndexRights(WriteTriggers.Change change, WriteTriggers triggers) {
+    if (indexRights != null && change.newRow() != null) {
+      // A row that moves is new to its partition's indexes.
+      indexRights.requireFor(
+          triggers.moves(change) ? null : change.oldRow(),
+          change.row(),
+          new StatementContext(session));
     }
   }
 

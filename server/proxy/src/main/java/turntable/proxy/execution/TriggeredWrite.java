@@ -273,7 +273,7 @@ final class TriggeredWrite {
   }
 
   private void noteWritten(Passed passed) {
-    write.requireIndexRights(passed.change().oldRow(), passed.change().newRow());
+    write.requireIndexRights(passed.change(), triggers);
     triggers.after(passed.change(), passed.meant());
     if (passed.change().newRow() != null || passed.meant() == Trigger.Event.DELETE) {
       count++;

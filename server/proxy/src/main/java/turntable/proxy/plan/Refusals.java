@@ -30,6 +30,16 @@ public final class Refusals {
   }
 
   /** For a statement that gives rows. */
+  public static void ofDeclare(Statement.Declare declare) {
+    Query query = declare.query().tree();
+    ofCursor(query);
+    if (!query.locking().isEmpty() && (declare.hold() || Boolean.TRUE.equals(declare.scroll()))) {
+      throw SqlException.unsupported(
+          (declare.hold() ? "DECLARE CURSOR WITH HOLD" : "DECLARE SCROLL CURSOR")
+              + " ... FOR UPDATE");
+    }
+  }
+
   public static void ofCursor(Statement statement) {
     if (!(statement instanceof Query query)) {
       throw SqlException.unsupported("a cursor over a write");

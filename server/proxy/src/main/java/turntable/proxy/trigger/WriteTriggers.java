@@ -240,7 +240,8 @@ public final class WriteTriggers {
         && router.applyAsLong(now.row()) != partition.id();
   }
 
-  private boolean moves(Change change) {
+  /** Whether an update puts its row into another partition. */
+  public boolean moves(Change change) {
     return change.event() == Event.UPDATE
         && !Objects.equals(holderOf(change), holderOf(new Change(null, change.newRow)));
   }

@@ -22,6 +22,8 @@ class RefusedFormsTest {
         "CREATE EXTENSION pg_trgm; SELECT tags[1] % 'a' FROM t",
         "CREATE EXTENSION pg_trgm; SELECT 'a' <<-> 'b'",
         "CREATE EXTENSION pgcrypto; SELECT pgp_sym_encrypt_bytea('a', 'key')",
+        "CREATE EXTENSION pg_trgm; SELECT similarity_dist('a', 'b')",
+        "CREATE TABLE p (n int UNIQUE NULLS NOT DISTINCT); CREATE TABLE c (n int REFERENCES p (n))",
         "SELECT min(ctid) FROM t",
         "DELETE FROM t WHERE ctid IN (SELECT ctid FROM t ORDER BY 1 LIMIT 1)",
         "SELECT 1 FROM t JOIN (SELECT 1, ctid FROM t ORDER BY 2 LIMIT 1) s ON s.ctid = t.ctid",

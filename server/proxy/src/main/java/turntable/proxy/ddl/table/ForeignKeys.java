@@ -176,14 +176,23 @@ public final class ForeignKeys {
             Indexes.index(index).isValid()
                 && (!primary || Indexes.index(index).kind() == StoredObject.IndexKind.PRIMARY_KEY))
         .findFirst()
-        .orElseThrow(() ->
-            primary
-                ? noPrimaryKey(parent)
-                : new SqlException(
-                    SqlState.INVALID_FOREIGN_KEY,
-                    "there is no unique constraint matching given keys for referenced table \""
-                        + parent.name()
-                        + '"'));
+        .orElseThrow(() -> primary ? noPrimaryKey(parent) : noUniqueKey(end, parent));
+  }
+
+  private SqlException noUniqueKey(KeyEnd end, Item parent) {
+    if (Indexes.of(parent, editor).stream()
+        .map(Indexes::shape)
+        .anyMatch(shape ->
+            shape.nullsEqual()
+                && shape.where() == null
+                && Set.copyOf(shape.columnIds()).equals(Set.copyOf(end.columnIds())))) {
+      return SqlException.unsupported("a foreign key to a key with NULLS NOT DISTINCT");
+    }
+    return new SqlException(
+        SqlState.INVALID_FOREIGN_KEY,
+        "there is no unique constraint matching given keys for referenced table \""
+            + parent.name()
+            + '"');
   }
 
   private static SqlException noPrimaryKey(Item parent) {

@@ -3,18 +3,23 @@ package turntable.proxy.ddl.table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.ddl.edit.Editor;
+import turntable.proxy.ddl.type.TypeUsers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression.Constant;
+import turntable.sql.syntax.Nodes;
 import turntable.sql.type.TypeKind;
 
 /**
- * ATTACH and DETACH give a table's row type and indexes new ids. Defaults and checks that name them
- * in a string follow.
+ * ATTACH and DETACH give a table's row type and indexes new ids. Definitions that name them in a
+ * string follow.
  */
 final class RenumberedNames {
   private final Editor editor;
@@ -31,8 +36,10 @@ final class RenumberedNames {
     names.note(table);
     indexes.forEach(names::note);
     names.newIds.keySet().stream()
-        .flatMap(editor.entries()::naming)
-        .filter(user -> user.kind() == Entry.Kind.TABLE || user.kind() == Entry.Kind.VIEW)
+        .flatMap(id -> Stream.concat(editor.entries().naming(id), editor.entries().dependents(id)))
+        .flatMap(names::withCopies)
+        .filter(
+            user -> user.kind() != Entry.Kind.RECORD && user.object() instanceof StoredObject.Rel)
         .map(Item::id)
         .distinct()
         .toList()
@@ -49,28 +56,35 @@ final class RenumberedNames {
     }
   }
 
+  /** Whatever uses a domain has a copy of it. */
+  private Stream<Item> withCopies(Item user) {
+    return user.kind() == Entry.Kind.TYPE
+        ? Stream.concat(Stream.of(user), editor.entries().dependents(user.id()))
+        : Stream.of(user);
+  }
+
   private void renumberIn(long id) {
-    Columns.change(
-        editor.get(id),
-        column ->
-            column.defaultExpression() == null
-                ? column
-                : column.withDefault(renumbered(column.defaultExpression()), column.identity()),
-        editor);
-    if (editor.get(id).rel().definition() instanceof Definition.Table table) {
-      TableDraft draft = TableDraft.of(editor, editor.get(id));
-      for (Definition.Check check : table.checks()) {
-        StoredTree tree = renumbered(check.expression());
-        if (check.isConstraint() && !tree.equals(check.expression())) {
-          draft.removeConstraint(check.name());
-          draft.addCheck(check.withExpression(tree));
-        }
-      }
-      draft.save();
+    Item user = editor.get(id);
+    new TypeUsers(editor).follow(user, this::following);
+    if (user.partition() != null) {
+      editor.noteRepartitioned(PartitionTree.of(user, editor.entries()).table());
     }
   }
 
-  private StoredTree renumbered(StoredTree tree) {
+  private StoredObject following(StoredObject object) {
+    return Nodes.map(object, (_, part) -> renumbered(part));
+  }
+
+  private Object renumbered(Object part) {
+    return switch (part) {
+      case StoredTree tree -> withNewIds(tree);
+      case Definition.Dependency read when newIds.containsKey(read.id()) ->
+          new Definition.Dependency(newIds.getOrDefault(read.id(), read.id()), read.needs());
+      default -> part;
+    };
+  }
+
+  private StoredTree withNewIds(StoredTree tree) {
     return tree.map(
         Constant.class,
         old -> {
