@@ -15,6 +15,7 @@ If a build changed both the hash and B's text, another spelling was covered only
 
 That failed once those tables were dropped, or if the client had declared the parameters' types. A statement of the same shape brings both along, so the report's text is also bound with each new statement's tables and types.
 That costs one binding for each open report and new statement. `GuardTest.soItDoesWithoutTheReportedTablesOrTheParametersTypes` got B's wrong answer before.
-A text that was cut for its length, or names a view that is gone, still cannot be bound.
+A text that was cut for its length, or names a view that is gone, cannot be bound. Such a report covers every shape that reads the same columns of like tables, which keeps more on engine A until it is released.
+`GuardTest.soItDoesIfTheReportedTextCannotBeBoundAgain` got B's wrong answer before.
 
 `GuardTest` gives an open report a foreign hash and rule. Before the fix, all four of its queries then got B's wrong answer.

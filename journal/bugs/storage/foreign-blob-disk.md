@@ -9,7 +9,7 @@ Otherwise all its files get hard links under `aside/`, and it counts as new. If 
 
 **Tries.** Refusing to start was rejected: a cluster's own disk that was away while all tables were rewritten looks the same, and must start.
 
-**Cost.** Such a disk keeps its old files until someone deletes `aside/`. In a cluster that an earlier release restored, a disk from before the restore passes once the new log has outgrown it.
+**Cost.** Such a disk keeps its old files until someone deletes `aside/`. A disk [from before a restore](blob-disk-before-restore.md) can pass.
 
 **Test.** `OriginsTest`.
 

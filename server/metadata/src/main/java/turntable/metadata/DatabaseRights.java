@@ -7,6 +7,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.StoredObject;
 
 /**
  * Rights on the database itself. Everyone may connect and make temporary tables until that is
@@ -16,7 +17,7 @@ public final class DatabaseRights {
   /**
    * The entry that holds those on the first database. It is made by the first grant or revocation.
    */
-  public static final Entry.Name ENTRY = new Entry.Name(Entry.Space.SETTING, 0, "database");
+  public static final Entry.Name ENTRY = Entry.FIRST_DATABASE;
 
   /** The database of which a new one is a copy, unless it names another. */
   public static final String TEMPLATE = "template1";
@@ -48,6 +49,24 @@ public final class DatabaseRights {
     return entries.database() == Entries.FIRST_DATABASE
         ? entries.byName(ENTRY)
         : entries.byId(entries.database());
+  }
+
+  /** A holder for a read of the past. Only its name and its rights are today's. */
+  static Item asItWas(Item today, @Nullable Item then) {
+    if (then != null && then.entry().definedAt() == today.entry().definedAt()) {
+      return today;
+    }
+    StoredObject.Schema shown =
+        then == null
+            ? new StoredObject.Schema(today.access(), null)
+            : ((StoredObject.Schema) then.object()).with(today.access());
+    return Item.of(
+        new Entry(
+            today.entry().name(),
+            today.id(),
+            today.kind(),
+            then == null ? 0 : then.entry().definedAt(),
+            shown.toBytes()));
   }
 
   /** The id of a database, given the name of the cluster's first. */

@@ -3,6 +3,7 @@ package turntable.metadata;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -505,10 +506,25 @@ public final class Entries {
         result = result.remove(item.id());
       }
     }
+    Map<Long, Item> databases = new HashMap<>();
     for (Entry entry : former) {
-      result = result.put(Item.of(entry));
+      if (entry.describesDatabase()) {
+        databases.put(entry.id(), Item.of(entry));
+      } else {
+        result = result.put(Item.of(entry));
+      }
+    }
+    for (Item item : byId.values()) {
+      if (item.entry().describesDatabase() && item.entry().definedAt() > position) {
+        result = result.put(DatabaseRights.asItWas(item, databases.get(item.id())));
+      }
     }
     return result;
+  }
+
+  /** Those that a read of the past may see otherwise than they are today. */
+  public Stream<Item> withPast() {
+    return byId.values().stream().filter(item -> item.entry().hasPast());
   }
 
   /** For entries that lack some temporary objects. Empty if a lasting one rests on any. */
@@ -548,6 +564,9 @@ public final class Entries {
       if (!kind.isDefinition()) {
         for (Item item : Stream.concat(ofKind(kind), today.ofKind(kind)).toList()) {
           Item now = today.byId(item.id());
+          if (now != null && now.entry().describesDatabase()) {
+            now = DatabaseRights.asItWas(now, byId(now.id()));
+          }
           result =
               now == null
                   ? result.remove(item.id())

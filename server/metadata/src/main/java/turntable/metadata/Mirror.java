@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
@@ -85,9 +86,9 @@ public final class Mirror {
         .in(database);
   }
 
-  /** See {@link Catalog#positionBefore}. */
-  public long positionBefore(Instant time, Deadline deadline) {
-    return Overdue.await(catalog.positionBefore(time.toEpochMilli(), deadline));
+  /** See {@link Catalog#find}. */
+  public Earlier find(Instant time, Deadline deadline) {
+    return Overdue.await(catalog.find(time.toEpochMilli(), deadline));
   }
 
   /**

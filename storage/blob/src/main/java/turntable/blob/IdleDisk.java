@@ -9,6 +9,8 @@ import turntable.catalog.api.Catalog;
 
 /** A blob node's disk, before the node starts. */
 public final class IdleDisk {
+  static final String ASIDE = "aside";
+
   private final Path root;
   private final ObjectDirectory objects;
 
@@ -37,11 +39,17 @@ public final class IdleDisk {
 
   /** Keeps every object in the directory that is returned, where nothing deletes it. */
   public Path keepAside(boolean stillServed) throws IOException {
-    Path aside = root.resolve("aside");
+    Path aside = root.resolve(ASIDE);
+    objects.markUnfilled();
     objects.linkAllInto(aside);
     if (!stillServed) {
       names().forEach(objects::delete);
     }
     return aside;
+  }
+
+  /** Keeps every object until {@link UnprovenFiles} has sorted them out. */
+  public void keepUnproven() throws IOException {
+    objects.linkAllInto(new UnprovenFiles(root).directory());
   }
 }

@@ -123,7 +123,7 @@ final class ObjectDirectory {
     }
   }
 
-  private void markUnfilled() {
+  void markUnfilled() {
     try {
       Files.deleteIfExists(filled);
     } catch (IOException e) {
@@ -192,11 +192,11 @@ final class ObjectDirectory {
     forget(name);
   }
 
-  /** Gives each object a second name in {@code keep}. The disk then counts as new. */
+  /** Gives each object a second name in {@code keep}, which is laid out as a disk. */
   void linkAllInto(Path keep) throws IOException {
-    markUnfilled();
+    Path copy = keep.resolve(objects.getFileName());
     for (int group = 0; group < Placement.LEAST_GROUPS; group++) {
-      Path links = Files.createDirectories(keep.resolve(objects.relativize(directory(group))));
+      Path links = Files.createDirectories(copy.resolve(objects.relativize(directory(group))));
       for (Path file : filesIn(directory(group))) {
         Path link = links.resolve(file.getFileName());
         if (!Files.exists(link)) {
@@ -205,6 +205,7 @@ final class ObjectDirectory {
       }
       sync(links);
     }
+    sync(copy);
     sync(keep);
     sync(requireNonNull(keep.getParent()));
   }

@@ -2,6 +2,7 @@ package turntable.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Announcements;
 import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Commit;
+import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Fleet;
@@ -182,9 +184,12 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
-  public CompletableFuture<Long> positionBefore(long millis, Deadline deadline) {
+  public CompletableFuture<Earlier> find(long millis, Deadline deadline) {
     return askConfirmed(now -> new Request.PositionBefore(millis, now), deadline)
-        .thenApply(reply -> ((Reply.Position) reply).position());
+        .thenApply(Reply.Position.class::cast)
+        .thenApply(reply ->
+            Objects.requireNonNullElse(
+                reply.earlier(), new Earlier(reply.position(), false, false, 0)));
   }
 
   @Override

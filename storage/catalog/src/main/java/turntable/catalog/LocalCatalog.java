@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import turntable.catalog.api.Announcements;
+import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Fleet;
@@ -76,8 +77,8 @@ public class LocalCatalog extends CommandCatalog {
   }
 
   @Override
-  public CompletableFuture<Long> positionBefore(long millis, Deadline deadline) {
-    return completedFuture(state.positionBefore(millis));
+  public CompletableFuture<Earlier> find(long millis, Deadline deadline) {
+    return completedFuture(state.find(millis, System.currentTimeMillis()));
   }
 
   @Override

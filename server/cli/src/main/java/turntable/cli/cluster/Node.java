@@ -22,6 +22,7 @@ import org.slf4j.event.Level;
 import turntable.blob.BlobNode;
 import turntable.blob.BlobStore;
 import turntable.blob.Refill;
+import turntable.blob.UnprovenFiles;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Catalog;
@@ -180,6 +181,10 @@ public final class Node implements AutoCloseable {
         Refill started = own(node.refill(member.name()));
         refill = started;
         monitor.refillingUntil(started.done());
+        UnprovenFiles unproven = new UnprovenFiles(data);
+        if (unproven.exist()) {
+          own(new FileProof(unproven, catalog, own(directory.openStore(transport, catalog))));
+        }
       }
       case ENGINE_A, ENGINE_B -> {
         Joining joining = null;

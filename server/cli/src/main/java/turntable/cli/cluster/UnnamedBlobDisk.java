@@ -19,7 +19,7 @@ import turntable.table.upkeep.Reachable;
 
 /**
  * Earlier releases left no note of whose a blob disk is, and clean-up would delete another
- * cluster's files. Their names are random, so one that the catalog knows proves the disk.
+ * cluster's files. Their names are random, so one that the catalog knows shows a common past.
  */
 final class UnnamedBlobDisk {
   private static final Logger LOG = LoggerFactory.getLogger(UnnamedBlobDisk.class);
@@ -50,10 +50,11 @@ final class UnnamedBlobDisk {
             .map(FileName::toString)
             .peek(known::add)
             .anyMatch(disk::holds);
-    // A disk from before a restore shares files too.
     if (shares
         && newest.getAsLong() <= now.position()
         && origins.isOfEarlierRelease(catalog.witness().seen())) {
+      // A disk from before a restore shares files too. FileProof tells them from its newer ones.
+      disk.keepUnproven();
       return;
     }
     LOG.warn(

@@ -80,8 +80,11 @@ final class Bans {
     if (!now.equals(compared.getIfPresent(statement.notes()))) {
       Likeness own = Likeness.of(statement, watch.example.zone());
       for (Open open : reported(bans)) {
-        if (Stream.concat(open.forms().stream(), onTablesOf(statement, open).stream())
-            .anyMatch(form -> form.covers(own))) {
+        List<Likeness> forms =
+            Stream.concat(open.forms().stream(), onTablesOf(statement, open).stream()).toList();
+        // Only the report's own form is left if its text was cut, or names a view that is gone.
+        if (forms.stream().anyMatch(form -> form.covers(own))
+            || (forms.size() == 1 && forms.getFirst().resembles(own))) {
           watch.likeReports.add(open.report().id());
         }
       }

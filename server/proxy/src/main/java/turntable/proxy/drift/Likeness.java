@@ -39,6 +39,8 @@ record Likeness(
   private static final Pattern WORD = Pattern.compile("\\w+|[^\\s.\"]");
   private static final Pattern NUMBER_OF_ALIAS = Pattern.compile("(?<=\\b[a-z])\\d+\\b");
 
+  private static final Pattern COLUMN = Pattern.compile("(?<=\\b[a-z]\\.)(\\w+|`[^`]+`)");
+
   static Likeness of(DriftReport report, Entries entries) {
     return new Likeness(
         without(
@@ -91,7 +93,28 @@ record Likeness(
     boolean sameText =
         (sent.equals(other.sent) && zone.equals(other.zone))
             || (rewritten != null && rewritten.equals(other.rewritten));
-    return sameText && writes == other.writes && columns.stream().allMatch(other::hasTableLike);
+    return sameText && fitsTablesOf(other);
+  }
+
+  /** A wider test, for a report whose text this build cannot bind: the same columns are read. */
+  boolean resembles(Likeness other) {
+    if (rewritten == null || other.rewritten == null || !fitsTablesOf(other)) {
+      return false;
+    }
+    Set<String> read = columnsIn(rewritten);
+    boolean same = read.equals(columnsIn(other.rewritten));
+    // With the reported tables gone, one name such as "id" would keep every table off B.
+    return columns.isEmpty()
+        ? same && read.size() > 1
+        : same || (Shapes.isCut(rewritten) && Shapes.isCut(other.rewritten));
+  }
+
+  private static Set<String> columnsIn(String rewritten) {
+    return COLUMN.matcher(rewritten).results().map(MatchResult::group).collect(Collectors.toSet());
+  }
+
+  private boolean fitsTablesOf(Likeness other) {
+    return writes == other.writes && columns.stream().allMatch(other::hasTableLike);
   }
 
   /** The reported table may have gained or lost columns since. */

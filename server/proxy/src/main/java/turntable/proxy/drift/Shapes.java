@@ -28,6 +28,8 @@ import turntable.sql.schema.Relation;
 
 /** The shapes that this proxy has seen, and what it has yet to tell the controller about them. */
 final class Shapes {
+  private static final String CUT = "[cut] ";
+
   private static final int MAX_SHAPES = 20_000;
 
   /**
@@ -152,6 +154,11 @@ final class Shapes {
     return statement.planHash().low() + zone.getId().hashCode();
   }
 
+  /** Whether {@link #kept} has left only the start of this text. */
+  static boolean isCut(String text) {
+    return text.startsWith(CUT);
+  }
+
   static boolean isLong(Statement statement) {
     return statement.text().length() > MAX_TEXT_LENGTH;
   }
@@ -173,7 +180,7 @@ final class Shapes {
   static String kept(String text) {
     return text.length() <= MAX_TEXT_LENGTH
         ? text
-        : "[cut] " + text.substring(0, text.offsetByCodePoints(0, START_OF_LONG_TEXT));
+        : CUT + text.substring(0, text.offsetByCodePoints(0, START_OF_LONG_TEXT));
   }
 
   /** A write's own table comes first. */

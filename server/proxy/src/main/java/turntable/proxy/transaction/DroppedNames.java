@@ -27,7 +27,7 @@ import turntable.sql.type.SqlType;
 record DroppedNames(Rights today) {
   static Entries removedFrom(Entries then, Rights today) {
     Entries scrubbed =
-        then.with(definitions(then).flatMap(new DroppedNames(today)::changeOf).toList());
+        then.with(then.withPast().flatMap(new DroppedNames(today)::changeOf).toList());
     Set<Long> dropped =
         definitions(then)
             .map(Item::id)
@@ -84,7 +84,8 @@ record DroppedNames(Rights today) {
     return switch (then.object()) {
       case Rel rel when !today.actsAs(now.access().owner()) ->
           DroppedRoles.showing(then, without(rel, now.rel()));
-      case StoredObject.Schema schema when !today.actsAs(now.access().owner()) ->
+      case StoredObject.Schema schema
+          when now.entry().describesDatabase() || !today.actsAs(now.access().owner()) ->
           DroppedRoles.showing(then, without(schema, (StoredObject.Schema) now.object()));
       default -> Stream.empty();
     };

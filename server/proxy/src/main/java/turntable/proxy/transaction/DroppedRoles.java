@@ -8,6 +8,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.EventTrigger;
 import turntable.sql.schema.StoredObject;
 
 /**
@@ -17,12 +18,7 @@ import turntable.sql.schema.StoredObject;
 record DroppedRoles(Entries entries) {
   static Entries removedFrom(Entries entries) {
     DroppedRoles dropped = new DroppedRoles(entries);
-    return entries.with(
-        Stream.of(Entry.Kind.values())
-            .filter(Entry.Kind::isDefinition)
-            .flatMap(entries::ofKind)
-            .flatMap(dropped::changeOf)
-            .toList());
+    return entries.with(entries.withPast().flatMap(dropped::changeOf).toList());
   }
 
   private Stream<EntryChange> changeOf(Item item) {
@@ -32,6 +28,7 @@ record DroppedRoles(Entries entries) {
           case StoredObject.Schema schema ->
               schema
                   .with(without(schema.access()))
+                  .withEventTriggers(schema.eventTriggers().stream().map(this::without).toList())
                   .withDefaults(
                       schema.defaults().stream()
                           .filter(each -> exists(each.role()))
@@ -57,13 +54,20 @@ record DroppedRoles(Entries entries) {
   }
 
   private Access without(Access access) {
-    return new Access(
-        exists(access.owner()) ? access.owner() : Rights.oldestAdministrator(entries),
-        without(access.grants()));
+    return new Access(heirOf(access.owner()), without(access.grants()));
+  }
+
+  private EventTrigger without(EventTrigger old) {
+    return new EventTrigger(
+        old.id(), old.name(), heirOf(old.owner()), old.functionId(), old.tags(), old.enabled());
   }
 
   private List<Access.Grant> without(List<Access.Grant> grants) {
     return grants.stream().filter(grant -> exists(grant.grantee())).toList();
+  }
+
+  private long heirOf(long owner) {
+    return exists(owner) ? owner : Rights.oldestAdministrator(entries);
   }
 
   private boolean exists(long role) {

@@ -2,13 +2,13 @@ package turntable.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Earlier;
 import turntable.controlapi.Retention;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -27,8 +27,6 @@ import turntable.sql.schema.StoredObject;
  * rights stay today's.
  */
 public final class PastReading {
-  /** The clocks of the client, this proxy and the catalog may differ by this much. */
-  private static final Duration CLOCK_SKEW = Duration.ofSeconds(1);
 
   /** {@code entries} have the roles of the committed entries whose stamp is {@code today}. */
   private record Moment(@Nullable Instant time, long position, Entries entries, Object today) {}
@@ -53,6 +51,9 @@ public final class PastReading {
   private @Nullable Moment entered;
 
   private @Nullable Shown shown;
+
+  /** The catalog's clock less this process's steady one, when a time was last looked up. */
+  private long clockOffsetMillis;
 
   PastReading(
       ClusterAccess cluster,
@@ -124,35 +125,53 @@ public final class PastReading {
     transaction.work().readAt(moment.position());
   }
 
+  /** It goes by the catalog's clock, which gives commits their times. This proxy's may be wrong. */
   private Moment momentOf(Instant time) {
-    Instant now = Instant.now();
-    if (time.isAfter(now.plus(CLOCK_SKEW))) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "cannot read as of " + time + ", which is in the future");
+    if (named != null && time.equals(named.time())) {
+      requireRetained(time);
+      return named;
     }
+    Earlier found = RetryBudget.waitFor(deadline -> cluster.mirror().find(time, deadline));
+    boolean told = found.nowMillis() != 0;
+    long now = told ? found.nowMillis() : System.currentTimeMillis();
+    clockOffsetMillis = now - steadyMillis();
+    if (told ? found.future() : time.toEpochMilli() > now + Earlier.SKEW_MILLIS) {
+      throw unreadable(SqlState.INVALID_PARAMETER_VALUE, time, "is in the future");
+    }
+    requireRetained(time);
+    long position = found.position();
+    if (carried != null && carried.time().equals(time.toString())) {
+      position = carried.position();
+    } else if (found.repeated()) {
+      throw unreadable(
+              SqlState.INVALID_PARAMETER_VALUE,
+              time,
+              "came twice, since the catalog's clocks were set back")
+          .with('H', "Use the time of a commit from turntable.commits.");
+    }
+    named = momentAt(time, position);
+    carried = null;
+    return named;
+  }
+
+  private void requireRetained(Instant time) {
     Item stored = cluster.mirror().current().byName(Retention.NAME);
     Retention retention = Retention.in(Optional.ofNullable(stored).map(Item::entry));
+    Instant now = Instant.ofEpochMilli(steadyMillis() + clockOffsetMillis);
     if (time.isBefore(now.minus(retention.duration()))) {
-      throw new SqlException(
+      throw unreadable(
           SqlState.SNAPSHOT_TOO_OLD,
-          "cannot read as of "
-              + time
-              + ", which is past the retention of "
-              + retention.minutes()
-              + " minutes");
+          time,
+          "is past the retention of " + retention.minutes() + " minutes");
     }
-    if (named == null || !time.equals(named.time())) {
-      named =
-          momentAt(
-              time,
-              carried != null && carried.time().equals(time.toString())
-                  ? carried.position()
-                  : RetryBudget.waitFor(
-                      deadline -> cluster.mirror().positionBefore(time, deadline)));
-      carried = null;
-    }
-    return named;
+  }
+
+  private static long steadyMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  private static SqlException unreadable(SqlState state, Instant time, String why) {
+    return new SqlException(state, "cannot read as of " + time + ", which " + why);
   }
 
   private Moment momentAt(@Nullable Instant time, long position) {

@@ -33,8 +33,8 @@ public interface Catalog {
   CompletableFuture<Optional<TableLog>> tableLog(
       long tableId, long afterVersion, long minPosition, Deadline deadline);
 
-  /** The last position before this time, or one up to a second earlier. Zero if it is forgotten. */
-  CompletableFuture<Long> positionBefore(long millis, Deadline deadline);
+  /** Where the log stood at this time. */
+  CompletableFuture<Earlier> find(long millis, Deadline deadline);
 
   /**
    * The definitions of that position which have since been replaced or dropped. Empty if they are

@@ -10,6 +10,7 @@ import turntable.net.codec.Since;
  */
 public record Entry(Name name, long id, Kind kind, long definedAt, byte[] definition) {
   public static final String TEMPORARY_PREFIX = "pg_temp_";
+  public static final Name FIRST_DATABASE = new Name(Space.SETTING, 0, "database");
 
   /**
    * The parent of the records that mark a relation as wanted in ACCESS EXCLUSIVE mode. It is no
@@ -17,6 +18,16 @@ public record Entry(Name name, long id, Kind kind, long definedAt, byte[] defini
    */
   public static long marksOf(long relationId) {
     return -relationId;
+  }
+
+  /** Whether it holds the rights, default rights and event triggers of a database. */
+  public boolean describesDatabase() {
+    return kind == Kind.DATABASE || name.equals(FIRST_DATABASE);
+  }
+
+  /** Whether a read of the past sees it, or a part of it, as it was. */
+  public boolean hasPast() {
+    return kind.isDefinition() || describesDatabase();
   }
 
   public boolean isTemporarySchema() {

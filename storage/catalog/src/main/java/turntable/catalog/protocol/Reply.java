@@ -3,6 +3,7 @@ package turntable.catalog.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Announcements;
+import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Edition;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
@@ -70,7 +71,16 @@ public sealed interface Reply {
 
   record Announced(Announcements announcements) implements Reply {}
 
-  record Position(long position) implements Reply {}
+  /** {@code earlier} answers PositionBefore, unless an earlier release does. */
+  record Position(long position, @Nullable Earlier earlier) implements Reply {
+    public Position(long position) {
+      this(position, null);
+    }
+
+    public Position(Earlier earlier) {
+      this(earlier.position(), earlier);
+    }
+  }
 
   /** The time-zone rules, and the position at which they were set. */
   record ZoneRules(long at, byte[] rules) implements Reply {}

@@ -37,7 +37,7 @@ final class CommonClock {
     this.scheduler = scheduler;
   }
 
-  void heard(Standing answer, long askedAtNanos) {
+  synchronized void heard(Standing answer, long askedAtNanos) {
     if (answer.clockMillis() != 0 && !answer.address().equals(self)) {
       offsets.merge(
           answer.address(),
@@ -49,7 +49,7 @@ final class CommonClock {
   }
 
   /** A member that has never told its time is taken to agree. */
-  long millis(List<Address> members) {
+  synchronized long millis(List<Address> members) {
     long own = scheduler.wallClockMillis();
     long steady = scheduler.nanoTime() / 1_000_000;
     long[] times =

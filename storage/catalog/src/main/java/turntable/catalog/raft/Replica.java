@@ -67,6 +67,7 @@ public final class Replica {
   private final Elections elections;
   private final Resignation resignation;
   private final Peers peers;
+  private final CommonClock time;
   private final Proposals proposals;
   private final Succession succession;
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
@@ -148,11 +149,15 @@ public final class Replica {
     witnesses = new Witnesses(machine, thread, node, kinship, applier::reignsOfWholeLog);
     elections = new Elections(node, clock, suspicion, witnesses, random);
     resignation = new Resignation(thread.scheduler());
-    CommonClock time = new CommonClock(self, thread.scheduler());
+    time = new CommonClock(self, thread.scheduler());
     peers = new Peers(transport, thread, elections::gone, time::heard);
-    proposals =
-        new Proposals(node, thread, this::review, this::sighting, () -> time.millis(members()));
+    proposals = new Proposals(node, thread, this::review, this::sighting, this::clockMillis);
     succession = new Succession(state, thread, peers, proposals, this::resign);
+  }
+
+  /** The time that a commit would get now. Any thread may ask. */
+  public long clockMillis() {
+    return time.millis(members());
   }
 
   private RaftState raftState() {

@@ -108,7 +108,8 @@ public final class CatalogService {
       case Request.ReadLogs(long min, List<Request.ReadLog> pulls) ->
           completedFuture(from(min, _ -> logs(pulls)));
       case Request.PositionBefore(long millis, long min) ->
-          slowly(() -> from(min, state -> new Reply.Position(state.positionBefore(millis))));
+          slowly(() ->
+              from(min, state -> new Reply.Position(state.find(millis, replica.clockMillis()))));
       case Request.FormerEntries(long at, long min, boolean onlyLasting) ->
           slowly(() ->
               from(

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,6 +21,7 @@ import turntable.catalog.api.Addition;
 import turntable.catalog.api.Announcements;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Edition;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
@@ -508,12 +508,12 @@ public final class CatalogState {
   }
 
   /** These three are as in {@link turntable.catalog.api.Catalog}. */
-  public long positionBefore(long millis) {
-    LongSupplier found;
+  public Earlier find(long millis, long nowMillis) {
+    Supplier<Earlier> found;
     synchronized (this) {
-      found = past.positionBefore(millis, position);
+      found = past.find(millis, position, nowMillis);
     }
-    return found.getAsLong();
+    return found.get();
   }
 
   public Optional<List<Entry>> formerEntries(long at, boolean onlyLasting) {

@@ -3,10 +3,10 @@ package turntable.catalog.state;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.Room;
 import turntable.catalog.state.Timeline.Tick;
@@ -82,7 +82,7 @@ public final class Past {
   }
 
   private void note(Replaced among, Entry entry, @Nullable TableState table, long position) {
-    if (lasting.knownFrom == 0 || !entry.kind().isDefinition()) {
+    if (lasting.knownFrom == 0 || !entry.hasPast()) {
       return;
     }
     among.knownFrom = Math.max(among.knownFrom, lasting.knownFrom);
@@ -107,15 +107,13 @@ public final class Past {
 
   // What the next four return may be asked without the state's lock.
 
-  /** The nearest tick counts, so a leader with a wrong clock spoils only its own term. */
-  LongSupplier positionBefore(long millis, long newest) {
+  Supplier<Earlier> find(long millis, long newest, long nowMillis) {
     Stream<Tick> ticks = Stream.concat(timeline.all(), Stream.of(new Tick(newestMillis, newest)));
-    return () ->
-        ticks
-            .filter(tick -> tick.millis() != 0 && tick.millis() < millis)
-            .max(Comparator.comparingLong(Tick::millis))
-            .map(Tick::position)
-            .orElse(0L);
+    TimeSearch search = new TimeSearch(millis, timeline.thinnedThrough());
+    return () -> {
+      ticks.filter(tick -> tick.millis() != 0).forEachOrdered(search::take);
+      return search.result(nowMillis);
+    };
   }
 
   Supplier<Optional<List<Entry>>> entriesAt(long position) {

@@ -38,6 +38,10 @@ public final class Timeline {
     }
   }
 
+  long thinnedThrough() {
+    return coarse.size() == 0 ? 0 : fine.first().position() - 1;
+  }
+
   /** May be read without the state's lock. */
   Stream<Tick> all() {
     return Stream.of(coarse.runs(), fine.runs()).flatMap(List::stream).flatMap(List::stream);

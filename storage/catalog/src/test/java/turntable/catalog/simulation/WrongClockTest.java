@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Outcome.Committed;
 import turntable.catalog.api.TableLog;
@@ -76,7 +77,29 @@ class WrongClockTest extends ThreeMembers {
         .isSorted();
   }
 
+  /** The commits are at the hours 10, 20, 15 and 16. */
+  @Test
+  void afterAllClocksAreSetBackNoTimeLacksEarlierCommits() {
+    network.calm();
+    members.forEach(SimulatedMember::startIfDown);
+    passHours(10);
+    finish(writer.raiseVersion(Past.SINCE_VERSION, deadline()));
+    Committed first = (Committed) create(writer, 1);
+    passHours(10);
+    create(writer, 2);
+    passHours(-5);
+    create(writer, 3);
+    passHours(1);
+    Committed last = (Committed) create(writer, 4);
+    passHours(10);
+    assertThat(positionAt(12)).isEqualTo(first.position());
+    assertThat(positionAt(25)).isEqualTo(last.position());
+    Earlier late = finish(writer.find(Duration.ofHours(27).toMillis(), deadline()));
+    assertThat(late.future()).isTrue();
+    assertThat(Duration.ofMillis(late.nowMillis()).toHours()).isEqualTo(26);
+  }
+
   private long positionAt(long hour) {
-    return finish(writer.positionBefore(Duration.ofHours(hour).toMillis(), deadline()));
+    return finish(writer.find(Duration.ofHours(hour).toMillis(), deadline())).position();
   }
 }

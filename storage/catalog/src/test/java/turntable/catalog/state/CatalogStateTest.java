@@ -124,15 +124,15 @@ class CatalogStateTest {
         new CatalogState(
             LIMITS, state.snapshot().stream().map(codec::toBytes).map(codec::fromBytes).toList());
 
-    assertThat(state.positionBefore(250)).isEqualTo(then);
-    assertThat(state.positionBefore(350)).isEqualTo(then + 1);
+    assertThat(state.find(250, 250).position()).isEqualTo(then);
+    assertThat(state.find(350, 350).position()).isEqualTo(then + 1);
     assertThat(state.formerEntries(then, false).orElseThrow()).hasSize(1);
     assertThat(state.formerLog(1, then).orElseThrow().head().version()).isEqualTo(1);
 
     state.apply(new Command.AdvanceHorizon(state.position()), 0);
     state.apply(new Command.Reserve(1, 1), 900);
-    assertThat(state.positionBefore(350)).as("between the backup and its restore").isZero();
-    assertThat(state.positionBefore(950)).isEqualTo(state.position());
+    assertThat(state.find(350, 350).position()).as("between the backup and its restore").isZero();
+    assertThat(state.find(950, 950).position()).isEqualTo(state.position());
     assertThat(state.formerLog(1, then)).isEmpty();
   }
 

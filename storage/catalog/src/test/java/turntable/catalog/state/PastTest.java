@@ -3,16 +3,34 @@ package turntable.catalog.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Entry;
 
 class PastTest {
   private final Past past = new Past();
 
   private long before(long millis, long newest) {
-    return past.positionBefore(millis, newest).getAsLong();
+    return past.find(millis, newest, millis).get().position();
+  }
+
+  @Test
+  void aTimeThatCameTwiceIsRefusedUnlessOneCommitHasIt() {
+    long[] times = {1_000, 5_000, 7_000, 20_000, 3_000, 5_500, 7_000};
+    for (int i = 0; i < times.length; i++) {
+      past.advance(i + 1, times[i]);
+    }
+    LongFunction<Earlier> at = time -> past.find(time, times.length, 8_000).get();
+    assertThat(LongStream.of(2_000, 5_000, 20_000, 3_000, 5_500).mapToObj(at))
+        .noneMatch(Earlier::future)
+        .extracting(Earlier::position)
+        .containsExactly(1L, 1L, 3L, 4L, 5L);
+    assertThat(LongStream.of(4_000, 7_000, 7_500).mapToObj(at)).allMatch(Earlier::repeated);
+    assertThat(at.apply(21_000).future()).isTrue();
+    assertThat(before(21_000, times.length)).isEqualTo(times.length);
   }
 
   @Test

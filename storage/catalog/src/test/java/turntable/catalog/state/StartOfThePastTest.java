@@ -12,7 +12,7 @@ class StartOfThePastTest {
     CatalogState state = new CatalogState(Limits.DEFAULT);
     state.apply(new Command.RaiseVersion(Past.SINCE_VERSION), 1_000);
     state.apply(new Command.Write(Commits.createTable(new CommitId(0, 1), 1)), 9_000);
-    assertThat(state.positionBefore(5_000)).isOne();
+    assertThat(state.find(5_000, 5_000).position()).isOne();
     assertThat(state.formerEntries(1, false)).isPresent();
   }
 }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.blob.BlobStore;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
@@ -143,7 +142,6 @@ class AsOfTest {
   }
 
   @Test
-  @ExpectedToFail(value = "past-event-triggers", withExceptions = AssertionError.class)
   void thePastHasNoLaterEventTrigger() throws Exception {
     String back = mark();
     now.run("CREATE FUNCTION later() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'");
@@ -152,6 +150,33 @@ class AsOfTest {
     String shown = then.answer("SELECT count(*) FROM pg_event_trigger");
     now.run("DROP FUNCTION later CASCADE");
     assertThat(shown).isEqualTo("0");
+  }
+
+  @Test
+  void thePastHasTheDatabasesTriggersAndDefaultsOfThenAndItsRightsOfToday() throws Exception {
+    now.run("CREATE DATABASE audited");
+    try (Sql there = new Sql(cluster.endpoint().connect(Map.of("PGDBNAME", "audited")))) {
+      there.run(
+          """
+          CREATE ROLE reviewer;
+          CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+          CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION audit()\
+          """);
+      String back = mark();
+      there.run(
+          """
+          DROP FUNCTION audit CASCADE;
+          ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO reviewer;
+          REVOKE TEMPORARY ON DATABASE audited FROM PUBLIC\
+          """);
+      there.run(back);
+      assertThat(there.run("SELECT evtfoid::regproc FROM pg_event_trigger")).isEqualTo("audit");
+      assertThat(there.run("SELECT count(*) FROM pg_default_acl")).isEqualTo("0");
+      assertThat(there.run("SELECT has_database_privilege('reviewer', 'audited', 'TEMPORARY')"))
+          .isEqualTo("f");
+    } finally {
+      now.run("DROP DATABASE audited WITH (FORCE)");
+    }
   }
 
   private void flush(String table) throws Exception {

@@ -374,6 +374,24 @@ class GuardTest {
     assertThat(answer("SELECT sum(cents) FROM @_twin WHERE cents > 1")).isEqualTo("300");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfTheReportedTextCannotBeBoundAgain(boolean cut) throws Exception {
+    answer("CREATE VIEW @_view AS SELECT cents FROM @");
+    verify();
+    ENGINE_B.plant("max\\(", "min(", true);
+    assertThat(answer("SELECT max(cents) FROM " + (cut ? "@" + PADDING : "@_view")))
+        .isEqualTo("200");
+    answer("CALL turntable.verify_table('public', '@', false)");
+    answer("ALTER VIEW @_view RENAME TO @_renamed");
+    restateAsAnotherBuild(true);
+    answer("ALTER TABLE @ ADD note text");
+    answer("SET turntable.engine = b");
+    assertThat(answer("select MAX(f.cents) from " + (cut ? "@" : "@_renamed") + " f"))
+        .isEqualTo("error 0A000");
+    assertThat(answer("SELECT sum(cents) FROM @ WHERE id > 0")).isEqualTo("300");
+  }
+
   /** As a node of an earlier release may, during an upgrade. */
   @Test
   void aFunctionThatEngineBLacksIsNoDrift() {

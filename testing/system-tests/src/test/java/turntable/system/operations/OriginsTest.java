@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -21,6 +22,7 @@ import turntable.cli.backup.Backup;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.Node;
+import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
 import turntable.system.ProcessCluster;
 import turntable.system.Shell;
@@ -133,20 +135,69 @@ class OriginsTest {
     new ClusterDirectory(root).create(Layouts.smallest());
     for (String statement :
         List.of("CREATE TABLE t AS SELECT generate_series(1, 50000)", "TABLE t")) {
-      for (String name :
-          List.of(
-              "origin.json",
-              "data/catalog-1/origin",
-              "data/blob-1/seen",
-              "data/proxy-1/seen",
-              "data/controller-1/seen")) {
-        Files.deleteIfExists(root.resolve(name));
-      }
+      forgetOrigin(root);
       try (EmbeddedCluster cluster = new EmbeddedCluster(root)) {
         Psql.run(cluster, "-c", statement);
       }
     }
     assertThat(root.resolve("data/blob-1/aside")).doesNotExist();
+  }
+
+  /** The restored cluster's log has outgrown the disk, and names files that the disk has. */
+  @Test
+  void aBlobDiskFromBeforeAnEarlierReleasesRestoreKeepsItsNewerFiles(@TempDir Path root)
+      throws Exception {
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    ClusterDescription layout = Layouts.smallest();
+    Path backup = root.resolve("backup");
+    directory.create(layout);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory.root())) {
+      Psql.run(cluster, "-c", "CREATE TABLE t AS SELECT generate_series(1, 50000) id");
+      Shell.run(
+              Map.of(),
+              ProcessCluster.command(
+                  "backup", backup.toString(), "--dir", directory.root().toString()))
+          .checked();
+      Psql.run(cluster, "-c", "INSERT INTO t SELECT generate_series(1, 50000)");
+    }
+    Path old = Files.move(directory.dataRoot(), root.resolve("old")).resolve("blob-1");
+    new Backup(backup).restore(directory, layout, layout.nodes());
+    Path disk = directory.dataRoot().resolve("blob-1");
+    List<String> restored = tableFiles(disk);
+    List<String> newer = tableFiles(old).stream().filter(file -> !restored.contains(file)).toList();
+    forgetOrigin(directory.root());
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory.root())) {
+      Psql.run(
+          cluster,
+          "-c",
+          "DO 'BEGIN FOR i IN 1..200 LOOP INSERT INTO t VALUES (i); COMMIT; END LOOP; END'");
+    }
+    Disks.delete(disk);
+    Files.move(old, disk);
+    forgetOrigin(directory.root());
+    try (EmbeddedCluster cluster = new EmbeddedCluster(directory.root())) {
+      assertThat(Psql.query(cluster, "SELECT count(*) FROM t")).isEqualTo("50200");
+      for (Deadline patience = Deadline.after(Duration.ofMinutes(1));
+          Files.exists(disk.resolve("unproven"));
+          Thread.sleep(50)) {
+        assertThat(patience.passed()).isFalse();
+      }
+    }
+    assertThat(disk.resolve("aside")).exists();
+    assertThat(tableFiles(disk.resolve("aside"))).isNotEmpty().isEqualTo(newer);
+  }
+
+  /** Leaves a cluster as an earlier release would have. */
+  private static void forgetOrigin(Path root) throws IOException {
+    for (String name :
+        List.of(
+            "origin.json",
+            "data/catalog-1/origin",
+            "data/blob-1/seen",
+            "data/proxy-1/seen",
+            "data/controller-1/seen")) {
+      Files.deleteIfExists(root.resolve(name));
+    }
   }
 
   private static List<String> tableFiles(Path directory) throws IOException {
