@@ -2,6 +2,7 @@ package turntable.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import org.jspecify.annotations.Nullable;
 import turntable.net.codec.Codec;
@@ -14,14 +15,37 @@ final class Frames {
   /** Above the largest blob object and catalog snapshot chunk. */
   static final int MAX_BYTES = 256 << 20;
 
+  /** Others may have to wait a while behind a frame of this size. */
+  static final int LARGE_BYTES = 4 << 20;
+
   static final int REPLIED = 0;
   static final int FAILED = 1;
   static final int NOT_SERVED = 2;
 
   private Frames() {}
 
-  static LengthFieldBasedFrameDecoder decoder() {
-    return new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  /** {@code onLarge} runs whenever more of a large frame has arrived. */
+  static LengthFieldBasedFrameDecoder decoder(Runnable onLarge) {
+    var decoder = new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    decoder.setCumulator((allocator, begun, more) -> {
+      int length = begun.readableBytes() < Integer.BYTES ? 0 : begun.getInt(begun.readerIndex());
+      if (length >= LARGE_BYTES) {
+        onLarge.run();
+      }
+      return ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
+          allocator, withRoom(begun, length), more);
+    });
+    return decoder;
+  }
+
+  /** Netty would grow it by 4 MB at a time, and so copy gigabytes for the largest frames. */
+  private static ByteBuf withRoom(ByteBuf begun, int length) {
+    if (length < LARGE_BYTES || length <= begun.capacity() - begun.readerIndex()) {
+      return begun;
+    }
+    ByteBuf whole = begun.alloc().buffer(length + LARGE_BYTES).writeBytes(begun);
+    begun.release();
+    return whole;
   }
 
   static <T> ByteBuf encode(long call, int kind, Codec<T> codec, T message) {

@@ -50,6 +50,7 @@ public final class Network implements Transport, AutoCloseable {
   private final List<Loop> threads;
   private final Balancer balancer;
   private final Map<Loop, Map<Address, Peer>> peers = new HashMap<>();
+  private final Map<Address, Long> largeSteps = new ConcurrentHashMap<>();
   private final AtomicLong calls = new AtomicLong();
   private final Credentials credentials;
   private final @Nullable InetSocketAddress bound;
@@ -101,7 +102,7 @@ public final class Network implements Transport, AutoCloseable {
             .group(loops)
             .channel(EventLoops.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(pipeline(false, this::accept, () -> {}))
+            .childHandler(pipeline(false, this::accept, () -> {}, () -> {}))
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -138,12 +139,15 @@ public final class Network implements Transport, AutoCloseable {
         .group(loop)
         .channel(EventLoops.clientChannel())
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-        .handler(pipeline(true, _ -> replies, onProven))
+        .handler(pipeline(true, _ -> replies, onProven, () -> noteLargeStep(to)))
         .connect(InetSocketAddress.createUnresolved(to.host(), to.port()), from);
   }
 
   private ChannelInitializer<Channel> pipeline(
-      boolean client, Function<Channel, ChannelHandler> frames, Runnable onProven) {
+      boolean client,
+      Function<Channel, ChannelHandler> frames,
+      Runnable onProven,
+      Runnable onLarge) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -165,7 +169,7 @@ public final class Network implements Transport, AutoCloseable {
             .pipeline()
             .addLast(
                 new Handshake(credentials.secret(), Versions.THIS_BUILD, client, onProven),
-                Frames.decoder(),
+                Frames.decoder(onLarge),
                 frames.apply(channel));
       }
     };
@@ -214,6 +218,15 @@ public final class Network implements Transport, AutoCloseable {
     return reply;
   }
 
+  private void noteLargeStep(Address with) {
+    largeSteps.merge(with, 1L, Long::sum);
+  }
+
+  @Override
+  public long largeTransferSteps(Address with) {
+    return largeSteps.getOrDefault(with, 0L);
+  }
+
   private Peer peerFor(Address to, Method<?, ?> method) {
     Loop own = method.ordered() ? null : Loop.current();
     Loop loop =
@@ -223,7 +236,9 @@ public final class Network implements Transport, AutoCloseable {
             : threads.reversed().get(Math.floorMod(to.hashCode(), Math.ceilDiv(threads.size(), 2)));
     Map<Address, Peer> ofLoop = requireNonNull(peers.get(loop));
     Peer peer = ofLoop.get(to);
-    return peer != null ? peer : ofLoop.computeIfAbsent(to, _ -> new Peer(to, loop, this::dial));
+    return peer != null
+        ? peer
+        : ofLoop.computeIfAbsent(to, _ -> new Peer(to, loop, this::dial, () -> noteLargeStep(to)));
   }
 
   @Override

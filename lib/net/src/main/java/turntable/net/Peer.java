@@ -4,6 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.security.GeneralSecurityException;
@@ -54,6 +57,7 @@ final class Peer {
   private final Address address;
   private final Loop loop;
   private final Dialer dialer;
+  private final Runnable onLarge;
   private final Outbox<Call<?>> outbox;
   private final Queue<Call<?>> unsent = new ArrayDeque<>();
   private final Map<Long, Call<?>> unanswered = new HashMap<>();
@@ -64,7 +68,9 @@ final class Peer {
   private boolean warned;
   private String trouble = "the connection closed";
 
-  Peer(Address address, Loop loop, Dialer dialer) {
+  /** {@code onLarge} runs whenever more of a large request has left. */
+  Peer(Address address, Loop loop, Dialer dialer, Runnable onLarge) {
+    this.onLarge = onLarge;
     this.address = address;
     this.loop = loop;
     this.dialer = dialer;
@@ -81,12 +87,35 @@ final class Peer {
       if (call.number() != 0) {
         unanswered.put(call.number(), call);
       }
-      var _ = channel.write(call.frame(), channel.voidPromise());
+      var _ =
+          channel.write(
+              call.frame(),
+              call.frame().readableBytes() < Frames.LARGE_BYTES
+                  ? channel.voidPromise()
+                  : watched(channel));
     } else if (proven || unsent.size() >= MAX_UNSENT) {
       refuse(call, "it is not taking requests");
     } else {
       unsent.add(call);
     }
+  }
+
+  private ChannelPromise watched(Channel on) {
+    return on.newProgressivePromise()
+        .addListener(
+            new ChannelProgressiveFutureListener() {
+              @Override
+              public void operationProgressed(ChannelProgressiveFuture write, long sent, long all) {
+                onLarge.run();
+              }
+
+              @Override
+              public void operationComplete(ChannelProgressiveFuture write) {
+                if (!write.isSuccess()) {
+                  var _ = on.close();
+                }
+              }
+            });
   }
 
   private void flush() {

@@ -17,6 +17,14 @@ public interface Transport {
   /** Sends a request whose reply nobody waits for. It may be lost. */
   <Q> void send(Address to, Method<Q, ?> method, Q request);
 
+  /**
+   * Rises while a very large request to this address, or a reply from it, is getting through. Other
+   * calls wait behind that, though the node is not silent.
+   */
+  default long largeTransferSteps(Address with) {
+    return 0;
+  }
+
   /** Serves a method on the network thread, so the handler must not block. */
   <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler);
 

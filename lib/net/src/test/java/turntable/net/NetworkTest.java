@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -11,7 +14,9 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -60,6 +65,34 @@ class NetworkTest {
                 .toList())
         .isEqualTo(texts);
     assertThat(seen).isEqualTo(texts);
+  }
+
+  @Test
+  void aLargeMessageShowsThatItIsGettingThrough() {
+    server.serveBlocking(ECHO, text -> "x".repeat(text.equals("much") ? 32 << 20 : 1));
+    echo(client, "little").join();
+    assertThat(client.largeTransferSteps(server.address())).isZero();
+    echo(client, "x".repeat(32 << 20)).join();
+    long ofRequest = client.largeTransferSteps(server.address());
+    assertThat(ofRequest).isPositive();
+    echo(client, "much").join();
+    assertThat(client.largeTransferSteps(server.address())).isGreaterThan(ofRequest);
+  }
+
+  @Test
+  void aLargeFrameIsNotCopiedAsItArrives() {
+    UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(false);
+    EmbeddedChannel channel = new EmbeddedChannel(Frames.decoder(() -> {}));
+    int part = 1 << 16;
+    int length = 500 * part;
+    channel.writeInbound(memory.buffer().writeInt(length));
+    Set<Long> sizes = new HashSet<>();
+    for (int sent = 0; sent < length; sent += part) {
+      channel.writeInbound(memory.buffer(part).writeZero(part));
+      sizes.add(memory.metric().usedHeapMemory());
+    }
+    assertThat(channel.<ByteBuf>readInbound().readableBytes()).isEqualTo(length);
+    assertThat(sizes).hasSize(1);
   }
 
   @Test

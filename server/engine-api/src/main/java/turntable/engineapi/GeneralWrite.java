@@ -1,8 +1,13 @@
 package turntable.engineapi;
 
+import java.util.List;
+
 /**
  * Any write at a snapshot starts as this. If its rows prove too many for a message, the writer
  * answers with a draft in files, and it goes on as a {@link BulkWrite}.
+ *
+ * @param spare what an attempt without effect has drawn
+ * @param foretells whether its proxy must hear what it has drawn before it commits
  */
 public record GeneralWrite(
     Request.Attempt attempt,
@@ -10,5 +15,7 @@ public record GeneralWrite(
     Indexes indexes,
     boolean overtaken,
     Input.InMessage input,
-    Ending ending)
+    Ending ending,
+    List<Reply.Spare> spare,
+    boolean foretells)
     implements SnapshotWrite {}

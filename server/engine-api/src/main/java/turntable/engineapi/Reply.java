@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Part;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.SequenceRef;
 
 /** How a request ended. */
 public sealed interface Reply {
@@ -150,8 +151,13 @@ public sealed interface Reply {
   /**
    * Any other reply, from a request that called nextval. It has the last step of each sequence, the
    * latest last.
+   *
+   * @param spare after {@link Again}, the values that the next attempt should take first
    */
-  record Drew(List<LastValue> values, Reply reply) implements Reply {}
+  record Drew(List<LastValue> values, Reply reply, List<Spare> spare) implements Reply {}
+
+  /** Values that a write drew before it locked any row. */
+  record Spare(long sequenceId, SequenceRef.Drawn values, long alterations) {}
 
   /** {@code alterations} is the count that the request first saw. */
   record LastValue(long sequenceId, long value, long alterations) {}

@@ -1,12 +1,13 @@
 package turntable.engineapi;
 
+import java.util.List;
 import turntable.catalog.api.SequenceReply;
 import turntable.net.Method;
 import turntable.sql.type.SequenceRef;
 
 /**
  * What nodes ask each other so that a sequence's users and its alterations wait for one another.
- * None of it is sent while no sequence is being altered, but for those that have a cache.
+ * While no sequence is being altered, only {@link #CACHED} and {@link #FORETELL} are sent.
  */
 public final class SequenceProtocol {
   /** Asks a proxy which of its transactions have used a sequence. */
@@ -24,6 +25,10 @@ public final class SequenceProtocol {
   /** Asks a request's proxy for values that its session has in hand. */
   public static final Method<OfSession, SequenceRef.Drawn> CACHED =
       Method.of("proxy.sequenceCache", OfSession.class, SequenceRef.Drawn.class);
+
+  /** Tells a request's proxy what it has drawn, so that {@code currval} outlives the writer. */
+  public static final Method<Foretold, Method.Nothing> FORETELL =
+      Method.of("proxy.sequenceDraws", Foretold.class, Method.Nothing.class);
 
   /** Asks an engine whether a request has drawn from a sequence. */
   public static final Method<OfSequence, Drawing> DRAWING =
@@ -46,6 +51,8 @@ public final class SequenceProtocol {
       return unsure || ids.length > 0;
     }
   }
+
+  public record Foretold(long request, List<Reply.LastValue> values) {}
 
   public record Blocked(long request, long sequenceId, SequenceReply.Held held) {}
 

@@ -92,8 +92,16 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             right.ownStamps());
     return switch (write) {
       case KeyedWrite keyed -> new KeyedWrite(wrong, keyed.premises(), keyed.ending());
-      case GeneralWrite(var _, var mode, var indexes, var overtaken, var input, var ending) ->
-          new GeneralWrite(wrong, mode, indexes, overtaken, input, ending);
+      case GeneralWrite(
+              var _,
+              var mode,
+              var indexes,
+              var overtaken,
+              var input,
+              var ending,
+              var spare,
+              var foretells) ->
+          new GeneralWrite(wrong, mode, indexes, overtaken, input, ending, spare, foretells);
       case BulkWrite(var _, var mode, var indexes, var overtaken, var input, var progress) ->
           new BulkWrite(wrong, mode, indexes, overtaken, input, progress);
     };

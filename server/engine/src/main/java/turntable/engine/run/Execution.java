@@ -452,6 +452,12 @@ public final class Execution {
           return new SequenceRef.Drawn(kept.value(), sequence.increment(), 1);
         }
       }
+      Reply.Spare spare = job.spare().take(sequence.id(), count);
+      if (spare != null) {
+        job.sequences().add(sequence.id(), spare.alterations());
+        job.noteDraw(sequence.id(), spare.values().last());
+        return spare.values();
+      }
       SequenceRef.Drawn drawn =
           new SequenceClient(
                   services.catalog(),
@@ -464,6 +470,10 @@ public final class Execution {
                   count,
                   this::cached);
       job.noteDraw(sequence.id(), drawn.last());
+      job.spare()
+          .add(
+              new Reply.Spare(
+                  sequence.id(), drawn, job.sequences().alterationsSeen(sequence.id())));
       return drawn;
     }
 

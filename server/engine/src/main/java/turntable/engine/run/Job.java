@@ -1,7 +1,5 @@
 package turntable.engine.run;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,6 +65,7 @@ public final class Job {
   private final WorkMemory memory =
       new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled, this::awaitMemory);
   private final UsedSequences sequences = new UsedSequences();
+  private final SpareValues spare = new SpareValues();
   private final boolean reads;
   private final boolean early;
   private final AtomicLong worked = new AtomicLong();
@@ -361,6 +360,15 @@ public final class Job {
     return sequences;
   }
 
+  public SpareValues spare() {
+    return spare;
+  }
+
+  /** The last value of each sequence since the last reply. */
+  public synchronized List<Reply.LastValue> lastValues() {
+    return drawn == null ? List.of() : List.copyOf(drawn.values());
+  }
+
   synchronized void noteDraw(long sequenceId, long value) {
     Map<Long, Reply.LastValue> values = drawn == null ? new LinkedHashMap<>() : drawn;
     values.remove(sequenceId);
@@ -375,9 +383,9 @@ public final class Job {
       return reply;
     }
     synchronized (this) {
-      List<Reply.LastValue> values = List.copyOf(requireNonNull(drawn).values());
+      List<Reply.LastValue> values = lastValues();
       drawn = null;
-      return new Reply.Drew(values, reply);
+      return new Reply.Drew(values, reply, reply instanceof Reply.Again ? spare.all() : List.of());
     }
   }
 

@@ -13,6 +13,7 @@ import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.TableHead;
+import turntable.engine.run.Job;
 import turntable.engine.write.apply.LockedRows;
 import turntable.engine.write.apply.RowWrite;
 import turntable.engine.write.apply.WriteRun;
@@ -26,10 +27,14 @@ import turntable.engine.write.table.Locking;
 import turntable.engine.write.table.StagedRegion;
 import turntable.engineapi.CatalogFull;
 import turntable.engineapi.Ending;
+import turntable.engineapi.GeneralWrite;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
+import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.StagedPart;
+import turntable.net.Deadline;
 import turntable.net.Loop;
+import turntable.net.TimeLimits;
 import turntable.table.Change;
 
 /** Stages or commits a change whose rows are locked. */
@@ -101,7 +106,24 @@ final class LockedChange {
 
   /** The id under which the writer must now commit a small change, or null if it may not. */
   @Nullable CommitId startCommit(CommitId offered) {
-    return !effect.rows().isEmpty() && canBeReadBack() ? run.job().startCommit(offered) : null;
+    return !effect.rows().isEmpty() && canBeReadBack() && hasForetold()
+        ? run.job().startCommit(offered)
+        : null;
+  }
+
+  /** The rows need not show what it drew. If the proxy does not hear that, the proxy commits. */
+  private boolean hasForetold() {
+    Job job = run.job();
+    return !(run.request() instanceof GeneralWrite write && write.foretells())
+        || run.services()
+            .transport()
+            .call(
+                job.caller(),
+                SequenceProtocol.FORETELL,
+                new SequenceProtocol.Foretold(job.id(), job.lastValues()),
+                Deadline.after(TimeLimits.RELEASE))
+            .handle((_, failure) -> failure == null)
+            .join();
   }
 
   /** Otherwise the proxy commits it, with the answer in hand. Files have their rows by key. */

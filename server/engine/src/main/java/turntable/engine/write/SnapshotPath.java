@@ -69,7 +69,10 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
       run.execution().restoreSaved(draft.saved());
     }
     return switch (request) {
-      case GeneralWrite general -> startFrom(general.input());
+      case GeneralWrite general -> {
+        run.job().spare().open(general.spare());
+        yield startFrom(general.input());
+      }
       case BulkWrite bulk -> resume(bulk);
     };
   }
@@ -182,6 +185,7 @@ abstract sealed class SnapshotPath extends WritePath permits SharedPath, AlonePa
 
   final Reply inChunks(List<Batch> first, BatchStream rest) {
     memory.close();
+    run.job().spare().close();
     beforeManyLocks();
     try {
       return chunks().apply(first, rest);

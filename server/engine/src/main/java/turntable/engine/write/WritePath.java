@@ -76,6 +76,7 @@ abstract sealed class WritePath permits KeyedPath, SnapshotPath {
   }
 
   final CompletableFuture<Reply> apply(List<@Nullable Object[]> proposals) {
+    run.job().spare().close();
     if (proposals.size() > 1) {
       beforeManyLocks();
     }
@@ -101,6 +102,7 @@ abstract sealed class WritePath permits KeyedPath, SnapshotPath {
   }
 
   final CompletableFuture<Reply> applySingly() {
+    run.job().spare().close();
     beforeManyLocks();
     LockedRows rows = lockedRows();
     RowWrite write = new RowWrite(run, rows);

@@ -319,7 +319,9 @@ class ClusterSimulationTest {
   @Test
   void aWideCommitAndANarrowOneDoNotWaitForEachOther() throws Exception {
     assertThat(simulate(WideLoads.class, 0, 1))
-        .containsExactly("beside a narrow one: 0 s, 2200 rows");
+        .containsExactly(
+            "beside a narrow one: met on 2 writers, 0 s, 2201 rows",
+            "beside a wide one: met on 2 writers, 0 s, 2201 rows");
   }
 
   @Test

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
@@ -153,11 +152,18 @@ class FailuresTest extends TappedCluster {
   }
 
   @Test
-  @ExpectedToFail("lost-currval")
   void andThoseThatItDrewItself() {
     one.must("CREATE SEQUENCE s");
     assertThat(withLostAnswer("INSERT INTO t VALUES (3, nextval('s')) RETURNING v")).isEqualTo("1");
     assertThat(one.run("SELECT currval('s')")).isEqualTo("1");
+  }
+
+  @Test
+  void alsoIfItsRowsDoNotShowThem() {
+    one.must("CREATE SEQUENCE s", "CREATE SEQUENCE unused", "SELECT setval('unused', 7)");
+    withLostAnswer(
+        "UPDATE t SET v = CASE WHEN id > 0 THEN nextval('s') * 0 ELSE nextval('unused') END");
+    assertThat(one.run("SELECT currval('s'), lastval(), currval('unused')")).isEqualTo("2|2|7");
   }
 
   private String withLostAnswer(String statement) {

@@ -19,9 +19,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import turntable.catalog.protocol.Request.Submit;
 import turntable.engineapi.Draft;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.KeyedWrite;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 
 /**
  * A statement keeps its snapshot and its locks from its first request to its end, or starts over.
@@ -103,6 +105,30 @@ class OneSnapshotTest extends TappedCluster {
       third.must("INSERT INTO t VALUES (3, 0)");
     }
     ENGINE_A.forEach(cluster::stop);
+    ENGINE_A.forEach(cluster::start);
+    assertThat(write.join()).isEqualTo("2 rows");
+  }
+
+  /** Its proxy asks twice a second how it is getting on. */
+  @Test
+  void aWriteThatOnlyWaitedIsNotBlamedForTwoCrashes() {
+    two.must("BEGIN", "UPDATE t SET v = 5 WHERE id = 1");
+    CompletableFuture<String> write = one.startWithDetail("UPDATE t SET v = v + 1");
+    List<Tap.Trap> probed =
+        ENGINE_A.stream()
+            .map(node ->
+                tap(node)
+                    .holdReply(reply ->
+                        reply instanceof EngineProtocol.Progress progress
+                            && progress.queued().nanos() > TimeLimits.PROBE_EVERY.toNanos()))
+            .toList();
+    probed.forEach(Tap.Trap::open);
+    CompletableFuture.anyOf(probed.get(0).sprung(), probed.get(1).sprung()).join();
+    List<String> nodes = probed.getFirst().sprung().isDone() ? ENGINE_A : ENGINE_A.reversed();
+    Tap.Trap standIn = tap(nodes.getLast()).holdRequest(DrawsThroughFlipsTest::isCommit);
+    cluster.stop(nodes.getFirst());
+    standIn.awaitSprung();
+    cluster.stop(nodes.getLast());
     ENGINE_A.forEach(cluster::start);
     assertThat(write.join()).isEqualTo("2 rows");
   }

@@ -9,6 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
@@ -45,7 +50,7 @@ final class Assistance {
 
   Assistance(Workshop shop, long id) {
     this.shop = shop;
-    this.batch = new BatchRuns(shop, new Loan(shop, id, null), false);
+    this.batch = new BatchRuns(shop, new Loan(shop, id, null));
   }
 
   /** It takes no monitor, so that the batch's end can interrupt it. */
@@ -69,6 +74,9 @@ final class Assistance {
     }
     if (turn.drawn()) {
       batch.loan().noteDraw();
+    }
+    if (turn.draws()) {
+      batch.serials().leaveNoneToCommits();
     }
     boolean runsAgain =
         !turn.draws()
@@ -133,7 +141,7 @@ final class Assistance {
     return new Partnership.Seal(
         parts,
         run.tables().stream().map(PieceTable::trace).toList(),
-        run.requirements(),
+        Stream.concat(run.requirements().stream(), batch.serials().leftTo(run).stream()).toList(),
         run.tables().stream().anyMatch(table -> !table.isWritten() && table.restsOnBatch()));
   }
 
@@ -145,6 +153,7 @@ final class Assistance {
     long position = runs.isEmpty() ? 0 : EngineProtocol.Finish.IN_DOUBT;
     Map<Long, EngineProtocol.Made> newest = new HashMap<>();
     try {
+      settleDraws(end.commits());
       takeIn(end.commits())
           .forEach((writer, version) ->
               newest.put(writer.tableId(), new EngineProtocol.Made(version.number(), 0)));
@@ -159,6 +168,28 @@ final class Assistance {
         .flatMap(made -> requireNonNull(pieces.get(made.id())).piece().steps().stream())
         .filter(Piece.Step::atPartner)
         .count();
+  }
+
+  /** The leader does not say why a commit is missing, so the sequences must show that. */
+  private void settleDraws(List<Partnership.Made> commits) {
+    Set<Long> made = commits.stream().map(Partnership.Made::id).collect(Collectors.toSet());
+    Map<Long, EntryChange.Draw> firstMissed = new HashMap<>();
+    boolean allDrawn = true;
+    for (Map.Entry<Long, PieceRun> each : runs.entrySet()) {
+      List<EntryChange.Draw> draws = batch.serials().leftTo(each.getValue());
+      if (!draws.isEmpty() && !made.contains(each.getKey())) {
+        allDrawn = false;
+        if (sealed.containsKey(each.getKey())) {
+          draws.forEach(draw -> firstMissed.putIfAbsent(draw.sequenceId(), draw));
+        }
+      }
+    }
+    if (!allDrawn || !batch.serials().reserve()) {
+      batch.serials().noteLost(new Outcome.Unknown());
+    }
+    firstMissed
+        .values()
+        .forEach(guess -> batch.serials().noteIfWrong(guess, batch.premisesOf(runs.values())));
   }
 
   /** Returns the last version that the commits gave each table. */

@@ -13,8 +13,8 @@ import turntable.net.EagerThreads;
 
 /** Runs the pieces of one batch on this node, each on the rows that the one before left. */
 record BatchRuns(Services services, Loan loan, Serials serials) {
-  BatchRuns(Workshop shop, Loan loan, boolean oneWriter) {
-    this(shop.services(), loan, new Serials(shop, oneWriter));
+  BatchRuns(Workshop shop, Loan loan) {
+    this(shop.services(), loan, new Serials(shop));
   }
 
   /** Throws away all runs so far. The locks and the drawn values stay. */
@@ -77,9 +77,11 @@ record BatchRuns(Services services, Loan loan, Serials serials) {
 
   /** A piece whose plan, rights or routes are out of date must draw nothing. */
   List<EntryChange> premisesOfDraws(Collection<PieceRun> runs) {
-    if (!serials.hasGuessed()) {
-      return List.of();
-    }
+    return serials.hasGuessed() ? premisesOf(runs) : List.of();
+  }
+
+  /** What those of the runs rest on that use a sequence. */
+  List<EntryChange> premisesOf(Collection<PieceRun> runs) {
     Set<EntryChange> all = new LinkedHashSet<>();
     for (PieceRun run : runs) {
       if (run.hasAnswers() && !run.requirements().isEmpty()) {

@@ -29,7 +29,7 @@ final class Conveyor {
   private boolean waitedForStorage;
 
   Conveyor(Workshop shop) {
-    this.batch = new BatchRuns(shop, new Loan(shop, null), true);
+    this.batch = new BatchRuns(shop, new Loan(shop, null));
     this.commits = new Commits(shop.services(), batch.loan(), batch.serials());
   }
 

@@ -11,7 +11,6 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
-import turntable.catalog.api.TableHead;
 import turntable.engine.run.Services;
 import turntable.engineapi.Piece;
 import turntable.engineapi.SequenceClient;
@@ -33,11 +32,14 @@ final class KnownSequences {
    */
   record Standing(SequenceState state, long alterations, Lead lead) {}
 
-  /** The first table of the pieces that draw. */
-  record Lead(long tableId, long epoch) {
+  /** The first table of the pieces that draw, and the sum of all their tables' epochs. */
+  record Lead(long tableId, long epochs) {
     static Lead of(Piece piece) {
-      TableHead table = piece.tables().getFirst().target().head();
-      return new Lead(table.id(), table.route().epoch());
+      long epochs = 0;
+      for (Piece.Table table : piece.tables()) {
+        epochs += table.target().head().route().epoch();
+      }
+      return new Lead(piece.tables().getFirst().id(), epochs);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Outcome;
 import turntable.engine.run.AgainException;
 import turntable.engineapi.Partnership;
@@ -98,7 +99,16 @@ final class Partner {
     return answer.ranAgain();
   }
 
-  /** Whether any of its runs rests on guessed values. */
+  /** Whether any of its seals has its commit draw. All the runs with answers must have one. */
+  boolean leavesDraws(List<PieceRun> runs) {
+    return exists()
+        && runs.stream()
+            .filter(PieceRun::hasAnswers)
+            .flatMap(run -> sealOf(run.arrival()).conditions().stream())
+            .anyMatch(EntryChange.Draw.class::isInstance);
+  }
+
+  /** Whether any of its runs rests on guessed values that it must draw first. */
   boolean hasGuessed(List<PieceRun> runs) {
     return exists()
         && runs.stream()

@@ -63,7 +63,7 @@ public final class Pieces {
   private void fetchRowsOf(Arrival piece) {
     Loan loan = Loan.ofNoLocks(shop);
     try {
-      var _ = new BatchRuns(shop, loan, false).next(piece, Counterpart.UNHEARD);
+      var _ = new BatchRuns(shop, loan).next(piece, Counterpart.UNHEARD);
     } finally {
       loan.end();
     }

@@ -39,7 +39,7 @@ final class Round {
   Round(Workshop shop, Loan loan, List<Arrival> pieces) {
     this.shop = shop;
     this.services = shop.services();
-    this.batch = new BatchRuns(shop, loan, !loan.partner().exists());
+    this.batch = new BatchRuns(shop, loan);
     this.partner = loan.partner();
     this.pieces = pieces;
   }
@@ -83,7 +83,7 @@ final class Round {
   private void askPartnerFirst() {
     Loan none = Loan.ofNoLocks(shop);
     try {
-      runTimed(new BatchRuns(shop, none, false));
+      runTimed(new BatchRuns(shop, none));
     } finally {
       none.end();
     }
@@ -161,8 +161,15 @@ final class Round {
 
   /** False if the batch has had to run again. */
   private boolean drawAndForetell() {
-    boolean partnerDraws = partner.hasGuessed(runs);
-    if (partnerDraws || batch.serials().hasGuessed()) {
+    if (batch.serials().guessesAnew()) {
+      runAll();
+      return false;
+    }
+    // If only one writer drew ahead, the other's wrong guess would cost its values.
+    boolean ahead = partner.hasGuessed(runs) || batch.serials().hasGuessed();
+    boolean partnerDraws = partner.hasGuessed(runs) || (ahead && partner.leavesDraws(runs));
+    if (ahead) {
+      batch.serials().leaveNoneToCommits();
       batch.loan().noteDraw();
     }
     BooleanSupplier guessedRight = batch.serials().drawGuessed(batch.premisesOfDraws(runs));

@@ -63,10 +63,10 @@ final class Serials {
 
   private boolean mayLeaveToCommits;
   private boolean drawsAhead;
+  private boolean hasAskedAgain;
 
-  /** Commits draw only if one writer has all their tables. */
-  Serials(Workshop shop, boolean oneWriter) {
-    this.mayLeaveToCommits = oneWriter && areConditionsKnown(shop.services());
+  Serials(Workshop shop) {
+    this.mayLeaveToCommits = areConditionsKnown(shop.services());
     this.shop = shop;
   }
 
@@ -161,6 +161,29 @@ final class Serials {
     return mayLeaveToCommits && !knownWrong && !guessesFar;
   }
 
+  /**
+   * Once, in place of drawing ahead from sequences that are not known to be shared, it forgets
+   * where they stand. The batch must then run again.
+   */
+  boolean guessesAnew() {
+    if (hasAskedAgain
+        || drawsAhead
+        || !hasGuessed()
+        || !areConditionsKnown(shop.services())
+        || supplies.keySet().stream().anyMatch(shop.sequences()::isShared)) {
+      return false;
+    }
+    supplies.keySet().forEach(shop.sequences()::forget);
+    supplies.clear();
+    hasAskedAgain = true;
+    mayLeaveToCommits = true;
+    return true;
+  }
+
+  void leaveNoneToCommits() {
+    mayLeaveToCommits = false;
+  }
+
   /** Whether it has values to draw before it commits. */
   boolean hasGuessed() {
     return !leavesToCommits()
@@ -220,6 +243,18 @@ final class Serials {
         shop.sequences().noteShared(id);
       }
     }
+  }
+
+  /** For a guess whose commit has not applied. It does not block. */
+  void noteIfWrong(EntryChange.Draw guess, List<EntryChange> premises) {
+    Supply supply = requireNonNull(supplies.get(guess.sequenceId()));
+    var _ =
+        ask(supply, 0, premises)
+            .thenAccept(reply -> {
+              if (reply instanceof SequenceReply.Done done && !done.state().equals(guess.from())) {
+                shop.sequences().noteShared(guess.sequenceId());
+              }
+            });
   }
 
   /** Leaves the last piece's values to the next. */

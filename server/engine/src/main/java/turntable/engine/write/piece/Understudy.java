@@ -68,7 +68,7 @@ final class Understudy {
     Loan loan = new Loan(shop, null);
     try {
       Arrival piece = new Arrival(job, request, shop.services(), false, this::writerOf);
-      PieceRun run = new BatchRuns(shop, loan, true).next(piece, Counterpart.UNHEARD);
+      PieceRun run = new BatchRuns(shop, loan).next(piece, Counterpart.UNHEARD);
       if (run.hasAnswers()) {
         var _ = run.answers();
         run.tables().forEach(PieceTable::keepUnwrittenLocks);

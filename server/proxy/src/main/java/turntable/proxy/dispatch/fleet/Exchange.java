@@ -67,6 +67,7 @@ public final class Exchange {
   private final CompletableFuture<Reply> call;
 
   private long heardAtLastSlice;
+  private long stepsAtLastSlice;
 
   /**
    * Counted in slices and not by the clock, so that a proxy which was itself frozen blames no one.
@@ -262,7 +263,10 @@ public final class Exchange {
     EngineProtocol.Progress last = progress;
     boolean queued = isQueued();
     long heard = health.lastHeard();
-    silentSlices = heard == heardAtLastSlice ? silentSlices + slices : 0;
+    long steps = links.transport().largeTransferSteps(node.address());
+    silentSlices =
+        heard == heardAtLastSlice && steps == stepsAtLastSlice ? silentSlices + slices : 0;
+    stepsAtLastSlice = steps;
     heardAtLastSlice = heard;
     excuse(last.queued(), budget);
     if (isSeenToWork(last)) {
@@ -400,7 +404,8 @@ public final class Exchange {
       } else if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
         links.nodes().suspect(node);
       }
-      if (failure.reason() == RpcException.Reason.DISCONNECTED) {
+      // A request that stood in a lock's queue has not ended its node.
+      if (failure.reason() == RpcException.Reason.DISCONNECTED && !isQueued()) {
         budget.noteLost(node);
       }
       throw failure;

@@ -3,13 +3,17 @@ package turntable.proxy.dispatch.fleet;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
+import turntable.engineapi.SequenceProtocol;
 import turntable.net.Address;
 import turntable.net.Method;
 import turntable.net.TimeLimits;
@@ -31,6 +35,8 @@ public final class OpenWork {
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final Map<Long, Supplies> supplies = new ConcurrentHashMap<>();
 
+  private final Map<Long, Consumer<List<Reply.LastValue>>> drawListeners =
+      new ConcurrentHashMap<>();
   private final Set<Long> withoutSnapshot = ConcurrentHashMap.newKeySet();
 
   /** Where owners have gone. An engine that has not asked by then has itself lost the locks. */
@@ -49,6 +55,14 @@ public final class OpenWork {
                 Arrays.stream(owners).filter(withoutSnapshot::contains).toArray()));
     transport.serve(
         EngineProtocol.STILL_OPEN, owners -> CompletableFuture.completedFuture(stillOpen(owners)));
+    transport.serve(
+        SequenceProtocol.FORETELL,
+        told -> {
+          Optional.ofNullable(drawListeners.get(told.request()))
+              .orElseThrow(Supplies::over)
+              .accept(told.values());
+          return CompletableFuture.completedFuture(Method.NOTHING);
+        });
     transport.serveBlocking(
         EngineProtocol.SUPPLY,
         id -> Optional.ofNullable(supplies.get(id.request())).orElseThrow(Supplies::over).next());
@@ -114,6 +128,15 @@ public final class OpenWork {
 
   public long oldestPosition() {
     return open.values().stream().mapToLong(Open::position).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** The listener runs on a network thread. */
+  public void expectDraws(long request, Consumer<List<Reply.LastValue>> listener) {
+    drawListeners.put(request, listener);
+  }
+
+  public void stopExpectingDraws(long request) {
+    drawListeners.remove(request);
   }
 
   public void startSupplying(long request, Supplies rows) {

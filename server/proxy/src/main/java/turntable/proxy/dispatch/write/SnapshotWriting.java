@@ -41,6 +41,9 @@ final class SnapshotWriting {
   /** The step that made the draft. Later ones lock its rows. */
   private int draftStep;
 
+  /** The sequence values that attempts without effect have drawn. */
+  private List<Reply.Spare> spare = List.of();
+
   SnapshotWriting(Writing write, Request.Mode mode, Input input) {
     this.write = write;
     this.mode = mode;
@@ -70,19 +73,25 @@ final class SnapshotWriting {
     if (supplies != null) {
       write.links.open().startSupplying(attempt.id(), supplies);
     }
-    Exchange exchange = attempt.send(request);
-    if (supplies != null && !(input instanceof Draft)) {
-      exchange.bearSilenceWhile(supplies::isPastFirst);
+    if (foretells()) {
+      write.links.open().expectDraws(attempt.id(), attempt::noteForetold);
     }
+    Exchange exchange;
     Reply reply;
     try {
+      exchange = attempt.send(request);
+      if (supplies != null && !(input instanceof Draft)) {
+        exchange.bearSilenceWhile(supplies::isPastFirst);
+      }
       reply = attempt.await(request, exchange);
     } finally {
+      write.links.open().stopExpectingDraws(attempt.id());
       if (supplies != null) {
         write.links.open().stopSupplying(attempt.id());
         supplies.stop();
       }
     }
+    spare = reply instanceof Reply.Again ? attempt.spareAfter(spare) : List.of();
     switch (reply) {
       case Reply.Written written -> {
         write
@@ -123,7 +132,8 @@ final class SnapshotWriting {
     Supplies supplies = write.invocation.supplied();
     return switch (supplies == null || input instanceof Draft ? input : supplies.first()) {
       case Input.InMessage rows ->
-          new GeneralWrite(begun, mode, indexes, overtaken, rows, attempt.commitIfLone());
+          new GeneralWrite(
+              begun, mode, indexes, overtaken, rows, attempt.commitIfLone(), spare, foretells());
       case Draft.Large draft ->
           new BulkWrite(
               begun,
@@ -133,6 +143,10 @@ final class SnapshotWriting {
               draft,
               soFar == null ? BulkWrite.Progress.NONE : soFar.progress());
     };
+  }
+
+  private boolean foretells() {
+    return write.isLone() && write.statement.namesSequence();
   }
 
   private void noteWritten(Request.Target target) {

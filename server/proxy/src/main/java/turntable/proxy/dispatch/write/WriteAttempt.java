@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
@@ -33,6 +34,10 @@ final class WriteAttempt {
   private final Shipment shipment;
   private final long id;
   private Runnable whileWaiting = () -> {};
+  private Reply.@Nullable Drew drew;
+
+  /** Null until the writer has said what it drew. One of an earlier release never does. */
+  private volatile @Nullable List<Reply.LastValue> foretold;
 
   WriteAttempt(Writing write, Engine engine, Member node) {
     this.write = write;
@@ -112,13 +117,27 @@ final class WriteAttempt {
   private Reply replyOf(Exchange exchange) {
     Reply reply =
         exchange
-            .telling(write.invocation.draws()::note)
+            .telling(this::note)
             .await(write.invocation.cancellation(), write.budget, whileWaiting);
     if (exchange.reply().resultNow() instanceof Reply.Waited waited
         && waited.queued().nanos() > 0) {
       write.links.written().noteWaitedFor(write.table.id());
     }
     return reply;
+  }
+
+  private void note(Reply.Drew reply) {
+    drew = reply;
+    write.invocation.draws().note(reply);
+  }
+
+  void noteForetold(List<Reply.LastValue> values) {
+    foretold = values;
+  }
+
+  /** The values for the next attempt, if this one was given those. */
+  List<Reply.Spare> spareAfter(List<Reply.Spare> given) {
+    return drew == null ? given : drew.spare();
   }
 
   /** Whether the writer holds nothing more for a lone write whose first request ended so. */
@@ -163,7 +182,7 @@ final class WriteAttempt {
       }
       Reply reply = readBack(committed);
       if (reply instanceof Reply.Written written && !written.returned().more()) {
-        loseDraws();
+        recallDraws();
         return reply;
       }
       if (!(reply instanceof Reply.Again) || !write.budget.pause()) {
@@ -177,14 +196,17 @@ final class WriteAttempt {
     if (late != null) {
       return late;
     }
-    loseDraws();
+    recallDraws();
     throw new SqlException(
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
         "the statement was committed, but its answer was lost");
   }
 
-  private void loseDraws() {
-    if (write.statement.namesSequence()) {
+  private void recallDraws() {
+    List<Reply.LastValue> values = foretold;
+    if (values != null) {
+      values.forEach(last -> write.invocation.draws().drew(last.sequenceId(), last.value()));
+    } else if (write.statement.namesSequence()) {
       write.invocation.draws().lost();
     }
   }

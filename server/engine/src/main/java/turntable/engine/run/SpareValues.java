@@ -1,0 +1,58 @@
+package turntable.engine.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Reply.Spare;
+import turntable.sql.type.SequenceRef.Drawn;
+
+/**
+ * The sequence values that pass from one attempt at a write to the next, so that a flip leaves no
+ * gap. Those that are drawn under a row's lock do not, as they must follow that row's order.
+ */
+public final class SpareValues {
+  /** They travel in messages. */
+  private static final int MAX_DRAWS = 10_000;
+
+  // Guarded by this.
+  private final List<Spare> all = new ArrayList<>(0);
+  private final List<Spare> untaken = new ArrayList<>(0);
+  private boolean open;
+
+  public synchronized void open(List<Spare> given) {
+    all.addAll(given);
+    untaken.addAll(given);
+    open = true;
+  }
+
+  /** Call it before any row is locked. */
+  public synchronized void close() {
+    open = false;
+    untaken.clear();
+  }
+
+  /** Up to so many values of an earlier attempt, or null if none is left. */
+  synchronized @Nullable Spare take(long sequenceId, int count) {
+    for (int i = 0; i < untaken.size(); i++) {
+      if (untaken.get(i).sequenceId() == sequenceId) {
+        Spare next = untaken.remove(i);
+        Drawn rest = next.values().after(count);
+        if (rest.count() > 0) {
+          untaken.add(i, new Spare(sequenceId, rest, next.alterations()));
+        }
+        return new Spare(sequenceId, next.values().upTo(count), next.alterations());
+      }
+    }
+    return null;
+  }
+
+  synchronized void add(Spare drawn) {
+    if (open && all.size() < MAX_DRAWS) {
+      all.add(drawn);
+    }
+  }
+
+  synchronized List<Spare> all() {
+    return List.copyOf(all);
+  }
+}
