@@ -4,8 +4,11 @@ Found by CI.
 
 **Showed.** Its two longest series, of 100 and 60 seeds, filled their heap of 1 GB. One JVM still held 35 simulated clusters.
 
-**Open.** What keeps a finished run alive was not traced. Both series passed on 90cf952c.
+**Cause.** In a heap dump, each hung on the JVM's one `MemoryAccount`, which since 818df8f6 lists charges by session. A run ends with a release still on its way, and a killed node releases nothing.
+The charge of such a lock led to its request, that one's thread and so the whole cluster.
 
-**Meanwhile** the same seeds run in several JVMs, each with the same heap and assertions. No second reader has checked that.
+It is no leak in a real node, whose account ends with it. In ten runs that went on for two more seconds, no charge was left.
 
-In the same run `HandlersTest` expected a refusal after a new check, which c48a00dd had rightly ended. It now changes a column's type.
+**Fix.** A simulated cluster closes the charges at its end. And a charge that holds nothing is no longer listed.
+
+**Test.** Both series run in one JVM again. `WorkMemoryTest.anEmptyChargeDoesNotKeepItsStatementAlive` has the second part.

@@ -133,7 +133,7 @@ public final class Charge implements AutoCloseable {
   private void noteTaken(long bytes) {
     held.addAndGet(bytes);
     WorkMemory asker = WorkMemory.current();
-    if (asker != null && !asker.equals(owner)) {
+    if (bytes > 0 && asker != null && !asker.equals(owner)) {
       disown();
       owner = asker;
       account.list(asker.client(), this);

@@ -70,6 +70,13 @@ class WorkMemoryTest {
   }
 
   @Test
+  void anEmptyChargeDoesNotKeepItsStatementAlive() {
+    WorkMemory statement = impatient();
+    statement.during(() -> account.open("locks").add(0));
+    assertThat(account.chargesOf(statement.client())).isEmpty();
+  }
+
+  @Test
   void workThatIsInItsOwnWayIsNotToldToTryAgain() {
     Charge first = account.open("one cursor");
     Charge second = account.open("another");

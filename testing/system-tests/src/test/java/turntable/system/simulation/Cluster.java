@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -33,6 +34,8 @@ import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.net.Versions;
 import turntable.sql.SqlException;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 import turntable.table.StoredTables;
 import turntable.table.upkeep.TableCleanUp;
 import turntable.table.upkeep.TailFlusher;
@@ -205,6 +208,19 @@ final class Cluster {
     store.setDown(false);
     members.values().forEach(member -> member.syncWithin(CatalogMember.USUAL_SYNC));
     boxes.forEach(box -> box.process().thaw());
+  }
+
+  /**
+   * Frees what the processes' ends would. All nodes here share the JVM's account of memory, where a
+   * charge would keep its whole cluster alive, and take room from the next.
+   */
+  void end() {
+    proxies.forEach(Proxy::disconnect);
+    Map<?, ?> charges =
+        (Map<?, ?>) Proxy.field(MemoryAccount.class, MemoryAccount.ofHeap(), "charges");
+    charges
+        .values()
+        .forEach(ofClient -> ((Set<?>) ofClient).forEach(each -> ((Charge) each).close()));
   }
 
   /** Runs a task on a new proxy that no fault strikes. */

@@ -244,7 +244,7 @@ final class Run {
       cluster.visit("auditor", books::audit);
       await("the last reads", () -> journal.events.contains(new Event.End()));
     }
-    cluster.proxies.forEach(Proxy::disconnect);
+    cluster.end();
     Verdict verdict = Checker.check(journal.events);
     journal.count("events", world.eventCount());
     return new Report(

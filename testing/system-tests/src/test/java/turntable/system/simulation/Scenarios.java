@@ -81,7 +81,7 @@ public final class Scenarios {
         world.runFor(Duration.ofMillis(50));
       }
       outcomes.add(outcome.exceptionally(String::valueOf).getNow("no end"));
-      cluster.proxies.forEach(Proxy::disconnect);
+      cluster.end();
     }
     System.out.println(name + ": " + String.join(" | ", outcomes));
   }
