@@ -13,5 +13,9 @@ Found by a model reviewer of the tests, who wrote none of the eased ones. No str
 | `GeneratedOnSparkTest` | No: its old test had come to tolerate pauses | `smallTables` has the real limits again. |
 | `large-grammar.txt` | It lost `ARRAY(SELECT q + a.k ...)` with no reason given | Spark refuses that form with `0A000`. The manual now lists it as a blocker. |
 | `SubscriptionGapsTest` | No: after a swap of names it left out the column that has the values | It compares every column again. |
-| `SubscriptionsTest`, `MoveReportsTest` | No: they stop nodes while they tolerate pauses | Unchanged. |
+| `SubscriptionsTest`, `MoveReportsTest` | No: they stop nodes while they tolerate pauses | The three tests that stop a node have the real limits. |
+| `ClusterSimulationTest`, seeds shared among JVMs | No: the replayed seed followed 49 others in place of 99, and a leak had half as long to show | Each series has [one JVM again](simulation-keeps-runs.md). |
+| `ClusterSimulationTest`, drills in five parts | Yes: the parts and `soDoesAZoneWhoseProxyLimpsToo` have each drill once, with the same seed and limits. Only the real time that they may take has grown. | The two marks of expected failure, one of which hid twelve scenarios, are [gone](../waits/late-simulation-failures.md). |
+| `HandlersTest` | Yes: the refusal still arises inside the handler's block, and must reach the client. A new check no longer causes one, as in PostgreSQL. | Unchanged. |
+| `CatalogStateTest`, `StartOfThePastTest` | Yes: a call has one more argument, which leaves out temporary objects. Neither test has any. | Unchanged. |
 | `FailuresTest`, `LargeTableTest`, `FormerTablesCheckTest`, `SubscriptionFixture`, `ExecutorTest`, `StoredClusterTest`, `IndexTest`, `SerializableTest` | Yes | Moved, renamed or stricter. The turns that `StoredClusterTest` no longer makes are still in the archive of c0b366e6. |

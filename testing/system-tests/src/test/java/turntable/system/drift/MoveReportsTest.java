@@ -13,7 +13,6 @@ import turntable.system.EmbeddedCluster;
 import turntable.system.ToleratesPauses;
 
 /** What the tools of a move say must be true. */
-@ToleratesPauses
 class MoveReportsTest {
 
   private static final String REFUSED = "error 0A000";
@@ -34,6 +33,7 @@ class MoveReportsTest {
   }
 
   @Test
+  @ToleratesPauses
   void anOpenTransactionsNewTableNeedsEngineA() throws SQLException {
     try (Sql job = new Sql(cluster.connect())) {
       job.run("BEGIN; CREATE TABLE refunds (id int PRIMARY KEY)");
@@ -47,6 +47,7 @@ class MoveReportsTest {
   }
 
   @Test
+  @ToleratesPauses
   void aRoutineThatNoCallCanRunIsRefused() throws SQLException {
     sql.run(
         """
@@ -60,6 +61,7 @@ class MoveReportsTest {
   }
 
   @Test
+  @ToleratesPauses
   void oneApplicationDoesNotPushAnotherOutOfTheList() throws SQLException {
     String blocked = "DELETE FROM t%1$d WHERE random() < ALL (SELECT v FROM t%1$d)";
     String listed = "SELECT count(*) > 0 FROM turntable.needs_engine_a n WHERE n::text LIKE ";
@@ -77,6 +79,7 @@ class MoveReportsTest {
   }
 
   @Test
+  @ToleratesPauses
   void workersWithNumberedNamesShareARowOnlyWithEachOther() throws SQLException {
     sql.run("CREATE TABLE t (v float8)");
     for (int worker = 0; worker <= 40; worker++) {
@@ -107,6 +110,7 @@ class MoveReportsTest {
   }
 
   @Test
+  @ToleratesPauses
   void theChecksRefuseExactlyWhatACallDoes() throws SQLException {
     sql.run(
         "CREATE SEQUENCE ids START 2; CREATE SEQUENCE other; CREATE TABLE jobs (id int PRIMARY KEY, title text)");

@@ -14,7 +14,6 @@ import turntable.system.Shell;
 import turntable.system.ToleratesPauses;
 
 /** A real PostgreSQL is copied, followed, compared and cut over. */
-@ToleratesPauses
 class SubscriptionsTest extends SubscriptionFixture {
   @Test
   void transactionsArriveWholeThroughFlipsAndRestartsUntilTheCutover() throws Exception {
@@ -63,6 +62,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void everyKindOfChangeGivesTheSourcesRows() throws Exception {
     onBoth(
         """
@@ -102,6 +102,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void replicaTriggersSeeEachChangeOnceAndInOrder() throws Exception {
     onBoth("CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE bag (id int, v int)");
     run(source, "ALTER TABLE bag REPLICA IDENTITY FULL");
@@ -135,6 +136,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void aChangeThatCannotBeAppliedStopsItUntilTheCauseIsGone() throws Exception {
     onBoth("CREATE TABLE t (id int PRIMARY KEY, v int)");
     subscribe("");
@@ -159,6 +161,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void aSourceThatWouldAnswerDifferentlyIsRefusedByName() throws Exception {
     run(source, "CREATE TABLE t (name text COLLATE \"en-x-icu\", amount numeric(10, 4))");
     assertThatThrownBy(() -> subscribe("")).hasMessageContaining("\"public.t\" does not exist");
@@ -180,6 +183,7 @@ class SubscriptionsTest extends SubscriptionFixture {
 
   /** To an older snapshot, a table that ALTER TABLE has rewritten looks empty. */
   @Test
+  @ToleratesPauses
   void aTableRewrittenWhileItWaitsForItsCopyArrivesWhole() throws Exception {
     for (String large : List.of("a", "b", "c", "d")) {
       onBoth("CREATE TABLE " + large + " (id int PRIMARY KEY)");
@@ -197,6 +201,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void aTableWhoseChangesWereNotAllPublishedIsCopiedAgain() throws Exception {
     onBoth("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (0)");
     subscribe("TABLE t", " WITH (copy_data = false)");
@@ -215,6 +220,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void itIsNotFollowingWhileACopyIsAheadOfTheOtherTables() throws Exception {
     onBoth("CREATE TABLE wide (v text); CREATE TABLE t (id int); CREATE TABLE late (id int)");
     subscribe("TABLE wide, t", "");
@@ -237,6 +243,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void aCutoverThatWouldLeaveWritesBehindIsRefused() throws Exception {
     onBoth("CREATE TABLE t (id int PRIMARY KEY)");
     subscribe("");
@@ -254,6 +261,7 @@ class SubscriptionsTest extends SubscriptionFixture {
 
   /** A frozen controller may finish its cutover long after another has. */
   @Test
+  @ToleratesPauses
   void aCutoverPutsNoSequenceBack() throws Exception {
     onBoth("CREATE SEQUENCE up; CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE once");
     subscribe("");
@@ -285,6 +293,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void theLagGrowsWhileTheSourceIsSilent() throws Exception {
     subscribe("");
     await("SELECT state FROM turntable.subscriptions", "following");
@@ -301,6 +310,7 @@ class SubscriptionsTest extends SubscriptionFixture {
   }
 
   @Test
+  @ToleratesPauses
   void aNewerDumpsSettingIsTakenAndNoPasswordShows() throws Exception {
     run(cluster, "SET transaction_timeout = 0");
     assertThatThrownBy(() -> run(cluster, "SET transaction_timeout = 5"))
