@@ -312,6 +312,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
+  public boolean keepsStalling() {
+    return heartbeats.keepsStalling();
+  }
+
+  @Override
   public long leastRoundTripNanos() {
     return heartbeats.leastRoundTripNanos();
   }

@@ -26,8 +26,11 @@ public final class Dismissal {
 
   private static final Duration EVERY = Duration.ofMillis(200);
 
-  /** A limp's verdict outlasts its cause, so the proxy watches its links for this many turns. */
-  private static final int TURNS_WATCHED = 16;
+  /**
+   * A limp's verdict outlasts its cause, so the proxy watches itself for this long. By then the
+   * load balancer has heard of it too.
+   */
+  private static final Duration WATCHED = Duration.ofMillis(1_500);
 
   /** A hundred a second, since each must log in again elsewhere. */
   private static final int PER_TURN = 20;
@@ -38,7 +41,7 @@ public final class Dismissal {
 
   // Only the proxy's timer uses these.
   private final Queue<Resident> toGo = new ArrayDeque<>();
-  private int turns;
+  private Deadline watchEnds = Deadline.after(WATCHED);
   private boolean decided;
 
   private Dismissal(Services services, Departures departures) {
@@ -60,7 +63,8 @@ public final class Dismissal {
 
   private void takeTurn() {
     if (!limpsAlone()) {
-      turns = 0;
+      watchEnds = Deadline.after(WATCHED);
+      trips.reset();
       decided = false;
       toGo.clear();
       services.dispatcher().followFlips(true);
@@ -72,7 +76,10 @@ public final class Dismissal {
             .catalog()
             .readPoint(new long[0], Deadline.after(TimeLimits.SILENCE))
             .whenComplete((_, _) -> trips.add(System.nanoTime() - start));
-    boolean staysSlow = ++turns > TURNS_WATCHED && trips.read().standsOutFrom(0);
+    // A process that keeps being stopped takes its turns just as it goes on, and its trips are
+    // quick.
+    boolean staysSlow =
+        watchEnds.passed() && (trips.read().standsOutFrom(0) || services.catalog().keepsStalling());
     // One flip after another could overtake a commit, which would keep its locks and its session.
     services.dispatcher().followFlips(!staysSlow);
     if (!staysSlow) {

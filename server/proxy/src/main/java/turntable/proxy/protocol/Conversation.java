@@ -64,7 +64,10 @@ final class Conversation {
     this.tally = tally;
     this.inbox = new Inbox(session, connection, admission);
     this.session = session;
-    this.budget = new RetryBudget(session.services().catalog()::leastRoundTripNanos);
+    this.budget =
+        new RetryBudget(
+            session.services().catalog()::leastRoundTripNanos,
+            session.services().catalog()::keepsStalling);
     this.connection = connection;
     this.statements = new Statements(session, named, connection);
     this.memory =

@@ -156,6 +156,11 @@ public interface Catalog {
     return 0;
   }
 
+  /** Whether this process has been stopped again and again in the last seconds. */
+  default boolean keepsStalling() {
+    return false;
+  }
+
   /** The quickest of all its heartbeats, which no later fault can raise, or 0. */
   default long leastRoundTripNanos() {
     return 0;

@@ -129,6 +129,15 @@ public record Fleet(
     if (ready != null) {
       return ready;
     }
+    // One that is leaving must be rid of its tables, even if only a limping node can take them.
+    Member staying =
+        shares.isEmpty() || limping.isEmpty()
+            ? null
+            : soundest(engine, tableId, member -> !standsAside(member) && usable.test(member));
+    return staying != null ? staying : soundest(engine, tableId, usable);
+  }
+
+  private @Nullable Member soundest(Engine engine, long tableId, Predicate<Member> usable) {
     Member sound =
         limping.isEmpty()
             ? null

@@ -63,6 +63,10 @@ public final class Heartbeats {
     return pulse.roundTripNanos();
   }
 
+  public boolean keepsStalling() {
+    return pulse.stalls().standsOutFrom(0);
+  }
+
   public long leastRoundTripNanos() {
     return pulse.leastRoundTripNanos();
   }

@@ -132,7 +132,7 @@ final class FleetTracker {
           published = null;
           noteShare(member, known.shareOf(member));
         }
-        if (known.limps(member)) {
+        if (known.limps(member) && !known.standsAside(member)) {
           limping.adopt(member);
           published = null;
         }

@@ -63,6 +63,8 @@ final class LimpingNodes {
 
   private final Map<String, Long> troubled = new HashMap<>();
 
+  private final RecentDelays delays = new RecentDelays();
+
   private Map<Member, Long> firstHeard = Map.of();
 
   /** Sorted. */
@@ -73,18 +75,22 @@ final class LimpingNodes {
         .toList();
   }
 
-  /** Takes over an earlier leader's verdict. */
+  /** Takes over an earlier leader's verdict, unless word of it comes after this one has judged. */
   void adopt(Member member) {
-    cases.putIfAbsent(member.name(), new Case(member));
+    if (cases.values().stream()
+        .noneMatch(each -> each.confirmed && each.member.role() == member.role())) {
+      cases.putIfAbsent(member.name(), new Case(member));
+    }
   }
 
   /** {@code all} has each live node's last report. True if {@link #names} may have changed. */
   boolean judge(long tick, Leader leader, Collection<Report> all) {
-    Collection<Report> reports = ofNewestProcesses(tick, all);
+    Collection<Report> reports = ofServingProcesses(tick, all);
+    delays.note(tick, reports);
     boolean changed = false;
     for (Report report : reports) {
       Case known = cases.get(report.beat().member().name());
-      if (known != null && !known.member.equals(report.beat().member())) {
+      if (known != null && !known.member.equals(report.beat().member()) && serves(report.beat())) {
         cases.remove(known.member.name());
         changed = true;
       }
@@ -92,25 +98,27 @@ final class LimpingNodes {
     for (Beat beat : standingOut(leader, reports)) {
       troubled.put(beat.member().name(), tick);
       changed |=
-          noteSlow(
-              tick,
-              beat.member(),
-              reports,
-              "its heartbeats travel for "
-                  + beat.travel().usualMillis()
-                  + " ms and start "
-                  + beat.stalls().usualMillis()
-                  + " ms late");
+          isWorthAvoiding(beat, beat.travel().usualMillis())
+              && noteSlow(
+                  tick,
+                  beat.member(),
+                  reports,
+                  "its heartbeats travel for "
+                      + beat.travel().usualMillis()
+                      + " ms and start "
+                      + beat.stalls().usualMillis()
+                      + " ms late");
     }
     for (Report report : losingPackets(leader, reports)) {
       Beat beat = report.beat();
       troubled.put(beat.member().name(), tick);
       changed |=
-          noteSlow(
-              tick,
-              beat.member(),
-              reports,
-              beat.travel().slowSteps() + " of its last heartbeats seem to have lost a packet");
+          isWorthAvoiding(beat, beat.travel().worstMillis() / 2)
+              && noteSlow(
+                  tick,
+                  beat.member(),
+                  reports,
+                  beat.travel().slowSteps() + " of its last heartbeats seem to have lost a packet");
     }
     for (Report report : reports) {
       boolean believed = isBelieved(tick, report.beat(), reports);
@@ -132,13 +140,30 @@ final class LimpingNodes {
     return changed;
   }
 
-  /** A verdict goes by name, so a process that has been replaced and lingers has no part in it. */
-  private Collection<Report> ofNewestProcesses(long tick, Collection<Report> reports) {
+  /** Nothing is gained by moving a node's work to peers whose links are as slow as its own. */
+  private boolean isWorthAvoiding(Beat beat, int delayMillis) {
+    Case known = cases.get(beat.member().name());
+    return serves(beat)
+        && ((known != null && known.limping)
+            || beat.stalls().standsOutFrom(0)
+            || delays.hasQuickerPeer(beat.member(), delayMillis));
+  }
+
+  private static boolean serves(Beat beat) {
+    return beat.share() > 0;
+  }
+
+  /**
+   * A verdict goes by name, so a process that has been replaced and lingers has no part in it. A
+   * new leader cannot tell which is the older, but that one stands aside.
+   */
+  private Collection<Report> ofServingProcesses(long tick, Collection<Report> reports) {
     Map<Member, Long> since = new HashMap<>();
     Map<String, Report> newest = new LinkedHashMap<>();
     BinaryOperator<Report> newer =
         BinaryOperator.maxBy(
-            Comparator.comparingLong(each -> since.getOrDefault(each.beat().member(), tick)));
+            Comparator.comparing((Report each) -> serves(each.beat()))
+                .thenComparingLong(each -> since.getOrDefault(each.beat().member(), tick)));
     for (Report report : reports) {
       Member member = report.beat().member();
       since.put(member, firstHeard.getOrDefault(member, tick));

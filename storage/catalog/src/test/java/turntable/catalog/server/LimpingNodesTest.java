@@ -27,6 +27,7 @@ class LimpingNodesTest {
   private Set<Integer> lossy = Set.of();
   private Lag toMajority = Lag.NONE;
   private Set<Integer> away = Set.of();
+  private Set<Integer> aside = Set.of();
   private List<Member> missedByProxy = List.of();
 
   /** Four engine nodes, and eight proxies of which the last four are behind the fourth. */
@@ -57,7 +58,7 @@ class LimpingNodesTest {
                           Lag.NONE,
                           busy.contains(number) ? new Lag(60, 90, 4) : Lag.NONE,
                           number == 4 ? missedByProxy : List.of(),
-                          Fleet.WHOLE_SHARE,
+                          aside.contains(number) ? 0 : Fleet.WHOLE_SHARE,
                           0),
                       number < 8 ? "" : "n7"))
               .toList());
@@ -83,6 +84,46 @@ class LimpingNodesTest {
     assertThat(after(5, Set.of(5, SUCCESSOR))).containsExactly("n5");
     assertThat(after(100, Set.of())).containsExactly("n5");
     assertThat(after(101, Set.of())).isEmpty();
+  }
+
+  @Test
+  void soItIsForANewLeaderThatHearsOfTheReplacedOneLast() {
+    processes++;
+    aside = Set.of(5);
+    away = Set.of(5);
+    assertThat(after(1, Set.of())).isEmpty();
+    away = Set.of();
+    assertThat(after(5, Set.of(5))).isEmpty();
+    assertThat(after(5, Set.of(SUCCESSOR))).containsExactly("n5");
+  }
+
+  @Test
+  void anAdoptedVerdictOutlastsWordFromTheReplacedProcess() {
+    processes++;
+    aside = Set.of(5);
+    away = Set.of(SUCCESSOR);
+    limping.adopt(member(SUCCESSOR));
+    assertThat(after(1, Set.of())).containsExactly("n5");
+  }
+
+  @Test
+  void noNodeLimpsWhileAllItsPeersAreAsSlow() {
+    assertThat(besidePeer(1, new Lag(1, 400))).isEmpty();
+    // So it looks when the peer has just changed its way to the leader.
+    assertThat(besidePeer(20, Lag.NONE)).isEmpty();
+    assertThat(besidePeer(40, Lag.NONE)).containsExactly("n0");
+  }
+
+  private List<String> besidePeer(long at, Lag ofPeer) {
+    limping.judge(
+        at,
+        new LimpingNodes.Leader(member(LEADER).address(), toMajority),
+        List.of(
+            report(member(0), new Lag(200, 400), ""),
+            report(member(1), ofPeer, ""),
+            report(member(4), Lag.NONE, ""),
+            report(member(5), Lag.NONE, "")));
+    return limping.names();
   }
 
   @Test
@@ -125,6 +166,8 @@ class LimpingNodesTest {
     limping.adopt(member(2));
     limping.adopt(member(3));
     assertThat(after(1, Set.of(2))).containsExactly("n2", "n3");
+    assertThat(after(1, Set.of(0))).containsExactly("n0", "n2");
+    limping.adopt(member(3));
     assertThat(after(1, Set.of(0))).containsExactly("n0", "n2");
   }
 

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs fixed seeds. {@code -Dsimulation.first=N -Dsimulation.count=M} runs others, or replays one.
@@ -38,18 +37,11 @@ class ClusterSimulationTest {
   void promisesHoldUnderFaultsAndASeedReplaysExactly() throws Exception {
     long first = Long.getLong("simulation.first", 0);
     long count = Long.getLong("simulation.count", 100);
-    List<String> report = new ArrayList<>();
-    List<String> summaries = new ArrayList<>();
-    // A JVM keeps some of its finished runs, so they are shared out.
-    for (long done = 0; done < count; done += 50) {
-      long some = Math.min(50, count - done);
-      report = simulate(Seeds.class, first + done, some);
-      report.forEach(System.out::println);
-      assertThat(report.getFirst()).startsWith("0 of " + some + " seeds failed");
-      summaries.add(report.getFirst());
-    }
+    List<String> report = simulate(Seeds.class, first, count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
     if (count >= 100) {
-      assertThat(String.join("\n", summaries))
+      assertThat(report.getFirst())
           .contains(
               "files deleted",
               "commits handed over",
@@ -167,7 +159,6 @@ class ClusterSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("limping-zone")
   void soDoesAZoneWhoseProxyLimpsToo() throws Exception {
     assertBriefStalls(simulate(Drills.class, 0, 1, "(LOSSY_LINKS|STUTTER) ZONE_AND_PROXY"));
   }
@@ -199,10 +190,8 @@ class ClusterSimulationTest {
   /** A wait for that node at a flip shows in only about one seed of five. */
   @Test
   void writesLeaveAnEngineNodeThatStutters() throws Exception {
-    for (int first = 0; first < 60; first += 20) {
-      String line = simulate(Drills.class, first, 20, "STUTTER ENGINE_A").getLast();
-      assertThat(Integer.parseInt(line.split(" ", -1)[3])).isLessThan(200);
-    }
+    String line = simulate(Drills.class, 0, 60, "STUTTER ENGINE_A").getLast();
+    assertThat(Integer.parseInt(line.split(" ", -1)[3])).isLessThan(200);
   }
 
   @Test
@@ -227,7 +216,6 @@ class ClusterSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("lock-through-waves")
   void shortWaitsAddUpScriptsFinishAndWavesKeepLocks() throws Exception {
     assertThat(simulate(Waits.class, 0, 1))
         .containsExactly(
@@ -244,6 +232,16 @@ class ClusterSimulationTest {
             "slow proxy, then a slow holder: 40001 after 9 s",
             "outages close together: 1",
             "lock through waves: away 55P03, back 55P03, away 55P03, back 55P03, n = 1");
+  }
+
+  @Test
+  void aLimpCostsNoLockAndNoLongWait() throws Exception {
+    assertThat(simulate(Limps.class, 0, 2))
+        .containsExactly(
+            "a stop beside a limping peer: 55P03, n = 1",
+            "holders on a slow proxy: 40001 in time",
+            "holders on a stuttering proxy: 40001 in time",
+            "an idle holder there: 1 later");
   }
 
   @Test

@@ -27,6 +27,7 @@ final class Proxy {
   final Address address;
   final Catalog catalog;
   final Threads.Group process;
+  private final Member self;
   private final ProxyNode node;
   private final ChannelHandler acceptor;
   private List<Proxy> balanced = List.of();
@@ -36,6 +37,7 @@ final class Proxy {
 
   Proxy(Member self, Transport transport, Catalog catalog, Threads.Group process) {
     this.process = process;
+    this.self = self;
     address = self.address();
     this.catalog = catalog;
     node =
@@ -88,8 +90,11 @@ final class Proxy {
   }
 
   Connection connect() throws SQLException {
-    Proxy chosen =
-        !balanced.isEmpty() && catalog.fleet().limpsAt(address) ? balanced.getFirst() : this;
+    Proxy chosen = !balanced.isEmpty() && catalog.fleet().limps(self) ? balanced.getFirst() : this;
+    if (!balanced.isEmpty()) {
+      // A session runs in the process of the thread that connects.
+      chosen.process.adoptCaller();
+    }
     Connection connection =
         ScopedValue.where(Pipe.Factory.ACCEPTOR, chosen.acceptor)
             .call(() ->

@@ -2,7 +2,9 @@ package turntable.system.simulation;
 
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -33,6 +35,7 @@ final class Threads implements Hooks.Host {
 
   private final World world;
   private final Weather weather;
+  private final Map<Thread, Group> adopted = new HashMap<>();
   private Group current;
   private long drawnAt;
   private long draws;
@@ -116,6 +119,12 @@ final class Threads implements Hooks.Host {
           .toList();
     }
 
+    /** The calling thread, and any that it starts, now stop and go on with this process. */
+    void adoptCaller() {
+      adopted.put(Thread.currentThread(), this);
+      current = this;
+    }
+
     /** Starts a thread, from outside any. */
     void start(Runnable task) {
       soon(() -> Thread.startVirtualThread(task));
@@ -158,12 +167,14 @@ final class Threads implements Hooks.Host {
     Group process = Objects.requireNonNull(current, "a thread was made outside the simulation");
     process.started.add(thread);
     return turn ->
-        process.soon(() -> {
-          turn.run();
-          if (thread.getState() == Thread.State.BLOCKED) {
-            world.at(world.now() + MONITOR_RETRY_NANOS, () -> unblock(thread));
-          }
-        });
+        adopted
+            .getOrDefault(thread, process)
+            .soon(() -> {
+              turn.run();
+              if (thread.getState() == Thread.State.BLOCKED) {
+                world.at(world.now() + MONITOR_RETRY_NANOS, () -> unblock(thread));
+              }
+            });
   }
 
   private static void unblock(Thread thread) {

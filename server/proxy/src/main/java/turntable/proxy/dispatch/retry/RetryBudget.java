@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,15 @@ public final class RetryBudget implements AutoCloseable {
 
   private static final long STALLED_NANOS = TimeLimits.HOLDER_STALLED.toNanos();
 
+  /** A step that waits this long has met a slow link or node, and not just a busy one. */
+  private static final long SLOW_STEP_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Such steps hold a transaction up once they take a quarter of its time. */
+  private static final int SLOW_STEP_WEIGHT = 3;
+
+  /** A longer pause is the client's, even in a process that keeps being stopped. */
+  private static final long IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** An older request goes before those that have all their time left. */
   private static final long LATE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -63,6 +73,7 @@ public final class RetryBudget implements AutoCloseable {
   private static final long UNTROUBLED_COMMIT_NANOS = Duration.ofMillis(300).toNanos();
 
   private final StepPace pace;
+  private final BooleanSupplier processStalls;
   private Deadline deadline = Deadline.after(TimeLimits.STATEMENT);
 
   /** How much more estimated time will earn nothing. */
@@ -118,11 +129,17 @@ public final class RetryBudget implements AutoCloseable {
 
   /** For work of a few steps. */
   public RetryBudget() {
-    this(() -> 0);
+    this(() -> 0, () -> false);
   }
 
-  /** {@code roundTripNanos} is that of the idle network between the nodes. */
-  public RetryBudget(LongSupplier roundTripNanos) {
+  /**
+   * For the requests of one session.
+   *
+   * @param roundTripNanos that of the idle network between the nodes
+   * @param processStalls whether this proxy keeps being stopped, which looks like a client's pauses
+   */
+  public RetryBudget(LongSupplier roundTripNanos, BooleanSupplier processStalls) {
+    this.processStalls = processStalls;
     pace = new StepPace(roundTripNanos);
   }
 
@@ -196,7 +213,7 @@ public final class RetryBudget implements AutoCloseable {
       long waited = pace.noteStep(took, Math.max(0, took - creditedNanos));
       putOff(0, pace.takeEarned());
       waitedNanos += waited;
-      fallBehind(waited - (took - waited));
+      fallBehind(waited * (waited < SLOW_STEP_NANOS ? 1 : SLOW_STEP_WEIGHT) - (took - waited));
       startGap(now);
     }
   }
@@ -324,7 +341,8 @@ public final class RetryBudget implements AutoCloseable {
   /** From any thread: whether a fault or a moving queue is holding the statement up. */
   public boolean isStalled() {
     long now = System.nanoTime();
-    return behindNanos + (openSteps > 0 ? now - lastGotOn : changedAt - now) > STALLED_NANOS;
+    return behindNanos + (openSteps > 0 ? now - lastGotOn : changedAt - now) > STALLED_NANOS
+        || (now - changedAt < IDLE_NANOS && processStalls.getAsBoolean());
   }
 
   /**
