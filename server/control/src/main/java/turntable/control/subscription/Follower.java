@@ -198,6 +198,7 @@ final class Follower {
               || triggersExplain(target, table, verdict))) {
         progress.noteAgreement(target, table, started);
       } else if (verdict != null) {
+        requireNoSecondFiring(target, table, verdict);
         progress.giveUp(target, table.id());
       }
     }
@@ -211,7 +212,18 @@ final class Follower {
   private boolean triggersExplain(Sql target, Published table, Comparison.Verdict verdict)
       throws SQLException {
     return (truncated.contains(table.id()) || verdict.rows() == 0)
-        && Table.firesTriggers(target, table.name());
+        && Table.interceptsRows(target, table.name());
+  }
+
+  /** An empty table would be copied at once, but a trigger may have emptied it. */
+  private static void requireNoSecondFiring(Sql target, Published table, Comparison.Verdict verdict)
+      throws SQLException {
+    if (verdict.rows() == 0 && Table.firesTriggers(target, table.name())) {
+      throw Sql.refusal(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s lacks the source's rows, and a new copy could fire its triggers twice; disable them until it is copied",
+          table.name());
+    }
   }
 
   private void apply(Servers servers, Source source, Sql target, Progress progress, long until)

@@ -50,6 +50,9 @@ public final class Subscriptions implements AutoCloseable {
   private final Cache<Long, Boolean> justWanted =
       Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(10)).build();
 
+  /** The sources' databases that a cutover is making read-only. */
+  private final Set<List<String>> freezing = ConcurrentHashMap.newKeySet();
+
   private boolean closed;
 
   public Subscriptions(
@@ -72,7 +75,7 @@ public final class Subscriptions implements AutoCloseable {
             Subscription.CUT_OVER_UNCOMPARED,
             command -> new Cutover(command, false, false).run(),
             Subscription.FREEZE_AND_CUT_OVER,
-            command -> new Cutover(command, true, true).run());
+            this::freezeAndCutOver);
     errands.forEach(
         (method, errand) -> transport.serveBlocking(method, asked -> run(asked, errand)));
     transport.serveBlocking(
@@ -150,6 +153,24 @@ public final class Subscriptions implements AutoCloseable {
     } finally {
       justWanted.invalidate(subscription.id());
       commands.remove(subscription.id());
+    }
+  }
+
+  /** Two at once would end each other's sessions, and each take the freeze for the other's. */
+  private List<List<String>> freezeAndCutOver(Command command) throws SQLException {
+    List<String> database;
+    try (Sql source = command.servers.source()) {
+      database =
+          source.texts(
+              "VALUES (current_database()::text), (extract(epoch FROM pg_postmaster_start_time())::text)");
+    }
+    if (!freezing.add(database)) {
+      throw Sql.refusal(SqlState.OBJECT_IN_USE, "another cutover of the same source is under way");
+    }
+    try {
+      return new Cutover(command, true, true).run();
+    } finally {
+      freezing.remove(database);
     }
   }
 

@@ -23,6 +23,10 @@ record Table(
     boolean partitioned,
     boolean partition,
     Map<String, Column> columns) {
+  // Bits of pg_trigger.tgtype.
+  private static final int FOR_EACH_ROW = 1;
+  private static final int BEFORE_EACH_INSERT = 7;
+
   /** A cast to {@code bareType}, which has no length, cuts nothing off. */
   record Column(
       String name,
@@ -199,10 +203,16 @@ record Table(
 
   /** Whether a subscription's change to one of these tables here may fire a row trigger. */
   static boolean anyFiresTriggers(Sql target, List<Table> tables) throws SQLException {
+    return anyHasTrigger(target, tables, FOR_EACH_ROW);
+  }
+
+  private static boolean anyHasTrigger(Sql target, List<Table> tables, int type)
+      throws SQLException {
     return target
         .query(
             row -> row.getLong(1),
-            "SELECT tgrelid::int8 FROM pg_trigger WHERE tgenabled IN ('R', 'A') AND tgtype & 1 = 1")
+            "SELECT tgrelid::int8 FROM pg_trigger WHERE tgenabled IN ('R', 'A') AND tgtype & %1$d = %1$d"
+                .formatted(type))
         .stream()
         .anyMatch(id -> tables.stream().anyMatch(table -> table.id == id || table.partitioned));
   }
@@ -210,6 +220,12 @@ record Table(
   static boolean firesTriggers(Sql target, String name) throws SQLException {
     Table table = find(target, name);
     return table != null && anyFiresTriggers(target, List.of(table));
+  }
+
+  /** Whether a trigger gets each new row before it is stored, and may change it or keep it out. */
+  static boolean interceptsRows(Sql target, String name) throws SQLException {
+    Table table = find(target, name);
+    return table != null && anyHasTrigger(target, List.of(table), BEFORE_EACH_INSERT);
   }
 
   /** Refuses a column of the source that this table would store in another way. */

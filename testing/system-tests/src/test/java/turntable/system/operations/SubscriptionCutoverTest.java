@@ -214,6 +214,24 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
     assertThat(ask(source, "SHOW default_transaction_read_only")).isEqualTo("on");
   }
 
+  /** The second would end the first one's sessions, and neither would then undo the freeze. */
+  @Test
+  void aSecondCutoverOfTheSameSourceIsRefusedMeanwhile() throws Exception {
+    run(source, "CREATE DATABASE other");
+    follow("ALL TABLES");
+    run(cluster, "CREATE SUBSCRIPTION u CONNECTION '" + connection() + "' PUBLICATION p");
+    try (Connection setting = holdTheFreeze();
+        Running running = new Running(CUT_OVER);
+        Connection _ = holdThePause(setting)) {
+      assertThatThrownBy(() ->
+              run(cluster, "SET statement_timeout = '10s'", "CALL turntable.cut_over('u', true)"))
+          .hasMessageContaining("another cutover");
+      running.statement.cancel();
+      running.assertFails("57014");
+    }
+    assertThat(ask(source, "SHOW default_transaction_read_only")).isEqualTo("off");
+  }
+
   @Test
   void aClientThatGoesOnDrawingFromASequenceFailsTheCutover() throws Exception {
     onBoth(TABLE);

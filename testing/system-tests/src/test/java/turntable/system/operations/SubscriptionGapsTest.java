@@ -140,10 +140,41 @@ class SubscriptionGapsTest extends SubscriptionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "excused-gaps", withExceptions = AssertionError.class)
   void unsentRowsAreNoticedInAnEmptyTableWithATrigger() throws Exception {
     onBoth(TABLE);
     logChangesTo("t");
+    requireUnsentRowNoticed();
+    run(cluster, "ALTER TABLE t DISABLE TRIGGER r", "ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+    await("SELECT count(*) FROM t", "1");
+  }
+
+  @Test
+  void soTheyAreBesideATruncation() throws Exception {
+    onBoth(TABLE);
+    logChangesTo("t");
+    follow("ALL TABLES");
+    disable();
+    run(
+        source,
+        "TRUNCATE t; INSERT INTO t VALUES (2)",
+        "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED");
+    run(cluster, "ALTER SUBSCRIPTION s ENABLE");
+    awaitStop("public.t");
+  }
+
+  @Test
+  @ExpectedToFail(value = "excused-gaps", withExceptions = AssertionError.class)
+  void soTheyAreIfATriggerSendsAllRowsElsewhere() throws Exception {
+    onBoth(TABLE);
+    logChangesTo();
+    run(
+        cluster,
+        "CREATE TRIGGER away BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION note()",
+        "ALTER TABLE t ENABLE REPLICA TRIGGER away");
+    requireUnsentRowNoticed();
+  }
+
+  private void requireUnsentRowNoticed() throws Exception {
     follow("ALL TABLES");
     disable();
     run(source, "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED");
