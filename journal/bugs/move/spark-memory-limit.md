@@ -1,11 +1,14 @@
-# Real Spark ignores a role's memory limit
+# Real Spark ignored a role's memory limit
 
-Known from the documentation. It is open, as `spark-memory-limit`.
+Known from the documentation.
 
-**Showed.** A list of 300,000 hashes is answered under a limit of 1 MB.
+**Showed.** A list of 300,000 hashes was answered under a limit of 1 MB.
 
-**Cause.** Spark shares its memory among tasks, and has no limit for one query.
+**Cause.** The rows that the pack collects were counted only against the whole heap.
 
-**Not tried.** Running such sessions on the built-in engine would keep the limit, but would serve answers that no witness check has covered.
+**Fix.** They count against the session's limit too, and give `53200`, which makes no blocker. They are what cannot spill there.
+Spark's own sorts and joins have no limit for one query. They spill within a fixed pool, of which each task is sure of its share, so they fail nobody.
 
-**Test.** `SparkClusterTest.aJobKeepsToItsSessionsMemoryLimit`, an expected failure.
+**Cost.** A collected row counts four times its size, so a limited role can be refused on Spark where the built-in engine would spill. On a cluster the limit is for each task.
+
+**Test.** `SparkClusterTest.aJobKeepsToItsSessionsMemoryLimit`.

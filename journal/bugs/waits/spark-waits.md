@@ -1,14 +1,15 @@
-# A job waits over 10 seconds for a lost part of the Spark cluster
+# A job waited over 10 seconds for a lost part of the Spark cluster
 
-Found by the model that listed the promises. It is open in part, as `spark-waits`.
+Found by the model that listed the promises.
 
-**Showed.** A job waited a minute for a frozen batch node. It waits 30 seconds for a frozen executor, and a minute if there is none.
+**Showed.** A job waited a minute for a lost batch node, 30 seconds for a frozen executor, and a minute if there was none.
 
-**Fix, in part.** Under `auto`, a job now gives up on the batch node after five to eight seconds, and runs on its engine node.
+**Cause.** The limits were made long enough for a restart, and a failure got the same ones.
 
-**Cost.** Such a job loses its work, and the cluster, where it used to outlast a restart.
+**Fix.** A job gives up on the batch node after 5 to 9 seconds. An executor counts as lost after 7 silent seconds, and with none left the job ends then, also in the middle of its tasks.
+A node notes in its directory that it runs. Only a start that finds no such note is planned, and only that is waited for.
 
-**Open.** The other waits are as they were, and no shorter one was tried. `aLostDriverCostsOnlyTime` expects a job under `on` to outlast a kill and a start of the batch node, which can take over 10 seconds.
-Spark also has one time limit for a frozen executor and for one that collects garbage.
+**Cost.** A job under `on` gets `40001` where it used to outlast a crash. An executor that pauses for 7 seconds is replaced, and all are if the batch node does. A failed fetch is not tried again, so its rows are computed anew.
 
-**Test.** `SparkClusterTest.underAutoAJobSoonGivesUpOnAFrozenBatchNode`, which failed before, and the expected failure `aJobWaitsTenSecondsAtMost`.
+**Test.** `SparkWaitsTest`, and `SparkClusterTest.aJobWaitsTenSecondsAtMost`. `aLostDriverCostsOnlyTime` demanded the long wait. It now sends a refused write again, which must count once.
+That class freezes executors to hold jobs still, so it sets the former 30 seconds for itself.

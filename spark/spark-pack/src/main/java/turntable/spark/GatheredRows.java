@@ -3,6 +3,7 @@ package turntable.spark;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.Reservation;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.MemoryAccount;
@@ -14,17 +15,22 @@ import turntable.sql.memory.WorkMemory;
  */
 public final class GatheredRows implements AutoCloseable {
   private final WorkMemory memory;
+  private final long limit;
 
   // Guarded by this.
   private long held;
   private boolean closed;
 
-  /** {@code checkCancelled} throws to end a wait for memory. */
-  public GatheredRows(Runnable checkCancelled) {
+  /**
+   * {@code checkCancelled} throws to end a wait for memory. {@code limit} is the session's, or 0.
+   */
+  public GatheredRows(Runnable checkCancelled, long limit) {
+    this.limit = limit;
     memory = new WorkMemory(MemoryAccount.ofHeap(), checkCancelled);
   }
 
   void hold(long bytes) {
+    requireAllowed(bytes);
     Object _ =
         compute(() -> {
           memory.hold(bytes);
@@ -33,6 +39,13 @@ public final class GatheredRows implements AutoCloseable {
           }
           return null;
         });
+  }
+
+  /** Other sessions can run the same statement, so this makes no blocker. */
+  private synchronized void requireAllowed(long bytes) {
+    if (limit != 0 && held + bytes > limit + Reservation.BEYOND_LIMIT_BYTES) {
+      throw Reservation.overLimit("an aggregate or window function on Spark");
+    }
   }
 
   synchronized void release(long bytes) {

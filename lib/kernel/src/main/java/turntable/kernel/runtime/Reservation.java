@@ -8,7 +8,7 @@ import turntable.sql.memory.WorkMemory;
 /** One operator's share of its statement's memory. Used by one thread at a time. */
 public final class Reservation implements Run.Held {
   /** A session's limit leaves out this much of each operator. */
-  private static final long BEYOND_LIMIT_BYTES = 4 << 20;
+  public static final long BEYOND_LIMIT_BYTES = 4 << 20;
 
   /** An operator that has taken this many batches belongs to no short statement. */
   private static final int LIGHT_BATCHES = 16;
@@ -56,7 +56,7 @@ public final class Reservation implements Run.Held {
       return;
     }
     if (!isAllowed(bytes, true)) {
-      throw exhausted(purpose).with('H', "This session is limited by turntable.memory_limit.");
+      throw overLimit(purpose);
     }
     try {
       run.memory().hold(bytes - reserved);
@@ -64,6 +64,10 @@ public final class Reservation implements Run.Held {
       throw e.state() == SqlState.OUT_OF_MEMORY ? exhausted(purpose) : e;
     }
     grow(bytes);
+  }
+
+  public static SqlException overLimit(String purpose) {
+    return exhausted(purpose).with('H', "This session is limited by turntable.memory_limit.");
   }
 
   public static SqlException exhausted(String purpose) {

@@ -280,7 +280,7 @@ public final class Node implements AutoCloseable {
         BlobStore store = own(directory.openStore(transport, catalog));
         spark().startBatchNode(member, transport, catalog, store, tables(catalog, store));
       }
-      case SPARK_WORKER -> spark().startWorker(member, catalog);
+      case SPARK_WORKER -> spark().startWorker(member, transport, catalog);
       case RELAY -> catalog.join(member, () -> Long.MAX_VALUE);
     }
     awaitFleet(catalog, member);

@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -125,10 +126,22 @@ record SparkNodes(
     }
   }
 
+  /** Returns whether this start is planned. After a failure, no statement may wait for it. */
+  private boolean noteRunning() throws IOException {
+    Path note = directory.dataDirectory(self).resolve("running");
+    boolean planned = !Files.exists(note);
+    Files.write(note, new byte[0]);
+    own.accept(() -> Files.deleteIfExists(note));
+    return planned;
+  }
+
   void startBatchNode(
       Member member, Transport transport, Catalog catalog, BlobStore store, Tables tables)
       throws IOException {
-    BatchStart.announce(transport, catalog, member);
+    boolean planned = noteRunning();
+    if (planned) {
+      BatchStart.announce(transport, catalog, member);
+    }
     int executorMb =
         cluster.withRole(Role.SPARK_WORKER).stream()
             .mapToInt(NodeDescription::memoryMb)
@@ -148,14 +161,18 @@ record SparkNodes(
             cluster.needsTls() ? directory.read(ClusterDirectory.AUTHORITY) : null,
             tables,
             store,
-            executorMb);
+            executorMb,
+            planned);
     own.accept(
         InstalledEngines.start(ENGINE, SparkRoles.class, roles -> roles.batchNode(host, batch)));
     catalog.join(member, () -> Long.MAX_VALUE);
   }
 
   /** The workers on one machine share its cores. */
-  void startWorker(Member member, Catalog catalog) throws IOException {
+  void startWorker(Member member, Transport transport, Catalog catalog) throws IOException {
+    if (noteRunning()) {
+      BatchStart.announceWorker(transport, catalog);
+    }
     long here =
         cluster.withRole(Role.SPARK_WORKER).stream()
             .filter(node -> node.machine().equals(self.machine()))

@@ -41,10 +41,12 @@ import turntable.sql.plan.Rewritten;
  */
 public final class BatchCall {
   /**
-   * For a batch node that was lost under a job that may run nowhere else. It is about twice what a
-   * restart takes.
+   * For a batch node that was lost under a job that may run nowhere else. With the last call, it is
+   * under ten seconds.
    */
-  private static final Duration WAIT_FOR_RESTART = Duration.ofSeconds(60);
+  private static final Duration WAIT_FOR_RESTART = Duration.ofSeconds(8);
+
+  private static final Duration LAST_CALL_WAIT = Duration.ofSeconds(1);
 
   private static final Duration WAIT_FOR_ANY = Duration.ofSeconds(5);
   private static final Duration CALL_WAIT = Duration.ofSeconds(3);
@@ -243,6 +245,7 @@ public final class BatchCall {
   private <Q, R> @Nullable R ask(Method<Q, R> method, Q request) {
     job.setIdle(true);
     try {
+      Duration callWait = CALL_WAIT;
       do {
         Member node = node(services);
         CompletableFuture<R> reply =
@@ -250,13 +253,14 @@ public final class BatchCall {
                 ? null
                 : services
                     .transport()
-                    .call(node.address(), method, request, Deadline.after(CALL_WAIT));
+                    .call(node.address(), method, request, Deadline.after(callWait));
         if (reply != null && succeeds(reply)) {
           patience = Deadline.after(insists() ? WAIT_FOR_RESTART : WAIT_FOR_ANY);
           return reply.join();
         }
         succeeds(
             new CompletableFuture<>().orTimeout(RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS));
+        callWait = patience.remainingNanos() < CALL_WAIT.toNanos() ? LAST_CALL_WAIT : CALL_WAIT;
       } while (!patience.passed() || (insists() && services.batchStart().isUnderWay()));
       return null;
     } finally {

@@ -41,6 +41,7 @@ public interface SparkRoles {
    * @param door its port for executors
    * @param authority the certificate by which executors know the nodes, or null without TLS
    * @param executorMb each executor's heap, or 0 on the operator's own cluster
+   * @param planned false if its last process failed
    */
   record Batch(
       Transport transport,
@@ -49,7 +50,8 @@ public interface SparkRoles {
       @Nullable String authority,
       Tables tables,
       BlobStore store,
-      int executorMb) {}
+      int executorMb,
+      boolean planned) {}
 
   /** Returns once the node serves. The caller joins the fleet for it. */
   AutoCloseable batchNode(Host host, Batch batch);

@@ -3,6 +3,7 @@ package turntable.engine.run;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.engineapi.BatchProtocol;
@@ -10,7 +11,10 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 
-/** Tells a batch node that is starting, which takes many seconds, from one that is gone. */
+/**
+ * Tells a node of the Spark cluster that makes a planned start, which takes many seconds, from one
+ * that has failed.
+ */
 public final class BatchStart {
   /** Several times what a start takes on a busy machine. */
   private static final Duration LONGEST = Duration.ofSeconds(60);
@@ -21,10 +25,22 @@ public final class BatchStart {
 
   /** On the batch node: keeps the engine nodes waiting until it has joined the fleet. */
   public static void announce(Transport transport, Catalog catalog, Member self) {
+    announce(
+        transport, catalog, Member.Role.ENGINE_B, () -> catalog.fleet().members().contains(self));
+  }
+
+  /** On a worker: keeps the batch node waiting for the executor. */
+  public static void announceWorker(Transport transport, Catalog catalog) {
+    Deadline end = Deadline.after(LONGEST.dividedBy(2));
+    announce(transport, catalog, Member.Role.BATCH, end::passed);
+  }
+
+  private static void announce(
+      Transport transport, Catalog catalog, Member.Role to, BooleanSupplier started) {
     Deadline end = Deadline.after(LONGEST);
     Thread.startVirtualThread(() -> {
-      while (!catalog.fleet().members().contains(self) && !end.passed()) {
-        for (Member node : catalog.fleet().withRole(Member.Role.ENGINE_B)) {
+      while (!started.getAsBoolean() && !end.passed()) {
+        for (Member node : catalog.fleet().withRole(to)) {
           transport.send(node.address(), BatchProtocol.STARTING, Method.NOTHING);
         }
         LockSupport.parkNanos(REPEAT.toNanos());
@@ -32,7 +48,7 @@ public final class BatchStart {
     });
   }
 
-  /** On an engine node. */
+  /** On the node that waits. */
   public void listen(Transport transport) {
     transport.serve(
         BatchProtocol.STARTING,

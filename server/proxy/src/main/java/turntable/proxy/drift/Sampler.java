@@ -18,6 +18,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.controlapi.KnownShape;
+import turntable.engineapi.Terms;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.call.Runner;
@@ -53,13 +54,15 @@ final class Sampler {
   private static final int MAX_OFFERS = 5_000;
   private static final int SAMPLES_PER_TURN = 32;
 
+  /** {@code batchRows} sends B's side to the Spark cluster if the client's run went there. */
   record Offer(
       Watch watch,
       Statement statement,
       Invocation invocation,
       ReadPoint point,
       long at,
-      long micros) {
+      long micros,
+      long batchRows) {
     /**
      * Until the shape has been sampled, its time at the proxy stands for its cost on each engine.
      */
@@ -92,6 +95,7 @@ final class Sampler {
       long now,
       long micros) {
     watch.runs.increment();
+
     if (watch.firstRun == null && canBeKept(statement, invocation, point)) {
       // It is kept for long, so without its session and the other tables of a shared read point.
       Map<Long, TableHead> heads =
@@ -105,16 +109,37 @@ final class Sampler {
               Shadow.on(Engine.A, invocation, List.of(), new Cancellation()),
               new ReadPoint(point.position(), point.definitionsAt(), heads),
               now,
-              micros);
+              micros,
+              batchRowsOf(statement, invocation, point));
     }
     if (now - watch.offeredAt > OFFER_GAP_NANOS
         && watch.known.verdict() == KnownShape.Verdict.PASSED
         && offers.size() < MAX_OFFERS) {
       watch.offeredAt = now;
       if (canBeKept(statement, invocation, point)) {
-        offers.put(watch, new Offer(watch, statement, invocation, point, now, micros));
+        offers.put(
+            watch,
+            new Offer(
+                watch,
+                statement,
+                invocation,
+                point,
+                now,
+                micros,
+                batchRowsOf(statement, invocation, point)));
       }
     }
+  }
+
+  /** The cluster has not checked a shape that runs on engine A. */
+  private static long batchRowsOf(Statement statement, Invocation invocation, ReadPoint point) {
+    boolean onB =
+        invocation.forced() != null
+            ? invocation.forced() == Engine.B
+            : Arrays.stream(statement.tableIds())
+                .anyMatch(
+                    id -> requireNonNull(point.tables().get(id)).route().engine() == Engine.B);
+    return onB ? invocation.cancellation().terms().batchRows() : Terms.NEVER_BATCH;
   }
 
   private static boolean canBeKept(Statement statement, Invocation invocation, ReadPoint point) {
@@ -187,6 +212,10 @@ final class Sampler {
     try {
       Shadow.Outcome outcome = shadow.compare(runner, offer);
       micros = Math.max(1, outcome.microsOnA() + outcome.microsOnB());
+      if (offer.batchRows() == Terms.ALWAYS_BATCH) {
+        // No engine node sees the executors' time.
+        micros = Math.max(micros, (System.nanoTime() - start) / 1_000);
+      }
       slowdowns.note(
           offer.watch(),
           offer.statement(),

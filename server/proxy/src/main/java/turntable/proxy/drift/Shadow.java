@@ -131,7 +131,7 @@ final class Shadow {
   }
 
   private Sample within(Duration limit, Runner runner, Engine engine, Sampler.Offer run) {
-    try (TimeBox box = new TimeBox(limit)) {
+    try (TimeBox box = new TimeBox(limit, run.batchRows())) {
       return sample(
           runner,
           run.statement(),

@@ -3,6 +3,7 @@ package turntable.proxy.drift;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import turntable.engineapi.Terms;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -12,10 +13,15 @@ import turntable.sql.SqlState;
  * run was short, since it has other draws and none of the transaction's changes.
  */
 final class TimeBox implements AutoCloseable {
-  private final Cancellation cancellation = new Cancellation();
+  private final Cancellation cancellation;
   private final CompletableFuture<Boolean> overdue = new CompletableFuture<>();
 
   TimeBox(Duration limit) {
+    this(limit, Terms.NEVER_BATCH);
+  }
+
+  TimeBox(Duration limit, long batchRows) {
+    cancellation = new Cancellation(Terms.NONE.withBatchRows(batchRows));
     var _ =
         overdue
             .completeOnTimeout(true, limit.toMillis(), TimeUnit.MILLISECONDS)

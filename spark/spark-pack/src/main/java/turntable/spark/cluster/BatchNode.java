@@ -12,6 +12,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
 import turntable.engine.WitnessService;
 import turntable.engine.batch.SparkRoles;
+import turntable.engine.run.BatchStart;
 import turntable.engine.run.PlanCache;
 import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
@@ -36,7 +37,14 @@ final class BatchNode implements AutoCloseable {
           Thread.ofPlatform().daemon().name("batch-sweeper").factory());
 
   BatchNode(SparkRoles.Host host, SparkRoles.Batch batch, Map<String, String> settings) {
-    cluster = new ClusterEngine(host.scratch(), settings, new Door(host, batch));
+    BatchStart workers = new BatchStart();
+    workers.listen(batch.transport());
+    cluster =
+        new ClusterEngine(
+            host.scratch(),
+            settings,
+            new Door(host, batch),
+            new Attendance(batch.planned(), workers));
     services =
         new Services(
             Engine.B,
@@ -64,7 +72,13 @@ final class BatchNode implements AutoCloseable {
         });
     transport.serveBlocking(
         BatchProtocol.JOBS,
-        _ -> new BatchProtocol.Jobs(jobs.values().stream().map(BatchJob::progress).toList()));
+        // A sample has no session.
+        _ ->
+            new BatchProtocol.Jobs(
+                jobs.values().stream()
+                    .map(BatchJob::progress)
+                    .filter(job -> job.session() != 0)
+                    .toList()));
     long version = cluster.version();
     transport.serve(Trial.BUILD, _ -> CompletableFuture.completedFuture(version));
     transport.serveBlocking(

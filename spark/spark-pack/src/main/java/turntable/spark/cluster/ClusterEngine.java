@@ -45,11 +45,11 @@ import turntable.sql.type.SqlType;
 final class ClusterEngine implements QueryEngine {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterEngine.class);
 
-  /** With no executor for this long, a job gives up and the driver registers anew. */
-  private static final Duration WAIT_FOR_EXECUTORS = Duration.ofSeconds(60);
+  /** With no executor for this long, the driver registers anew. */
+  static final Duration WAIT_FOR_EXECUTORS = Duration.ofSeconds(60);
 
   /** For a job that comes when they have been gone for longer. */
-  private static final Duration LEAST_WAIT = Duration.ofSeconds(2);
+  private static final Duration LEAST_WAIT = Duration.ofMillis(500);
 
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_ATTEMPTS = 4;
@@ -65,17 +65,23 @@ final class ClusterEngine implements QueryEngine {
 
   private final Events events = new Events();
   private final Door door;
+  private final Attendance attendance;
   private final Driver driver;
   private final SparkEngine spark;
   private volatile int executors;
-  private volatile Deadline expectedBy = Deadline.after(WAIT_FOR_EXECUTORS);
+
   private volatile boolean closed;
 
-  ClusterEngine(Path scratch, Map<String, String> settings, Door door) {
+  ClusterEngine(Path scratch, Map<String, String> settings, Door door, Attendance attendance) {
     this.door = door;
+    this.attendance = attendance;
     driver =
         Driver.ofCluster(
-            scratch, settings, context -> context.listenerBus().addToQueue(events, "turntable"));
+            scratch,
+            settings,
+            context ->
+                List.of(events, attendance)
+                    .forEach(each -> context.listenerBus().addToQueue(each, "turntable")));
     spark = new SparkEngine(driver);
     Thread.ofPlatform().daemon().name("spark-watch").start(this::watch);
   }
@@ -86,9 +92,7 @@ final class ClusterEngine implements QueryEngine {
       try {
         SparkContext context = driver.context();
         executors = context.isStopped() ? 0 : context.getExecutorIds().size();
-        if (executors > 0) {
-          expectedBy = Deadline.after(WAIT_FOR_EXECUTORS);
-        }
+
         if (context.isStopped() || patience.passed()) {
           LOG.warn("the Spark cluster has no executor for this node, which registers again");
           driver.restart();
@@ -123,7 +127,7 @@ final class ClusterEngine implements QueryEngine {
     Deadline least = Deadline.after(LEAST_WAIT);
     while (executors == 0 || driver.context().isStopped()) {
       checkCancelled.run();
-      if (least.passed() && expectedBy.passed()) {
+      if (least.passed() && !attendance.isExpected()) {
         throw new UnavailableException("it has no executor");
       }
       LockSupport.parkNanos(POLL.toNanos());
@@ -199,8 +203,8 @@ final class ClusterEngine implements QueryEngine {
       for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
         awaitExecutors(environment::checkCancelled);
         long before = events.losses();
-        try {
-          BatchStream rows = query.open(slots, parameters, environment, tasks.get(), labels());
+        try (Staffed staffed = new Staffed(environment)) {
+          BatchStream rows = query.open(slots, parameters, staffed, tasks.get(), labels());
           if (!varies || !lostSince(before)) {
             return rows;
           }
@@ -217,6 +221,34 @@ final class ClusterEngine implements QueryEngine {
       }
       throw new UnavailableException(
           "executors were lost in each of " + MAX_ATTEMPTS + " attempts");
+    }
+  }
+
+  /** Spark's tasks would wait for an executor without end. Once it is closed, none is needed. */
+  private final class Staffed implements Environment.Forwarding, AutoCloseable {
+    private final Environment base;
+    private volatile boolean computed;
+
+    Staffed(Environment base) {
+      this.base = base;
+    }
+
+    @Override
+    public Environment base() {
+      return base;
+    }
+
+    @Override
+    public void checkCancelled() {
+      base.checkCancelled();
+      if (!computed && executors == 0 && !attendance.isExpected()) {
+        throw new UnavailableException("it has lost its executors");
+      }
+    }
+
+    @Override
+    public void close() {
+      computed = true;
     }
   }
 

@@ -15,7 +15,8 @@ record OnExecutor(
     long transactionTime,
     long statementTime,
     @Nullable Double fixedDraw,
-    IntervalStyle intervalStyle)
+    IntervalStyle intervalStyle,
+    long memoryLimit)
     implements SparkPack.Surroundings {
   private static final Map<Long, GatheredRows> BY_TASK = new ConcurrentHashMap<>();
 
@@ -24,7 +25,8 @@ record OnExecutor(
         statement.transactionTime(),
         statement.statementTime(),
         statement.fixedDraw(),
-        statement.intervalStyle());
+        statement.intervalStyle(),
+        statement.memoryLimit());
   }
 
   /** The driver, which folds constants, has no task. */
@@ -49,7 +51,7 @@ record OnExecutor(
     return BY_TASK.computeIfAbsent(
         task.taskAttemptId(),
         id -> {
-          GatheredRows rows = new GatheredRows(task::killTaskIfInterrupted);
+          GatheredRows rows = new GatheredRows(task::killTaskIfInterrupted, memoryLimit);
           task.addTaskCompletionListener(
               (org.apache.spark.util.TaskCompletionListener)
                   _ -> {

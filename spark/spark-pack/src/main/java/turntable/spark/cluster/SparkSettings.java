@@ -29,6 +29,9 @@ record SparkSettings(SparkRoles.Host host) {
   static final int WORKER_PAGES_PORT = 2;
   static final int EXECUTOR_BLOCKS_PORT = 3;
 
+  /** A frozen executor holds up its tasks, and those that read from it, for this long. */
+  private static final String LONGEST_SILENCE = "7s";
+
   private static final String MASTER = "spark.master";
   private static final String EXECUTOR_OPTIONS = "spark.executor.extraJavaOptions";
 
@@ -62,10 +65,10 @@ record SparkSettings(SparkRoles.Host host) {
     Map<String, String> settings = new HashMap<>();
     settings.put("spark.authenticate", "true");
     settings.put("spark.network.crypto.enabled", Boolean.toString(host.encrypted()));
-    // A frozen executor holds up its tasks for this long.
     settings.put("spark.network.timeout", "30s");
-    settings.put("spark.network.timeoutInterval", "5s");
-    settings.put("spark.executor.heartbeatInterval", "5s");
+    settings.put("spark.network.timeoutInterval", "500ms");
+    settings.put("spark.executor.heartbeatInterval", "1s");
+    settings.put("spark.storage.blockManagerHeartbeatTimeoutMs", LONGEST_SILENCE);
     if (!hasOutsideMaster()) {
       settings.put("spark.authenticate.secret", secret("spark"));
       settings.put("spark.network.crypto.cipher", "AES/GCM/NoPadding");
@@ -102,7 +105,10 @@ record SparkSettings(SparkRoles.Host host) {
     settings.put("spark.task.reaper.threadDump", "false");
     settings.put("spark.task.reaper.pollingInterval", "5s");
     settings.put("spark.task.reaper.killTimeout", "15s");
-    settings.put("spark.shuffle.io.retryWait", "1s");
+    // A task that fetches from a frozen executor fails, and those rows are computed again.
+    settings.put("spark.shuffle.io.maxRetries", "0");
+    settings.put("spark.shuffle.io.connectionTimeout", LONGEST_SILENCE);
+    settings.put("spark.shuffle.sasl.timeout", LONGEST_SILENCE);
     settings.put("spark.locality.wait", "0");
     settings.put("spark.scheduler.mode", "FAIR");
     settings.putAll(host.settings());

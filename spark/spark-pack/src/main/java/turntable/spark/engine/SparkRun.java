@@ -67,7 +67,7 @@ public final class SparkRun {
 
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private final GatheredRows gathered = new GatheredRows(this::requireWanted);
+  private final GatheredRows gathered;
 
   SparkRun(
       List<Source> sources,
@@ -79,6 +79,7 @@ public final class SparkRun {
     this.sources = sources;
     this.types = types;
     this.environment = environment;
+    gathered = new GatheredRows(this::requireWanted, environment.memoryLimit());
     scratch = new Run(new Run.Inputs(this::rowsIn, List.of(), environment, resources), 0);
     UNDER_WAY.put(id, this);
     onEnd(() -> UNDER_WAY.remove(id));

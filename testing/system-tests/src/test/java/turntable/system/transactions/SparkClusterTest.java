@@ -29,7 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -60,7 +59,11 @@ class SparkClusterTest {
   private Client oracle;
 
   @BeforeAll
-  static void start(@TempDir Path root) {
+  static void start(@TempDir Path root, @TempDir Path settings) throws IOException {
+    // These tests freeze executors to hold a job still. SparkWaitsTest has the real limit.
+    Path patient =
+        Files.writeString(
+            settings.resolve("spark.conf"), "spark.storage.blockManagerHeartbeatTimeoutMs 30s\n");
     postgres = new Postgres();
     cluster =
         new ProcessCluster(
@@ -70,7 +73,8 @@ class SparkClusterTest {
             "--engines-b=1",
             "--catalogs=1",
             "--blobs=1",
-            "--spark-workers=2");
+            "--spark-workers=2",
+            "--spark-conf=" + patient);
   }
 
   @AfterAll
@@ -321,11 +325,12 @@ class SparkClusterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "spark-memory-limit", withExceptions = AssertionError.class)
   void aJobKeepsToItsSessionsMemoryLimit() {
     batch.must("SET turntable.memory_limit = '1MB'");
     assertThat(batch.run("SELECT cardinality(array_agg(md5(s))) FROM t WHERE id < 300000"))
         .isEqualTo("error 53200");
+    batch.must("RESET turntable.memory_limit");
+    both("SELECT cardinality(array_agg(md5(s))) FROM t WHERE id < 300000");
   }
 
   /** The new process is slowed down, as on a busy machine. */
@@ -363,7 +368,6 @@ class SparkClusterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "spark-waits", withExceptions = AssertionError.class)
   void aJobWaitsTenSecondsAtMost() {
     assertThat(endWithoutBatchNode("on", Duration.ofSeconds(10))).isEqualTo("error 40001");
   }
@@ -504,7 +508,13 @@ class SparkClusterTest {
     awaitJob("tasks > 0");
     cluster.signal("KILL", "batch-1");
     cluster.turntable("node", "start", "batch-1").checked();
-    assertThat(write.join()).isEqualTo(oracle.must("UPDATE t SET v = v + 1"));
+    String answer = write.join();
+    // A refusal must have had no effect, or rows would gain two.
+    for (Deadline end = Deadline.after(Duration.ofMinutes(1));
+        answer.equals("error 40001") && !end.passed(); ) {
+      answer = batch.run("UPDATE t SET v = v + 1 WHERE " + SLOWLY);
+    }
+    assertThat(answer).isEqualTo(oracle.must("UPDATE t SET v = v + 1"));
     requireSameRows("t");
   }
 
