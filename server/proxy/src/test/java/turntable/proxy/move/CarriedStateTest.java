@@ -48,7 +48,7 @@ class CarriedStateTest {
         Arguments.of(
             PastReading.class,
             "named carried",
-            "cluster transaction settings temporarySchema entered shown"),
+            "cluster transaction settings temporarySchema entered shown clockOffsetMillis"),
         Arguments.of(DrawnValues.class, "values cache", "transaction"),
         Arguments.of(TemporarySchema.class, "name", "services processId"),
         Arguments.of(Settings.class, "initial sources declared committed", "state reported"),
