@@ -57,6 +57,14 @@ public final class BlobNode implements AutoCloseable {
 
   private static final int MAX_LISTED_NAMES = 100_000;
 
+  /**
+   * Behind a stalled disk, further puts fail. Their senders try again, or repair makes the copy.
+   */
+  private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private static final long PUT_OVERHEAD_BYTES = 1 << 10;
+
+  private final AtomicLong waitingBytes = new AtomicLong();
   private final Settings settings;
   private final ObjectDirectory directory;
   private final PlacementEntry placement;
@@ -173,7 +181,13 @@ public final class BlobNode implements AutoCloseable {
   }
 
   CompletableFuture<Stored> startPut(BlobProtocol.Put put) {
-    return CompletableFuture.supplyAsync(() -> put(put), writers);
+    long bytes = put.contents().length + PUT_OVERHEAD_BYTES;
+    if (waitingBytes.getAndAdd(bytes) > MAX_WAITING_BYTES) {
+      waitingBytes.addAndGet(-bytes);
+      return CompletableFuture.completedFuture(Stored.FAILED);
+    }
+    return CompletableFuture.supplyAsync(() -> put(put), writers)
+        .whenComplete((_, _) -> waitingBytes.addAndGet(-bytes));
   }
 
   private Stored put(BlobProtocol.Put put) {
