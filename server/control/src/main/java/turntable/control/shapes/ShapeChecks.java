@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
@@ -25,16 +26,15 @@ public final class ShapeChecks {
 
   private final Transport transport;
   private final Catalog catalog;
-  private final AtomicLong progress = new AtomicLong();
+  private final Headway headway = new Headway();
 
   public ShapeChecks(Transport transport, Catalog catalog) {
     this.transport = transport;
     this.catalog = catalog;
   }
 
-  /** Without engine B, a proxy's half of each check is only thrown away. */
   public long progress() {
-    return catalog.fleet().withRole(Member.Role.ENGINE_B).isEmpty() ? 0 : progress.get();
+    return headway.rounds();
   }
 
   KnownShape check(KnownShape shape) {
@@ -48,11 +48,11 @@ public final class ShapeChecks {
         proxy,
         transport.call(
             proxy.address(), ControlProtocol.CHECK, shape, Deadline.after(Survey.LONGEST_CHECK)),
-        () -> askAbout(shape, proxy, worked));
+        check -> askAbout(shape, proxy, worked, check));
   }
 
   /** The proxy may only be waiting for a node of engine B. */
-  private void askAbout(KnownShape shape, Member proxy, AtomicLong worked) {
+  private void askAbout(KnownShape shape, Member proxy, AtomicLong worked, Headway.Check check) {
     var _ =
         transport
             .call(
@@ -62,7 +62,7 @@ public final class ShapeChecks {
                 Deadline.after(TimeLimits.SILENCE))
             .thenAccept(now -> {
               if (now > worked.getAndSet(now)) {
-                progress.incrementAndGet();
+                check.gotOn();
               }
             });
   }
@@ -79,22 +79,26 @@ public final class ShapeChecks {
     }
     answers.forEach((proxy, answer) -> {
       try {
-        await(proxy, answer, progress::incrementAndGet);
+        await(proxy, answer, Headway.Check::gotOn);
       } catch (RpcException _) {
         // Its shapes stay untimed, as they may without a fault.
       }
     });
   }
 
-  private <R> R await(Member proxy, CompletableFuture<R> answer, Runnable eachSlice) {
-    while (!Futures.awaitFor(answer, SLICE_NANOS)) {
-      if (!catalog.fleet().members().contains(proxy)) {
-        throw new RpcException(RpcException.Reason.TIMED_OUT, proxy.name() + " has left the fleet");
+  private <R> R await(
+      Member proxy, CompletableFuture<R> answer, Consumer<Headway.Check> eachSlice) {
+    try (Headway.Check check = headway.begin()) {
+      while (!Futures.awaitFor(answer, SLICE_NANOS)) {
+        if (!catalog.fleet().members().contains(proxy)) {
+          throw new RpcException(
+              RpcException.Reason.TIMED_OUT, proxy.name() + " has left the fleet");
+        }
+        eachSlice.accept(check);
       }
-      eachSlice.run();
+      R answered = Transport.await(answer);
+      check.succeeded();
+      return answered;
     }
-    R answered = Transport.await(answer);
-    progress.incrementAndGet();
-    return answered;
   }
 }

@@ -110,8 +110,7 @@ public final class DriftGuard implements AutoCloseable {
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
     transport.serveBlocking(
         ControlProtocol.CHECK_PROGRESS,
-        key ->
-            Optional.ofNullable(shapes.find(key)).map(watch -> watch.trialNanos.get()).orElse(0L));
+        key -> Optional.ofNullable(shapes.find(key)).map(watch -> watch.signsOfB.get()).orElse(0L));
     transport.serveBlocking(ControlProtocol.REPORT, _ -> report(link));
     transport.serveBlocking(
         ControlProtocol.SAMPLE_NOW,

@@ -37,6 +37,9 @@ final class Watch {
   /** How long this proxy has worked on its checks, and nodes of engine B have been heard to. */
   final AtomicLong trialNanos = new AtomicLong();
 
+  /** How often nodes of engine B have been heard to work on them. */
+  final AtomicLong signsOfB = new AtomicLong();
+
   final Example example;
   volatile KnownShape known;
   volatile List<String> rules = List.of();
@@ -110,5 +113,11 @@ final class Watch {
     long now = System.nanoTime();
     trialNanos.addAndGet(now - nanoTime);
     return now;
+  }
+
+  /** As {@link #noteTrialSince}, for time that engine B has vouched for. */
+  long noteWorkOfBSince(long nanoTime) {
+    signsOfB.incrementAndGet();
+    return noteTrialSince(nanoTime);
   }
 }

@@ -282,10 +282,10 @@ final class WitnessCheck {
           transport.call(node.address(), Trial.BUILD, Method.NOTHING, patience);
       awaitUnlessReplaced(probe, node, patience);
       Transport.await(probe);
-      heardAt = watch.noteTrialSince(heardAt);
+      heardAt = watch.noteWorkOfBSince(heardAt);
     }
     Trial.Answers answers = Transport.await(reply);
-    watch.noteTrialSince(heardAt);
+    watch.noteWorkOfBSince(heardAt);
     if (answers.limit() != null) {
       throw new SqlException(SqlState.BEYOND_ENGINE, answers.limit());
     }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,11 +19,14 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.protocol.Request;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.witness.Trial;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
+import turntable.sql.memory.Futures;
 import turntable.system.EmbeddedCluster;
 import turntable.system.indexes.InterceptingTransport;
 import turntable.system.transactions.Client;
@@ -32,6 +37,9 @@ import turntable.system.transactions.Client;
 class SilencesTest {
   /** Twice the promise, for a busy machine. */
   private static final Duration IN_TIME = Duration.ofSeconds(20);
+
+  /** A statement whose wait has passed for long work takes longer. */
+  private static final Duration UNRENEWED = TimeLimits.STATEMENT.plus(TimeLimits.LONGEST_SILENCE);
 
   private EmbeddedCluster cluster;
   private volatile BiPredicate<Method<?, ?>, Object> unanswered = (_, _) -> false;
@@ -112,16 +120,52 @@ class SilencesTest {
   void aSurveyThatWaitsForEngineBIsNotGettingOn() throws SQLException {
     List<String> nodes = List.of("engine-b-1", "engine-b-2");
     nodes.forEach(cluster::stop);
-    try (Client viewer = client("proxy-2", "without_b")) {
+    try (Client viewer = client("proxy-2", "without_b");
+        Client second = client("proxy-2", "without_b");
+        Client third = client("proxy-1", "without_b")) {
       viewer.must("CREATE TABLE t (id int)", "SET turntable.result_cache = off");
-      for (int i = 0; i < 5; i++) {
-        viewer.must("SELECT id * id - id FROM t WHERE id = " + i);
+      for (int i = 0; i < 5 * 8; i++) {
+        viewer.must("SELECT id * id" + " - id".repeat(1 + i / 5) + " FROM t WHERE id = " + i);
       }
-      assertThat(viewer.start("SELECT * FROM turntable.needs_engine_a"))
-          .succeedsWithin(IN_TIME)
-          .isEqualTo("error 40001");
+      List<CompletableFuture<String>> reads =
+          Stream.of(viewer, second, third)
+              .map(reader -> reader.start("SELECT * FROM turntable.needs_engine_a"))
+              .toList();
+      assertAllRefused(reads);
     } finally {
       nodes.forEach(cluster::start);
+    }
+  }
+
+  private static void assertAllRefused(List<CompletableFuture<String>> reads) {
+    assertThat(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)))
+        .succeedsWithin(UNRENEWED);
+    assertThat(reads).extracting(CompletableFuture::join).containsOnly("error 40001");
+  }
+
+  /** Engine B stays in the fleet, and the other proxy's checks succeed. */
+  @Test
+  void readersOfTheMovesViewsDoNotKeepEachOtherWaiting() throws SQLException {
+    unanswered = (method, _) -> method.equals(Trial.RUN) || method.equals(Trial.BUILD);
+    List<Client> readers = new ArrayList<>();
+    try (Client sender = client("proxy-1", "cut_from_b")) {
+      sender.must("CREATE TABLE t (id int)", "SET turntable.result_cache = off");
+      for (int i = 0; i < 5 * 40; i++) {
+        sender.must("SELECT id" + " - id".repeat(1 + i / 5) + " FROM t WHERE id = " + i);
+      }
+      List<CompletableFuture<String>> reads = new ArrayList<>();
+      Deadline end = Deadline.after(UNRENEWED);
+      do {
+        readers.add(client("proxy-2", "cut_from_b"));
+        reads.add(readers.getLast().start("SELECT * FROM turntable.needs_engine_a"));
+      } while (!Futures.awaitFor(reads.getFirst(), 700_000_000) && !end.passed());
+
+      assertThat(reads.getFirst()).isDone();
+      assertAllRefused(reads);
+    } finally {
+      for (Client reader : readers) {
+        reader.close();
+      }
     }
   }
 
