@@ -10,7 +10,7 @@ Found by a model tester of SQL, with random statements.
 
 **Failed try.** With no limit, a delete of 20,000 parents took over 25 seconds in place of 1.5, as a model tester found.
 
-**Open** (`details-by-path`): a statement with over 100 parents still gets the early `23503`.
+Past 100 parents, halving finds the first that has children, and only those around it go in turn. From then on a child has the default, so the order no longer matters, unless the default differs between children.
 
 **Cost.** Two statements for each deleted or changed parent under such a key.
 

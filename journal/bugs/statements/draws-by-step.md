@@ -1,4 +1,4 @@
-# The queries and writes of one statement drew one after the other (in part open)
+# The queries and writes of one statement drew one after the other
 
 **How it showed.** `INSERT ... SELECT nextval('s') ... RETURNING nextval('s')` stored 1, 2, 3 and returned 4, 5, 6. PostgreSQL stores 1, 3, 5. An upsert with `SET version = DEFAULT` numbered its rows in another order,
 and so did an `INSERT` that selects from a write in `WITH`. With `currval('s')` in that `INSERT`, every row got the last value, where PostgreSQL gives each its own.
@@ -19,7 +19,7 @@ A window over input that draws row by row gives each row once the rows so far se
 And a `RETURNING` value that the `INSERT` did not read was not computed, so its error was lost. Draws are now moved only if the statement has no `currval` or `lastval`, and that `RETURNING` cannot fail.
 The refusal had also missed joins, and now follows the rows through joins, later writes and `RETURNING` (`RowsInStep`).
 
-**Open.** In other forms, the writes of one statement draw the same values as in PostgreSQL, each once, but in another order. Moving the draws into a `RETURNING` does not reach them:
+**No bug.** In other forms, the writes of one statement draw the same values as in PostgreSQL, each once, but in another order. Moving the draws into a `RETURNING` does not reach them:
 
 | Form | Why not |
 | --- | --- |
@@ -28,9 +28,9 @@ The refusal had also missed joins, and now follows the rows through joins, later
 | A `RETURNING` that can fail | Its error would be lost |
 | A write that is joined, or read twice | The reader needs more than the row at hand |
 
-PostgreSQL's manual calls the order of such writes unpredictable, and it does follow the plan. `WITH w AS (INSERT ... nextval('s') ... RETURNING *) INSERT ... SELECT nextval('s') FROM w JOIN k USING (i)`
+PostgreSQL's manual (7.8.4) calls the order of such writes unpredictable, and it does follow the plan. `WITH w AS (INSERT ... nextval('s') ... RETURNING *) INSERT ... SELECT nextval('s') FROM w JOIN k USING (i)`
 drew 4, 5, 6 on PostgreSQL 15, and 2, 4, 6 once `k` had an index.
 
-**Test.** `cases/draws.txt`, which also has the open cases, and `RefusedStepsTest`.
+**Test.** `cases/draws.txt`, which for those forms compares the values drawn, and `RefusedStepsTest`.
 
 Found by: a developer, with a search against PostgreSQL.

@@ -10,6 +10,8 @@ Found by model testers of stored code, and by counting calls beside PostgreSQL.
 
 **Cost.** In a procedure or a `DO`, a loop that draws or locks makes a round trip for each row: 0.5 to 4.5 ms on an overloaded machine. A model tester's loop over 3,000 draws went from 0.1 to 13.6 s.
 
-**Open,** as `repeated-calls`: a stable call that reads no column runs once in a comparison, and PostgreSQL runs it for each row unless it uses an index. That is what lets a key be used, so no fix was tried.
+A loop whose `LIMIT` fits in its first fetch has no cursor. With one, a worker that had waited took two round trips for each of 19,000 rows that had dropped out, and passed its 30 s in the replay through a function.
+
+**No bug.** A stable call that reads no column runs once in a comparison, and PostgreSQL runs it for each row unless it uses an index. Its manual (38.7) lets the optimizer make one call of many for a `STABLE` function, and requires `VOLATILE` of one with effects. That is among the docs' differences, and the case now counts a volatile function's calls.
 
 **Test.** `cases/rows-reached.txt`, `cases/routine-differences.txt`.

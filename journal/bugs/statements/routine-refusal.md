@@ -6,8 +6,8 @@ Found by a model tester of stored code, and by the model that listed the promise
 
 **Cause.** Older rows were never read under a newer column. A statement that has entered a routine is never started again.
 
-**Fix.** A read may use a column that was added without a rewrite, also under `REPEATABLE READ`.
+**Fix.** A read may use a column that was added without a rewrite, also under `REPEATABLE READ`. It may also use a text column that has only been lengthened.
 
-**Open,** as `routine-refusal`: a column whose type has changed, and the `08007`. `40001` would have the client repeat what is committed, and a freed lock cannot be taken back once another has held it. Giving the answer would take resuming a procedure at its last commit, which was not tried.
+**Open,** as `routine-refusal`: any other change of type, and the `08007`. `40001` would have the client repeat what is committed, and a freed lock cannot be taken back once another has held it. Giving the answer would take resuming a procedure at its last commit, which was not tried.
 
 **Test.** `cases/routine-differences.txt`.

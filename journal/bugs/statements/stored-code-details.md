@@ -6,8 +6,12 @@ B181. Found by model testers of stored code and of applications.
 
 **Cause.** Each had its own.
 
-**Fix.** All of those follow PostgreSQL. So does `RETURN QUERY`, which dropped the rows of a read from before a caught error. Those of a write or a locking read are still dropped, as `stored-code-details`; no fix was tried.
+**Fix.** All of those follow PostgreSQL. So does `RETURN QUERY`, which dropped the rows of a read from before a caught error.
 
-**Cost.** A `RETURNING` that reads a sequence or a setting under triggers goes row by row.
+Under a handler, the proxy now computes the changes of such a write (`Division.IN_PROXY`), and halves a lot that fails to find the row (`FailingRow`). A locking read halves its locks.
 
-**Test.** `cases/routine-rows.txt`, `cases/triggered-writes.txt`.
+**Open,** as `stored-code-details`: a writer that picks the rows of a locking subquery computes their values too, and gives none if one fails. A write gives none of a lot whose key it waits for in vain.
+
+**Cost.** A `RETURNING` that reads a sequence or a setting under triggers goes row by row. A write in `RETURN QUERY` under a handler takes two more round trips for each 2,000 rows.
+
+**Test.** `cases/routine-rows.txt`, `cases/triggered-writes.txt`, `cases/rows-before-failure.txt`.

@@ -12,8 +12,9 @@ Probes are numbered after the steps, and none is sent while engine A has a node 
 **Measured.** Of 773 random statements, 740 were accepted, and all gave PostgreSQL's rows on both engines. With the row held by another session, 36 still met the lock only here.
 Another 13 met it only in PostgreSQL, whose plan can compute a value that the answer does not need.
 
-**Open (`subquery-locks`).** An `UPDATE` or `DELETE` takes a lock that only its row's values rule out, and a `MERGE` takes all of its own. After a wait such a row is tested again and may take the other branch, where a skipped lock would look empty.
-A lock under a volatile condition is taken too.
+**Second fix.** Where no probe can tell, the lock is put off (`LateLocks`). Its reader then runs in the proxy, and takes the lock when it first asks for the rows (`LateRows`). That covers `MERGE`, `DO UPDATE`, settings, volatile values and a row that is tested again. All the reader's rows pass through the proxy.
+
+**Open (`subquery-locks`).** A locking step would see the statement's own changes. So it is still taken before the statement, or a routine in it, writes one of its tables or sets a savepoint.
 
 **Failed try.** Skipping those too, and running the whole statement again if a changed row got to the lock. It drew its sequences twice.
 

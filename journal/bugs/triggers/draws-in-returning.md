@@ -8,9 +8,9 @@ Found by the replay of the cases with a trigger, with a check and through a curs
 
 **Fix.** Queries that share a sequence run in the proxy, row by row, and a query around the write asks for each row (`AskedRows`). So does a cursor's first step if it draws. `SourceConditions` gives each side of a join its terms before the plan is cut, in reads too.
 
-**Still open** (`draws-by-path`): a write with a trigger whose rows a locking subquery picks.
+If a locking subquery picks the rows, the writer returns them as they were before any wait (`LateDraws`). The proxy computes each change, and computes it again if the row has changed.
 
-**Failed try.** Leaving those draws to the proxy gave the right order, but lost the second draw that PostgreSQL makes for a row that changed during a wait. Only the writer knows of that change. It was undone.
+**Failed try.** Leaving only the draws to the proxy gave the right order, but lost the second draw that PostgreSQL makes for a row that changed during a wait. Only the writer knows of that change. It was undone.
 
 **Cost.** A round trip for each row of such a write or cursor.
 

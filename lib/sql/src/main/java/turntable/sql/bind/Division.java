@@ -7,5 +7,8 @@ package turntable.sql.bind;
 public enum Division {
   /** Those of release fd38b102, under which a write may run a volatile subquery more than once. */
   FIRST,
-  SECOND
+  SECOND,
+
+  /** As the second, but the proxy computes a write's changes even if a writer could. */
+  IN_PROXY
 }

@@ -30,15 +30,10 @@ record LockProbes(List<Source> parts, Binding binding) {
    * @param done the ids of the parts that have run by then
    */
   @Nullable Plan before(Source lock, Set<Integer> done) {
-    List<Program.Write<Plan>> writers =
-        parts.stream().filter(part -> needs(part, lock)).flatMap(LockProbes::writeOf).toList();
-    if (!writers.stream().allMatch(LockProbes::isForeseeable)) {
+    if (!writersOver(lock).allMatch(LockProbes::isForeseeable)) {
       return null;
     }
-    boolean steady = writers.stream().allMatch(write -> write.command() == Program.Command.INSERT);
-    Expr demand =
-        new Demand(lock.id(), id -> queriesOf(part -> part.id() == id), steady, binding)
-            .ofAll(queriesOf(part -> part.id() < 0 || StepBinder.writes(part)));
+    Expr demand = demandFor(lock, isSteady(lock));
     if (demand.equals(Exprs.TRUE)) {
       return null;
     }
@@ -47,6 +42,28 @@ record LockProbes(List<Source> parts, Binding binding) {
             Demand.rowIf(demand),
             List.of(new Plan.Assignment(binding.column("needed", SqlType.BOOL), Exprs.TRUE)));
     return isKnownBefore(probe, lock, done) ? probe : null;
+  }
+
+  /** Whether only running the statement can tell if it gets to the lock. */
+  boolean leavesOpen(Source lock, Set<Integer> done) {
+    Expr demand = demandFor(lock, true);
+    return !demand.equals(Exprs.TRUE)
+        && (!writersOver(lock).allMatch(LockProbes::isForeseeable)
+            || !demand.equals(demandFor(lock, isSteady(lock)))
+            || !isKnownBefore(Demand.rowIf(demand), lock, done));
+  }
+
+  private Stream<Program.Write<Plan>> writersOver(Source lock) {
+    return parts.stream().filter(part -> needs(part, lock)).flatMap(LockProbes::writeOf);
+  }
+
+  private boolean isSteady(Source lock) {
+    return writersOver(lock).allMatch(write -> write.command() == Program.Command.INSERT);
+  }
+
+  private Expr demandFor(Source lock, boolean steady) {
+    return new Demand(lock.id(), id -> queriesOf(part -> part.id() == id), steady, binding)
+        .ofAll(queriesOf(part -> part.id() < 0 || StepBinder.writes(part)));
   }
 
   /** After a wait a row of a MERGE can take any branch, and a late value is not in the changes. */

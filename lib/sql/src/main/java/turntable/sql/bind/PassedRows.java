@@ -81,7 +81,7 @@ record PassedRows(LockingSubquery lockingSubquery, Scope outer) {
     return fields;
   }
 
-  private static boolean isDraw(Expr expr) {
+  static boolean isDraw(Expr expr) {
     return expr instanceof Expr.Call call && call.function().equals(Functions.nextValue());
   }
 

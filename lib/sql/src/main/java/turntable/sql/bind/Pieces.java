@@ -121,7 +121,9 @@ public record Pieces(
     if (division == Division.FIRST) {
       return new Maker(statement, division).make();
     }
-    BoundStatement split = SavedSources.splitForProxy(statement);
+    BoundStatement split =
+        SavedSources.splitForProxy(
+            division == Division.IN_PROXY ? LateRows.askedFor(statement) : statement);
     return new Maker(WriteDivider.canShare(split) ? split : statement, division).make();
   }
 
@@ -180,7 +182,9 @@ public record Pieces(
 
     /** A query that needs no pieces by itself has them because it is read bit by bit. */
     private Plan withLiveSettings(Plan query) {
-      return division != Division.FIRST && (!areNeeded(whole) || LiveSettings.mayChangeIn(whole))
+      return division != Division.FIRST
+              && ((division == Division.SECOND && !areNeeded(whole))
+                  || LiveSettings.mayChangeIn(whole))
           ? LiveSettings.marked(query, whole)
           : query;
     }

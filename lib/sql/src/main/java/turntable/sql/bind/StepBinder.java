@@ -198,14 +198,13 @@ final class StepBinder {
             : firstHidden
                 + touched.size()
                 + common.stream().map(Source::id).toList().indexOf(source.id());
+    LockProbes probes =
+        new LockProbes(Stream.concat(common.stream(), Stream.of(main)).toList(), binding);
     if (feeds >= 0) {
-      tables.redefine(source.id(), WriteSteps.rows(feeds, output, binding));
+      boolean late = locksOnly(program) && probes.leavesOpen(source, done);
+      tables.redefine(source.id(), WriteSteps.rows(feeds, output, late, binding));
     }
-    Plan probe =
-        locksOnly(program)
-            ? new LockProbes(Stream.concat(common.stream(), Stream.of(main)).toList(), binding)
-                .before(source, done)
-            : null;
+    Plan probe = locksOnly(program) ? probes.before(source, done) : null;
     parts.add(
         new WriteSteps.Part(
             program, feeds, touches, output.size(), probe == null ? null : tables.around(probe)));

@@ -133,13 +133,19 @@ final class WriteDivider {
     Program.OnConflict<Plan> onConflict = write.onConflict();
     Plan update = onConflict == null ? null : onConflict.update();
     if (needProxy(update)) {
+      if (division == Division.IN_PROXY) {
+        return forTriggers(write);
+      }
       throw SqlException.unsupported(
           "calling a stored or session function in DO UPDATE, in a statement with stored functions,");
     }
     boolean checks = needProxy(write.violations());
     boolean byTurns = division != Division.FIRST && Pieces.drawsByTurns(write);
+    boolean drawsLate = drawsLate(write);
     boolean computes =
         checks
+            || drawsLate
+            || division == Division.IN_PROXY
             || byTurns
             || Pieces.returnsRowByRow(write)
             || needProxy(write.changes())
@@ -157,6 +163,7 @@ final class WriteDivider {
     boolean returns =
         checks
             || byTurns
+            || drawsLate
             || reads(write.returning(), Source.Role.SAVED)
             || (computes
                 && division != Division.FIRST
@@ -171,6 +178,9 @@ final class WriteDivider {
       addChanged(row.subList(0, row.size() - 2), write);
     }
     Plan changed = returns ? scanOf(Source.Role.CHANGED) : null;
+    if (drawsLate) {
+      writes.add(barePickOf(write));
+    }
     if (locks) {
       writes.add(lockOf(write));
     }
@@ -188,18 +198,18 @@ final class WriteDivider {
                 : write.returning(),
             computes ? null : write.recheck(),
             List.of(),
-            write.subqueryLock(),
-            write.lateTies(),
+            computes ? null : write.subqueryLock(),
+            computes ? null : write.lateTies(),
             write.strength(),
             false,
             null));
     return new Here(
-        computes ? cut(write.changes()) : null,
+        computes && !drawsLate ? cut(write.changes()) : null,
         locks ? recheckOf(write) : null,
         checks ? write.violations() : null,
         returns ? cut(write.returning()) : null,
         null,
-        computes ? shiftOf(write) : null);
+        computes && !drawsLate ? shiftOf(write) : null);
   }
 
   /** Every row passes through the proxy. */
@@ -239,7 +249,7 @@ final class WriteDivider {
     if (update != null) {
       writes.add(plain(write, Program.Command.UPDATE, changes, null, violations, null));
     } else if (picks) {
-      writes.add(pickOf(write));
+      writes.add(drawsLate(write) ? barePickOf(write) : pickOf(write));
     }
     boolean locks = write.command() != Program.Command.INSERT;
     if (locks || update != null) {
@@ -248,7 +258,7 @@ final class WriteDivider {
     writes.add(main);
     return new Here(
         picks ? null : cut(write.changes()),
-        locks && !picks ? recheckOf(write) : null,
+        locks && (!picks || drawsLate(write)) ? recheckOf(write) : null,
         checks ? write.violations() : null,
         cut(write.returning()),
         cut(update),
@@ -321,14 +331,62 @@ final class WriteDivider {
     List<Field> change = Field.of(picked.output());
     Collections.rotate(change.subList(0, width + first), first);
     Plan recheck = write.recheck();
+    return pick(
+        write,
+        changes,
+        binding.project(picked, change),
+        recheck == null ? null : picking(recheck, first, width));
+  }
+
+  private boolean drawsLate(Program.Write<Plan> write) {
+    return switch (division) {
+      case FIRST -> false;
+      case SECOND -> LateDraws.suit(write);
+      case IN_PROXY -> write.subqueryLock() != null;
+    };
+  }
+
+  /** For {@link LateDraws}. It returns each picked row as it was before any wait. */
+  private Program<Plan> barePickOf(Program.Write<Plan> write) {
+    int first = firstColumn(write);
+    Source target = whole.sources().get(write.target());
+    int width = target.types().size() - 2;
+    Plan changes = picking(LateDraws.without(write.changes()), first, width);
+    addChanged(changes.output().subList(first, first + width + first), write);
+    Plan picked = scanOf(Source.Role.CHANGED);
+    List<Field> head = Field.of(picked.output().subList(width, width + first));
+    widened =
+        widened.withSlot(
+            new Source(Source.Role.TABLE, target.names(), target.types(), target.key()),
+            whole.relations().get(write.target()));
+    Plan found = scanOf(Source.Role.TABLE);
+    List<Expr> sameKey = new ArrayList<>();
+    for (int place : target.key()) {
+      sameKey.add(
+          new Expr.Compare(
+              Expr.Comparison.EQUAL,
+              new Expr.Reference(found.output().get(place)),
+              head.get(3 + sameKey.size()).value()));
+    }
+    Plan recheck = write.recheck();
+    Plan rows = new Plan.Join(Plan.JoinKind.INNER, picked, found, Exprs.and(sameKey), false);
+    return pick(
+        write,
+        changes,
+        binding.project(rows, Field.of(found.output())),
+        recheck == null ? null : picking(LateDraws.without(recheck), first, width));
+  }
+
+  private static Program<Plan> pick(
+      Program.Write<Plan> write, Plan changes, Plan returning, @Nullable Plan recheck) {
     return new Program.Write<>(
         write.command(),
         write.target(),
         changes,
         null,
         null,
-        binding.project(picked, change),
-        recheck == null ? null : picking(recheck, first, width),
+        returning,
+        recheck,
         List.of(),
         write.subqueryLock(),
         write.lateTies(),

@@ -211,15 +211,24 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
 
   /** The rows of a parameter, under these columns' names and types. */
   static Plan rows(int parameter, List<Column> shape, Binding binding) {
+    return rows(parameter, shape, false, binding);
+  }
+
+  /** With {@code late} they are {@link LateRows}. */
+  static Plan rows(int parameter, List<Column> shape, boolean late, Binding binding) {
     if (shape.stream().anyMatch(column -> column.type().kind() == TypeKind.RECORD)) {
       throw SqlException.unsupported("a whole row that passes between the writes of one statement");
     }
-    return rowsAs(parameter, binding.copies(shape), binding);
+    return rowsAs(parameter, binding.copies(shape), late ? LateRows.COLUMN : "row", binding);
   }
 
   /** The first fields of a parameter's rows, as these very columns. */
   static Plan rowsAs(int parameter, List<Column> columns, Binding binding) {
-    Column row = binding.column("row", ROWS.element());
+    return rowsAs(parameter, columns, "row", binding);
+  }
+
+  private static Plan rowsAs(int parameter, List<Column> columns, String name, Binding binding) {
+    Column row = binding.column(name, ROWS.element());
     Plan scan =
         new Plan.FunctionScan(
             Functions.table("unnest", List.of(ROWS)),

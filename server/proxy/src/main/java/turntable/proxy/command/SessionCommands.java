@@ -110,6 +110,7 @@ final class SessionCommands {
         session.transaction().placeOfNext(call.place().isLast()),
         Long.MAX_VALUE,
         call.asValues(),
+        null,
         null);
   }
 

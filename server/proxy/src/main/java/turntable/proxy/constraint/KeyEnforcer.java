@@ -42,6 +42,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.KeyRules;
 import turntable.sql.schema.KeyRules.Action;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.Trigger;
@@ -463,7 +464,31 @@ final class KeyEnforcer implements AfterWrites.Queue {
     return run(keys, Execution.Snapshot.NEWEST, queries -> queries.findChild(orphans, lock)) > 0;
   }
 
+  /** A child whose default is a key that has had its turn is left to its own, later check. */
   private void act(Item key, KeyChange change, List<List<@Nullable Object>> rows, boolean deleted) {
+    KeyRules rules = key.foreignKey().rules();
+    if (rows.size() < 2
+        || (deleted ? rules.onDelete() : rules.onUpdate()) != Action.SET_DEFAULT
+        || !transaction.checks().defers(key)) {
+      actAtOnce(key, change, rows, deleted);
+    } else if (rows.size() <= MOST_DEFAULTS_IN_TURN) {
+      rows.forEach(row -> actAtOnce(key, change, List.of(row), deleted));
+    } else {
+      // Once any child has the default, the order of the later parents no longer matters.
+      List<List<@Nullable Object>> first = rows.subList(0, rows.size() / 2);
+      List<List<@Nullable Object>> rest = rows.subList(first.size(), rows.size());
+      if (anyChildren(change.with(first))) {
+        act(key, change, first, deleted);
+        actAtOnce(key, change, rest, deleted);
+      } else {
+        actAtOnce(key, change, first, deleted);
+        act(key, change, rest, deleted);
+      }
+    }
+  }
+
+  private void actAtOnce(
+      Item key, KeyChange change, List<List<@Nullable Object>> rows, boolean deleted) {
     if (rows.isEmpty()) {
       return;
     }
@@ -476,14 +501,6 @@ final class KeyEnforcer implements AfterWrites.Queue {
             change.with(rows.stream().map(row -> holders.lost(row, change.namedId())).toList()),
             rows);
     Action action = deleted ? link.key().rules().onDelete() : link.key().rules().onUpdate();
-    if (action == Action.SET_DEFAULT
-        && rows.size() > 1
-        && rows.size() <= MOST_DEFAULTS_IN_TURN
-        && transaction.checks().defers(key)) {
-      // A child that gets a key which has had its turn is left to its own, later check.
-      rows.forEach(row -> act(key, change, List.of(row), deleted));
-      return;
-    }
     switch (action) {
       case NO_ACTION -> checkOrDefer(key, old.change());
       case RESTRICT -> old.batches().forEach(batch -> requireNoChild(link, batch, false));

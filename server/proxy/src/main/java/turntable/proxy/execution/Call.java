@@ -2,6 +2,7 @@ package turntable.proxy.execution;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.planning.Planned;
 import turntable.proxy.transaction.Place;
@@ -14,6 +15,7 @@ import turntable.proxy.wire.Replies.Field;
  * @param firstRows how many rows the client asks for at first
  * @param asValues whether the rows are for a routine, and are to come as values
  * @param snapshot that of the stable function which runs it, or null for one of its own
+ * @param early is shown a write's rows as they are made, for a caller that keeps them if it fails
  */
 public record Call(
     List<@Nullable Object> parameters,
@@ -21,21 +23,22 @@ public record Call(
     Place place,
     long firstRows,
     boolean asValues,
-    @Nullable CallerSnapshot snapshot) {
+    @Nullable CallerSnapshot snapshot,
+    @Nullable Consumer<List<@Nullable Object[]>> early) {
   public Call(List<@Nullable Object> parameters, @Nullable List<Boolean> formats, Place place) {
-    this(parameters, formats, place, Long.MAX_VALUE, false, null);
+    this(parameters, formats, place, Long.MAX_VALUE, false, null, null);
   }
 
   public Call at(Place other) {
-    return new Call(parameters, formats, other, firstRows, asValues, snapshot);
+    return new Call(parameters, formats, other, firstRows, asValues, snapshot, early);
   }
 
   public Call taking(long rows) {
-    return new Call(parameters, formats, place, rows, asValues, snapshot);
+    return new Call(parameters, formats, place, rows, asValues, snapshot, early);
   }
 
   public Call on(@Nullable CallerSnapshot given) {
-    return new Call(parameters, formats, place, firstRows, asValues, given);
+    return new Call(parameters, formats, place, firstRows, asValues, given, early);
   }
 
   /** The statement's columns in the formats that are wanted. Null if it returns no rows. */

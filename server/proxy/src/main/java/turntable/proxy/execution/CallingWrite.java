@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -25,16 +26,20 @@ import turntable.sql.schema.Definition;
  * and sends them in lots.
  */
 final class CallingWrite {
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Computed(@Nullable Object[] asSent, long notices) implements PiecedWrite.Unsent {}
+
   private final PiecedWrite write;
   private final Program.Write<Plan> program;
   private final Session session;
 
   /** Changes wait here for their rows' locks, and then among the unsent. */
-  private final WaitingRows<@Nullable Object[]> unlocked;
+  private final WaitingRows<Computed> unlocked;
 
-  private final WaitingRows<@Nullable Object[]> unsent;
+  private final WaitingRows<Computed> unsent;
   private final Set<List<@Nullable Object>> upserted = new HashSet<>();
   private long statementsSeen;
+  private long noticesSeen;
   private long count;
 
   private CallingWrite(Session session, PiecedWrite write) {
@@ -42,6 +47,7 @@ final class CallingWrite {
     this.unlocked = new WaitingRows<>(session, this::lock);
     this.unsent = new WaitingRows<>(session, this::send);
     this.statementsSeen = session.nesting().statements();
+    this.noticesSeen = session.notices().mark();
     this.write = write;
     this.program = write.program;
   }
@@ -53,17 +59,22 @@ final class CallingWrite {
       Confirmed confirmed,
       Invocation invocation,
       BiFunction<Confirmed, Invocation, Result> writer) {
-    confirmed.plan().statement().requireNoTriggers();
     return PiecedWrite.run(
         session,
         engines,
         confirmed,
         invocation,
         writer,
-        write ->
-            write.pieces.here().onConflict() == null
-                ? new CallingWrite(session, write).writeAll(invocation.supplied())
-                : upsertAll(session, write, invocation.supplied()));
+        null,
+        write -> writeAll(session, write, invocation.supplied()));
+  }
+
+  /** Returns how many rows it has written. */
+  static long writeAll(Session session, PiecedWrite write, @Nullable Supplies supplied) {
+    write.confirmed.plan().statement().requireNoTriggers();
+    return write.pieces.here().onConflict() == null
+        ? new CallingWrite(session, write).writeAll(supplied)
+        : upsertAll(session, write, supplied);
   }
 
   /** A DO UPDATE that the proxy computes goes the way that it would among triggers. */
@@ -77,14 +88,14 @@ final class CallingWrite {
   }
 
   private long writeAll(@Nullable Supplies supplied) {
-    if (write.pieces.here().rows() != null) {
-      try (ValueRows rows = write.changes(supplied)) {
+    if (write.pieces.here().rows() != null || write.computesPicked()) {
+      try (unlocked;
+          unsent;
+          ValueRows rows = write.changes(supplied)) {
         write.whileOpen(
+            unlocked::flush,
             this::flush,
-            () -> {
-              write.forEachLot(rows, lot -> lot.forEach(this::take));
-              flush();
-            });
+            () -> write.forEachLot(rows, lot -> lot.forEach(this::take)));
       }
     }
     if (!write.hasSent()) {
@@ -94,18 +105,21 @@ final class CallingWrite {
   }
 
   private void take(@Nullable Object[] change) {
+    long notices = session.notices().mark();
     if (write.pieces.here().recheck() == null) {
-      pass(change, () -> {});
+      pass(change, notices, () -> {});
     } else {
-      unlocked.add(change, change);
+      unlocked.add(new Computed(change, notices), change);
     }
     if (write.rowByRow) {
       flush();
-    } else if (session.nesting().statements() != statementsSeen) {
+    } else if (session.nesting().statements() != statementsSeen
+        || (notices != noticesSeen && write.pieces.here().violations() != null)) {
       // A routine has acted on this row, which must be settled before the next one's is called.
       unlocked.flush();
     }
     statementsSeen = session.nesting().statements();
+    noticesSeen = session.notices().mark();
   }
 
   private void flush() {
@@ -114,19 +128,30 @@ final class CallingWrite {
   }
 
   /** Passes on the changes that still apply, each to the newest state of its locked row. */
-  private void lock(List<@Nullable Object[]> lot) {
-    write.forEachLocked(lot, UnaryOperator.identity(), this::pass);
+  private void lock(List<Computed> lot) {
+    IdentityHashMap<@Nullable Object[], Long> marks = new IdentityHashMap<>();
+    lot.forEach(each -> marks.put(each.asSent(), each.notices()));
+    write.forEachLocked(
+        lot.stream().<@Nullable Object[]>map(Computed::asSent).toList(),
+        UnaryOperator.identity(),
+        (change, untouched) ->
+            pass(change, marks.getOrDefault(change, session.notices().mark()), untouched));
   }
 
-  private void pass(@Nullable Object[] change, Runnable requireUntouched) {
+  private void pass(@Nullable Object[] change, long notices, Runnable requireUntouched) {
+    long unchecked = session.notices().mark();
     write.requireChecks(change, this::flush);
     requireUntouched.run();
     write.noteChanged(change);
-    unsent.add(change, change);
+    long checked = session.notices().mark();
+    unsent.add(new Computed(change, checked == unchecked ? notices : checked), change);
   }
 
-  private void send(List<@Nullable Object[]> changes) {
-    Result result = write.send(write.pieces.write(), changes);
+  private void send(List<Computed> lot) {
+    write.write(lot, (_, result) -> noteWritten(result));
+  }
+
+  private void noteWritten(Result result) {
     for (@Nullable Object[] row : ValueRows.of(result).all()) {
       if (program.onConflict() != null && program.onConflict().update() != null) {
         write.requireChecks(asInsert(row), this::flush);

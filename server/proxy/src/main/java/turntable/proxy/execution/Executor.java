@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
 import turntable.proxy.dispatch.fleet.Supplies;
+import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.Reruns;
 import turntable.proxy.dispatch.retry.RetryBudget;
@@ -25,6 +27,7 @@ import turntable.proxy.transaction.RelationLocks;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
+import turntable.sql.bind.RowSteps;
 
 /**
  * Runs a session's queries and writes: it gets a snapshot, checks the rights, takes the table locks
@@ -131,7 +134,9 @@ public final class Executor {
   private Outcome startEarlyOrRepeat(Execution execution, Planned statement, Attempt attempt) {
     Call call = execution.call();
     Confirmed assumed =
-        call.firstRows() == 0 || execution.snapshot() != Execution.Snapshot.OF_TRANSACTION
+        call.firstRows() == 0
+                || call.early() != null
+                || execution.snapshot() != Execution.Snapshot.OF_TRANSACTION
             ? null
             : planning.assume(statement, call.place(), after::follow);
     ReadPoint taken = null;
@@ -327,6 +332,33 @@ public final class Executor {
         : attempt.run(statement, confirmed);
   }
 
+  private Result runWatched(
+      Planned statement,
+      Confirmed confirmed,
+      Call call,
+      Consumer<List<@Nullable Object[]>> watcher) {
+    Confirmed write = writes.inProxy(confirmed);
+    Invocation invocation =
+        engines.invocation(argumentsOf(statement, write, call), List.of(), null).forValues();
+    try {
+      return writes.inTransaction(
+          call.place(), true, queue -> writes.stage(write, invocation, queue, watcher));
+    } catch (SqlException error) {
+      if (RowSteps.showInFetches(confirmed.plan().bound()) && FailingRow.mayCause(error)) {
+        new RowByRow(session, engines, writes)
+            .showRowsBeforeFailure(confirmed, statement.arguments(call.parameters()), watcher);
+      }
+      throw error;
+    }
+  }
+
+  /** A routine's variables are not constants, so what no row needs of them does not fail. */
+  private List<@Nullable Object> argumentsOf(Planned statement, Confirmed confirmed, Call call) {
+    return call.asValues() && !call.parameters().isEmpty()
+        ? engines.withSessionValues(confirmed.plan(), confirmed.entries(), call.parameters())
+        : engines.arguments(statement, confirmed, call.parameters());
+  }
+
   private Outcome attemptWhole(Planned statement, Confirmed confirmed, Call call) {
     CachedPlan plan = confirmed.plan();
     List<Field> fields = call.fieldsOf(statement);
@@ -347,11 +379,11 @@ public final class Executor {
     if (byRow != null) {
       return byRow;
     }
-    // A routine's variables are not constants, so what no row needs of them does not fail.
-    List<@Nullable Object> arguments =
-        call.asValues() && !call.parameters().isEmpty()
-            ? engines.withSessionValues(plan, confirmed.entries(), call.parameters())
-            : engines.arguments(statement, confirmed, call.parameters());
+    Consumer<List<@Nullable Object[]>> watcher = call.early();
+    if (watcher != null) {
+      return Outcome.of(plan, fields, runWatched(statement, confirmed, call, watcher));
+    }
+    List<@Nullable Object> arguments = argumentsOf(statement, confirmed, call);
     if (here) {
       return new Outcome.Rows(
           requireNonNull(fields),

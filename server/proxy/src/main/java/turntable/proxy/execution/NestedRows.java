@@ -55,6 +55,7 @@ public record NestedRows(
   /**
    * Runs a query or a write, and keeps its first rows.
    *
+   * @param keepsWritten whether even a write that fails gives the rows from before that
    * @param snapshot null for one of the statement's own
    */
   public static NestedRows of(
@@ -62,6 +63,7 @@ public record NestedRows(
       Authority authority,
       List<@Nullable Object> arguments,
       long most,
+      boolean keepsWritten,
       @Nullable CallerSnapshot snapshot,
       Session session,
       Executor executor) {
@@ -75,6 +77,7 @@ public record NestedRows(
                 ? !plan.statement().isKeyedWrite()
                 : plan.hasEffects()
                     || plan.bound().volatility() == ScalarFunction.Volatility.VOLATILE);
+    List<@Nullable Object[]> early = new ArrayList<>(0);
     Call call =
         new Call(
             arguments,
@@ -82,11 +85,18 @@ public record NestedRows(
             Place.FOLLOWED,
             stops ? most : Long.MAX_VALUE,
             true,
-            snapshot);
+            snapshot,
+            keepsWritten && plan.writes() && !plan.fields().isEmpty() ? early::addAll : null);
     // It belongs to the transaction of the statement around it.
     session.transaction().work();
     Execution execution = Execution.of(statement, call, new Execution.Whole()).as(authority);
-    Outcome outcome = executor.run(execution);
+    Outcome outcome;
+    try {
+      outcome = executor.run(execution);
+    } catch (SqlException error) {
+      ValueRows rows = ValueRows.endingIn(early, error);
+      return first(most, plan.fields(), _ -> rows.lots().get());
+    }
     try (Answer answer = outcome.answer()) {
       NestedRows rows = of(answer, true, most, session);
       return outcome instanceof Outcome.Changed write

@@ -33,7 +33,6 @@ import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
-import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
 import turntable.sql.type.RowValue;
@@ -164,19 +163,14 @@ final class PieceRun implements AutoCloseable {
                                 slot -> data.apply(slot).estimatedRows())
                             .open(data, arguments, environment)));
     // A session is for one thread.
-    ValueRows asAsked =
-        new ValueRows(
-            () ->
-                Resources.withoutHelpers(() ->
-                        session
-                            .nesting()
-                            .whileUsing(tables, () -> Optional.ofNullable(rows.lots().get())))
-                    .orElse(null),
-            rows::close);
-    // Stable routines give their rows singly, and a write would lock each by itself.
-    return confirmed.plan().writes() && given.isEmpty() && RoutineCall.onlyStableIn(query)
-        ? asAsked.gathered(Batches.ROWS, PiecedWrite.LOT_BYTES)
-        : asAsked;
+    return new ValueRows(
+        () ->
+            Resources.withoutHelpers(() ->
+                    session
+                        .nesting()
+                        .whileUsing(tables, () -> Optional.ofNullable(rows.lots().get())))
+                .orElse(null),
+        rows::close);
   }
 
   /** For a piece that takes these rows of changes, which break this check. */

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Request;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
+import turntable.kernel.vector.Batches;
 import turntable.metadata.Rights;
 import turntable.proxy.dispatch.QueryView;
 import turntable.proxy.dispatch.call.Invocation;
@@ -48,11 +50,13 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.KeyShift;
 import turntable.sql.bind.Pieces;
+import turntable.sql.bind.SharedDraws;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.RoutineCall;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
@@ -110,6 +114,10 @@ final class PiecedWrite {
   private final @Nullable IndexRights indexRights;
 
   private final long wantedRows;
+  private final @Nullable Consumer<List<@Nullable Object[]>> early;
+
+  /** The changes that are being gathered into a lot, and whose rows are not yet locked. */
+  private final List<@Nullable Object[]> gathering = new ArrayList<>();
 
   /** The rows of the query around the write, if that has run in step with it. */
   private @Nullable List<@Nullable Object[]> answered;
@@ -126,8 +134,10 @@ final class PiecedWrite {
       Confirmed confirmed,
       PieceRun run,
       long wantedRows,
+      @Nullable Consumer<List<@Nullable Object[]>> early,
       BiFunction<Confirmed, Invocation, Result> writer) {
     this.wantedRows = wantedRows;
+    this.early = early;
     this.session = session;
     this.confirmed = confirmed;
     this.run = run;
@@ -140,13 +150,15 @@ final class PiecedWrite {
     this.table = requireNonNull(confirmed.plan().statement().target());
     this.rowByRow =
         Pieces.returnsRowByRow(program)
-            || (here.rows() != null && Pieces.drawsByTurns(program))
+            || (computesPicked() && SharedDraws.anyIn(program.changes()))
+            || (here.rows() != null && Pieces.drawsByTurns(program) && drawsForEachRow())
             || (!program.enclosed()
                 && !program.command().locksOnly()
                 && mindsItsTurn(here.returning()));
     this.upsertsInLots =
         program.fires() == null
-            && here.violations() == null
+            && early == null
+            && !RoutineCall.anyVolatileIn(here.violations())
             && !mindsItsTurn(here.onConflict())
             && program.strength() == Program.Strength.NO_KEY_UPDATE
             && table.definition() instanceof Definition.Table stored
@@ -167,6 +179,7 @@ final class PiecedWrite {
 
   /**
    * {@code writer} runs one piece in the transaction. {@code work} returns how many rows it wrote.
+   * {@code early} is as in {@link Call}.
    */
   static Result run(
       Session session,
@@ -174,6 +187,7 @@ final class PiecedWrite {
       Confirmed confirmed,
       Invocation invocation,
       BiFunction<Confirmed, Invocation, Result> writer,
+      @Nullable Consumer<List<@Nullable Object[]>> early,
       ToLongFunction<PiecedWrite> work) {
     try (PieceRun run =
         new PieceRun(
@@ -182,14 +196,32 @@ final class PiecedWrite {
             confirmed,
             invocation.parameters(),
             new StatementContext(session, confirmed.entries()))) {
-      PiecedWrite write = new PiecedWrite(session, confirmed, run, invocation.wantedRows(), writer);
+      PiecedWrite write =
+          new PiecedWrite(session, confirmed, run, invocation.wantedRows(), early, writer);
       try {
-        long count = work.applyAsLong(write);
-        return run.answer(write.answer(), count, invocation);
+        long count = write.finish(work);
+        return run.answer(write.answer(null), count, invocation);
       } catch (RerunException rerun) {
         throw write.sentAny ? Conflicts.definitionChanged() : rerun;
       }
     }
+  }
+
+  private long finish(ToLongFunction<PiecedWrite> work) {
+    try {
+      return work.applyAsLong(this);
+    } catch (SqlException error) {
+      if (early != null && !returned.isEmpty() && error.origin() == SqlException.Origin.POSTGRES) {
+        var _ = answer(error);
+      }
+      throw error;
+    }
+  }
+
+  /** A saved source draws once, however many queries read it. */
+  private boolean drawsForEachRow() {
+    return Stream.<@Nullable Plan>of(here.rows(), here.onConflict(), here.returning())
+        .anyMatch(query -> query != null && SharedDraws.anyIn(query));
   }
 
   /** Whether it reads or changes a sequence or a setting, as making the next row may. */
@@ -229,12 +261,70 @@ final class PiecedWrite {
     return overtaken;
   }
 
-  /** Meanwhile {@code flush} is run before a routine looks at the target. */
-  void whileOpen(Runnable flush, Runnable work) {
-    session.nesting().whileWriting(table.id(), flush, () -> overtaken++, work);
+  /**
+   * Meanwhile {@code lock} is run before a routine may wait, and {@code flush} before it looks at
+   * the target. That is also run at the end.
+   */
+  void whileOpen(Runnable lock, Runnable flush, Runnable work) {
+    Runnable all =
+        () -> {
+          flush.run();
+          lockGathered();
+        };
+    Runnable toTheEnd =
+        () -> {
+          try {
+            work.run();
+            lock.run();
+          } catch (SqlException error) {
+            if (error.code().matches("(22|23|P0).*")
+                || (early != null && error.origin() == SqlException.Origin.POSTGRES)) {
+              // An earlier row's error goes first.
+              flush.run();
+            }
+            throw error;
+          }
+          flush.run();
+        };
+    session.nesting().whileWriting(table.id(), lock, all, () -> overtaken++, toTheEnd);
+  }
+
+  private void lockGathered() {
+    if (here.recheck() != null) {
+      var _ = lock(gathering);
+    }
+    gathering.clear();
+  }
+
+  /** Stable routines give their rows singly, and each would be locked by itself. */
+  private ValueRows inLots(Plan changes) {
+    ValueRows rows = run.open(changes, Map.of());
+    return RoutineCall.onlyStableIn(changes)
+        ? rows.shownTo(gathering::addAll)
+            .gathered(Batches.ROWS, LOT_BYTES)
+            .shownTo(_ -> gathering.clear())
+        : rows;
+  }
+
+  /**
+   * Whether the writer only picks the rows of a locking subquery, and leaves their changes to this.
+   */
+  boolean computesPicked() {
+    return program.subqueryLock() != null && here.recheck() != null;
+  }
+
+  private ValueRows changesTo(List<@Nullable Object[]> picked) {
+    Iterator<@Nullable Object[]> rest = picked.iterator();
+    ValueRows singly =
+        new ValueRows(() -> rest.hasNext() ? changesTo(rest.next(), List.of()) : null, () -> {});
+    return rowByRow ? singly : singly.gathered(Batches.ROWS, LOT_BYTES);
   }
 
   ValueRows changes(@Nullable Supplies supplied) {
+    if (program.subqueryLock() != null) {
+      ValueRows picked = ValueRows.of(send(pieces.pick(), List.of()));
+      return computesPicked() ? changesTo(picked.all()) : picked;
+    }
     KeyShift shift = here.shift();
     if (shift != null) {
       Plan keys = shift.keys();
@@ -244,12 +334,13 @@ final class PiecedWrite {
               : KeyShifts.among(
                   run.open(keys, Map.of()), Plans.types(keys.output()), shift.widths());
       if (shifts == KeyShifts.FROM_LATER_ROWS) {
-        return run.open(shift.asWritten(), Map.of());
+        return inLots(shift.asWritten());
       }
     }
-    return run.open(
-        requireNonNull(here.rows()),
-        supplied == null ? Map.of() : Map.of(Source.Role.SUPPLIED, sourceOf(supplied)));
+    Plan rows = requireNonNull(here.rows());
+    return supplied == null
+        ? inLots(rows)
+        : run.open(rows, Map.of(Source.Role.SUPPLIED, sourceOf(supplied)));
   }
 
   /**
@@ -260,7 +351,9 @@ final class PiecedWrite {
     Plan query = here.returning();
     if (query != null && rowByRow && program.enclosed()) {
       DataSource changed = new PieceRun.Lots(typesOf(Source.Role.CHANGED), 1, rows::fromStart);
-      answered = run.open(query, Map.of(Source.Role.CHANGED, changed)).atLeast(wantedRows);
+      answered = List.of(); // If it fails, it must not run again.
+      answered =
+          run.open(query, Map.of(Source.Role.CHANGED, changed)).shownTo(early).atLeast(wantedRows);
     }
     rows.writeRest();
   }
@@ -270,11 +363,11 @@ final class PiecedWrite {
    * that are gone, or that this transaction has changed since.
    */
   Map<@Nullable Object, @Nullable Object[]> lock(List<@Nullable Object[]> lot) {
-    return offer(lot, false);
+    return offer(lot, true, false);
   }
 
   private Map<@Nullable Object, @Nullable Object[]> offer(
-      List<@Nullable Object[]> lot, boolean onlyAsks) {
+      List<@Nullable Object[]> lot, boolean patient, boolean onlyAsks) {
     int width = target.types().size();
     List<@Nullable Object[]> offered = new ArrayList<>();
     for (@Nullable Object[] change : lot) {
@@ -294,7 +387,7 @@ final class PiecedWrite {
       ValueRows.of(
               send(
                   pieces.lock(),
-                  run.view().locking(offered, new Request.Page(offered.size(), true, onlyAsks)),
+                  run.view().locking(offered, new Request.Page(offered.size(), patient, onlyAsks)),
                   List.of(),
                   null))
           .all()
@@ -333,9 +426,28 @@ final class PiecedWrite {
       List<@Nullable Object[]> lot,
       UnaryOperator<List<@Nullable Object[]>> order,
       BiConsumer<@Nullable Object[], Runnable> action) {
-    Map<@Nullable Object, @Nullable Object[]> newest = lock(lot);
     List<@Nullable Object[]> ordered = order.apply(lot);
-    Set<@Nullable Object> rewritten = rewrittenAmong(lot, newest.keySet());
+    Map<@Nullable Object, @Nullable Object[]> newest;
+    try {
+      newest = lock(lot);
+    } catch (SqlException error) {
+      if (early != null && lot.size() > 1 && FailingRow.mayCause(error)) {
+        var _ =
+            FailingRow.among(
+                ordered,
+                part -> offer(part, false, false),
+                (part, rows) -> forEachAmong(part, rows, action));
+      }
+      throw error;
+    }
+    forEachAmong(ordered, newest, action);
+  }
+
+  private void forEachAmong(
+      List<@Nullable Object[]> ordered,
+      Map<@Nullable Object, @Nullable Object[]> newest,
+      BiConsumer<@Nullable Object[], Runnable> action) {
+    Set<@Nullable Object> rewritten = rewrittenAmong(ordered, newest.keySet());
     UntouchedRows untouched = new UntouchedRows(this);
     for (int i = 0; i < ordered.size(); i++) {
       List<@Nullable Object[]> rest = ordered.subList(i, ordered.size());
@@ -356,7 +468,7 @@ final class PiecedWrite {
       List<@Nullable Object[]> missing =
           lot.stream().filter(change -> !locked.contains(change[ROW_ID])).toList();
       missing.forEach(change -> ids.add(change[ROW_ID]));
-      ids.removeAll(offer(missing, true).keySet());
+      ids.removeAll(offer(missing, true, true).keySet());
     }
     return ids;
   }
@@ -487,6 +599,46 @@ final class PiecedWrite {
     return send(piece, session.transaction().work(), changes, null);
   }
 
+  /** A change that waits to be written. */
+  interface Unsent {
+    @Nullable Object[] asSent();
+
+    /** The session's mark when it was ready. */
+    long notices();
+  }
+
+  /**
+   * Writes a lot, and hands it on with what the writer returns. If a row fails, those before it are
+   * written first, as far as anyone could tell.
+   */
+  <T extends Unsent> void write(List<T> lot, BiConsumer<List<T>, Result> written) {
+    Function<List<T>, Result> attempt =
+        part ->
+            send(pieces.write(), part.stream().<@Nullable Object[]>map(Unsent::asSent).toList());
+    Result result;
+    try {
+      result = attempt.apply(lot);
+    } catch (SqlException error) {
+      if (lot.isEmpty()
+          || !FailingRow.mayCause(error)
+          // Each half would wait as long again.
+          || error.state() == SqlState.LOCK_NOT_AVAILABLE
+          || (early == null && lot.getFirst().notices() == session.notices().mark())) {
+        throw error;
+      }
+      FailingRow<T> first =
+          lot.size() == 1
+              ? new FailingRow<>(lot.getFirst(), error)
+              : FailingRow.among(lot, attempt, written);
+      if (first == null) {
+        throw error;
+      }
+      session.notices().dropAfter(first.row().notices());
+      throw first.error();
+    }
+    written.accept(lot, result);
+  }
+
   /** Keeps a written row for the client, if it gets any. */
   void keep(@Nullable Object[] row) {
     if (program.returning() != null) {
@@ -502,15 +654,27 @@ final class PiecedWrite {
     }
   }
 
-  private List<@Nullable Object[]> answer() {
+  /** {@code failure} is what ended the write early, if anything. */
+  private List<@Nullable Object[]> answer(@Nullable SqlException failure) {
     if (answered != null) {
       return answered;
     }
     Plan returning = here.returning();
-    return returning == null || rowByRow
-        ? returned
-        : open(returning, Source.Role.CHANGED, returned)
-            .atLeast(program.enclosed() ? wantedRows : Long.MAX_VALUE);
+    if (returning == null || rowByRow) {
+      if (early != null) {
+        early.accept(returned);
+      }
+      return returned;
+    }
+    List<SqlType> types = typesOf(Source.Role.CHANGED);
+    DataSource changed =
+        failure == null
+            ? MemorySource.ofRows(types, returned)
+            : new PieceRun.Lots(
+                types, returned.size(), () -> ValueRows.endingIn(returned, failure));
+    return run.open(returning, Map.of(Source.Role.CHANGED, changed))
+        .shownTo(early)
+        .atLeast(program.enclosed() ? wantedRows : Long.MAX_VALUE);
   }
 
   private DataSource sourceOf(Supplies supplied) {
@@ -528,13 +692,19 @@ final class PiecedWrite {
       @Nullable Object[] change, @Nullable Object @Nullable [] row) {
     List<SqlType> joined = typesOf(Source.Role.JOINED);
     List<@Nullable Object[]> pairs = new ArrayList<>();
-    if (!joined.isEmpty()) {
+    if (!joined.isEmpty() && !computesPicked()) {
       @Nullable Object[] pair =
           Arrays.copyOfRange(change, change.length - joined.size() + 2, change.length + 2);
       pair[pair.length - 2] = change[ROW_ID];
       pair[pair.length - 1] = 0L;
       pairs.add(pair);
     }
+    List<@Nullable Object[]> revised = changesTo(row, pairs);
+    return revised.isEmpty() ? null : revised.getFirst();
+  }
+
+  private List<@Nullable Object[]> changesTo(
+      @Nullable Object @Nullable [] row, List<@Nullable Object[]> pairs) {
     List<@Nullable Object[]> revised =
         run.open(
                 requireNonNull(here.recheck()),
@@ -543,9 +713,12 @@ final class PiecedWrite {
                         MemorySource.ofRows(
                             target.types(),
                             row == null ? List.of() : Collections.singletonList(row)),
-                    Source.Role.JOINED, MemorySource.ofRows(joined, pairs)))
+                    Source.Role.JOINED, MemorySource.ofRows(typesOf(Source.Role.JOINED), pairs)))
             .all();
-    return revised.isEmpty() ? null : revised.getFirst();
+    if (computesPicked()) {
+      revised.removeIf(each -> Objects.equals(each[ACTION], (long) Program.Action.LOCK.ordinal()));
+    }
+    return revised;
   }
 
   private Result send(

@@ -2,6 +2,7 @@ package turntable.proxy.execution;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -17,6 +18,7 @@ import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
 import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
 import turntable.sql.bind.RowSteps;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.memory.WorkMemory;
@@ -39,6 +41,12 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
       Confirmed confirmed, List<@Nullable Object> own, List<Field> fields, Call call) {
     CachedPlan plan = confirmed.plan();
     boolean inParts = call.firstRows() != Long.MAX_VALUE;
+    if (call.early() != null
+        && RowSteps.showInFetches(plan.bound())
+        && (plan.hasEffects() || RowSteps.areNeeded(plan.bound()))) {
+      return new Outcome.Rows(
+          fields, stepped(confirmed, own, encoding(fields, call, false)).upToFailure(true));
+    }
     if (inParts && showsSteps(plan, own, call)) {
       SteppedRows rows = stepped(confirmed, own, encoding(fields, call, true));
       return new Outcome.Rows(
@@ -61,6 +69,25 @@ public record RowByRow(Session session, EngineCalls engines, Writes writes) {
         ? new Outcome.Rows(
             fields, new OpenQuery(session, engines, confirmed, own).rows(fields, call))
         : null;
+  }
+
+  /** For a locking read without effects that has failed in one go. It does not wait again. */
+  void showRowsBeforeFailure(
+      Confirmed confirmed, List<@Nullable Object> own, Consumer<List<@Nullable Object[]>> early) {
+    try (SteppedRows rows =
+        stepped(
+            confirmed,
+            own,
+            lot -> {
+              early.accept(lot);
+              return ValueRows.encode(lot, null);
+            })) {
+      var _ = rows.upToFailure(false).count();
+    } catch (SqlException again) {
+      if (!FailingRow.mayCause(again)) {
+        throw again;
+      }
+    }
   }
 
   private boolean showsSteps(CachedPlan plan, List<@Nullable Object> own, Call call) {

@@ -31,12 +31,20 @@ final class RowLocking {
   /** While every row drops out, as under SKIP LOCKED, how many it offers to get one. */
   private int offered;
 
+  private boolean findsFailingRow;
+  private boolean waits = true;
+
   /** Of the first {@code met} found rows, those that are still in the answer. */
   private record Outcome(int met, List<@Nullable Object[]> passed) {}
 
   RowLocking(OpenQuery query, SteppedPlan plan) {
     this.query = query;
     this.plan = plan;
+  }
+
+  void findFailingRow(boolean patient) {
+    waits = patient;
+    findsFailingRow = true;
   }
 
   /** Goes through at least one found row, and returns at most {@code wanted}. */
@@ -56,7 +64,7 @@ final class RowLocking {
   private Outcome lockInOrder(FoundRows found, long wanted) {
     while (true) {
       List<@Nullable Object[]> rows = found.peek(Math.min(wanted, together));
-      boolean patient = rows.size() == 1 || plan.locks().size() == 1;
+      boolean patient = rows.size() == 1 || (plan.locks().size() == 1 && !findsFailingRow);
       try {
         Outcome outcome =
             patient
@@ -65,7 +73,10 @@ final class RowLocking {
         together = Math.min(MAX_ROWS, 2 * together);
         return outcome;
       } catch (SqlException error) {
-        if (patient || error.state() != SqlState.LOCK_NOT_AVAILABLE) {
+        if (patient
+            || !(findsFailingRow
+                ? FailingRow.mayCause(error)
+                : error.state() == SqlState.LOCK_NOT_AVAILABLE)) {
           throw error;
         }
         together = rows.size() / 2;
@@ -87,7 +98,7 @@ final class RowLocking {
           .lock(
               plan.locks().get(i),
               new ArrayList<>(proposals.values()),
-              new Request.Page(wanted, patient))
+              new Request.Page(wanted, patient && waits))
           .forEach(row -> locked.put(table.idOf(row), row));
       newest.add(locked);
       rows = rows.stream().filter(row -> locked.containsKey(table.idIn(row))).toList();

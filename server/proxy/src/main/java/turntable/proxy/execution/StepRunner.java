@@ -3,10 +3,12 @@ package turntable.proxy.execution;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +29,11 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Division;
+import turntable.sql.bind.LateRows;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Relation;
@@ -56,6 +60,7 @@ public final class StepRunner {
   private final Confirmed confirmed;
   private final Environment environment;
   private final List<@Nullable Object> parameters;
+  private final LateLocks late;
   private long bytes;
   private @Nullable Result answer;
 
@@ -67,6 +72,7 @@ public final class StepRunner {
       List<@Nullable Object> own) {
     this.session = session;
     this.engines = engines;
+    this.late = new LateLocks(session);
     this.writes = writes;
     this.confirmed = confirmed;
     this.environment = new StatementContext(session, confirmed.entries());
@@ -97,7 +103,8 @@ public final class StepRunner {
       boolean calls =
           WriteSteps.readsBehindWrites(
                   confirmed.plan().steps().stream().map(CachedPlan.Step::step).toList())
-              || confirmed.plan().steps().stream().anyMatch(step -> step.plan().callsRoutines());
+              || confirmed.plan().steps().stream()
+                  .anyMatch(step -> planOf(step, call).callsRoutines() || isLate(step));
       Runner before = (calls ? snapshot.applyTo(whole) : whole).runner();
       queue.events().beginWrite(before instanceof QueryView view ? view : null);
       return runSteps(before, queue, call);
@@ -114,14 +121,27 @@ public final class StepRunner {
       if (!isNeeded(step, before, queue)) {
         continue;
       }
+      Runnable work = () -> runStep(step, before, queue, call);
+      if (isLate(step)) {
+        late.putOff(step, work);
+        continue;
+      }
+      if (step.plan().bound().program() instanceof Program.Write<?> write
+          && !write.command().locksOnly()) {
+        late.takeAllOn(requireNonNull(step.plan().statement().target()).id());
+      }
       if (step.plan().callsRoutines()) {
-        runUnseenBy(
-            steps.subList(i + 1, steps.size()), before, () -> runStep(step, before, queue, call));
+        runUnseenBy(steps.subList(i + 1, steps.size()), before, () -> late.around(work));
       } else {
-        runStep(step, before, queue, call);
+        work.run();
       }
     }
     return requireNonNull(answer);
+  }
+
+  private boolean isLate(CachedPlan.Step step) {
+    return confirmed.plan().steps().stream()
+        .anyMatch(reader -> reader.plan().lateParameters().contains(step.step().feeds()));
   }
 
   /**
@@ -145,7 +165,7 @@ public final class StepRunner {
               written.add(id);
             }
           };
-      watched = () -> nesting.whileWriting(id, () -> {}, onChange, inner);
+      watched = () -> nesting.whileWriting(id, () -> {}, () -> {}, onChange, inner);
     }
     watched.run();
     if (before instanceof QueryView view) {
@@ -169,7 +189,7 @@ public final class StepRunner {
     if (probe == null || session.services().dispatcher().division() == Division.FIRST) {
       return true;
     }
-    try (Result result = dispatch(probe, before, queue, List.of(true), Long.MAX_VALUE)) {
+    try (Result result = dispatch(probe, before, queue, List.of(true), Long.MAX_VALUE, null)) {
       boolean found = false;
       for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
         found |= chunk.rows() > 0;
@@ -197,11 +217,12 @@ public final class StepRunner {
         !main ? List.of(true) : asItIs && !call.asValues() ? call.binary() : null;
     try (Result result =
         dispatch(
-            step.plan(),
+            planOf(step, call),
             before,
             queue,
             binary,
-            main && call.asValues() ? call.firstRows() : Long.MAX_VALUE)) {
+            main && call.asValues() ? call.firstRows() : Long.MAX_VALUE,
+            earlyOf(step, call))) {
       List<Result.Chunk> chunks = new ArrayList<>();
       for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
         charge(chunk);
@@ -214,13 +235,40 @@ public final class StepRunner {
     }
   }
 
+  private CachedPlan planOf(CachedPlan.Step step, Call call) {
+    CachedPlan plan = step.plan();
+    // Only a step as it was bound refuses a currval that an earlier step has spoilt.
+    boolean mayMove =
+        plan.sessionValues().calls().stream()
+            .noneMatch(each -> Exprs.any(each, RowsInStep::isLastValue));
+    return mayMove && (late.anyWaitsFor(plan) || (plan.writes() && earlyOf(step, call) != null))
+        ? plan.inProxy(session.services().dispatcher().division())
+        : plan;
+  }
+
+  private static @Nullable Consumer<List<@Nullable Object[]>> earlyOf(
+      CachedPlan.Step step, Call call) {
+    Consumer<List<@Nullable Object[]>> early = call.early();
+    return early == null || step.step().feeds() >= 0
+        ? null
+        : lot ->
+            early.accept(
+                lot.stream()
+                    .<@Nullable Object[]>map(row -> Arrays.copyOf(row, step.step().width()))
+                    .toList());
+  }
+
   /** Without formats, the rows come as values. */
   private Result dispatch(
       CachedPlan plan,
       Runner before,
       AfterWrites.Queue queue,
       @Nullable List<Boolean> binary,
-      long wanted) {
+      long wanted,
+      @Nullable Consumer<List<@Nullable Object[]>> early) {
+    if (!plan.isInProxy()) {
+      plan.lateParameters().forEach(late::take);
+    }
     Confirmed step =
         new Confirmed(
             plan,
@@ -232,14 +280,24 @@ public final class StepRunner {
             ? new ArrayList<>(parameters)
             : new StatementContext(session, confirmed.entries())
                 .withSessionValues(parameters, plan.sessionValues(), drawnBetweenRowsOf(plan));
+    if (plan.isInProxy()) {
+      plan.lateParameters()
+          .forEach(index -> arguments.set(index, new LateRows(() -> lateRows(index))));
+    }
     Invocation invocation =
         binary == null
             ? engines.invocation(arguments, List.of(), null).forValues().wanting(wanted)
             : engines.invocation(arguments, binary, null);
     if (!plan.writes()) {
-      return engines.dispatchStep(step, invocation);
+      Result result = engines.dispatchStep(step, invocation);
+      return early == null ? result : Writes.shown(result, early);
     }
-    return writes.stage(step, invocation, queue);
+    return writes.stage(step, invocation, queue, early);
+  }
+
+  private Object lateRows(int parameter) {
+    late.take(parameter);
+    return requireNonNull(parameters.get(parameter));
   }
 
   /** A step has ended before the next begins, so the value that it drew for each row is gone. */

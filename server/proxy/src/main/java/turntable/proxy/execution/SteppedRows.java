@@ -49,6 +49,12 @@ final class SteppedRows implements RowSource {
     this.locking = new RowLocking(query, plan);
   }
 
+  /** Has it give all the rows before one that it fails to lock. */
+  SteppedRows upToFailure(boolean waits) {
+    locking.findFailingRow(waits);
+    return this;
+  }
+
   private FoundRows start() {
     @Nullable Object[] counts =
         plan.counts() == null

@@ -19,7 +19,6 @@ import turntable.proxy.trigger.EventQueue;
 import turntable.proxy.trigger.Firing;
 import turntable.proxy.trigger.WriteTriggers;
 import turntable.proxy.trigger.WriteTriggers.Change;
-import turntable.sql.SqlException;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
@@ -32,8 +31,20 @@ import turntable.sql.schema.Trigger;
 final class TriggeredWrite {
   /** A change that its triggers have let through, also as the writer takes it. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Passed(Change change, Trigger.Event meant, @Nullable Object[] forWriter) {}
+  private record Passed(
+      Change change,
+      Trigger.Event meant,
+      @Nullable Object[] forWriter,
+      int sentColumns,
+      long notices)
+      implements PiecedWrite.Unsent {
+    @Override
+    public @Nullable Object[] asSent() {
+      return Arrays.copyOf(forWriter, sentColumns);
+    }
+  }
 
+  private final Session session;
   private final PiecedWrite write;
   private final WriteTriggers triggers;
   private final List<Definition.TableColumn> columns;
@@ -48,6 +59,7 @@ final class TriggeredWrite {
 
   TriggeredWrite(Session session, PiecedWrite write, EventQueue events) {
     Entries entries = write.confirmed.entries();
+    this.session = session;
     this.write = write;
     this.unsent = new WaitingRows<>(session, this::writeLot);
     this.triggers =
@@ -64,24 +76,17 @@ final class TriggeredWrite {
 
   /** Returns how many rows it has written. */
   long writeAll(@Nullable Supplies supplied) {
-    write.whileOpen(
-        this::flush,
-        () -> {
-          triggers.beforeStatement();
-          try (ValueRows rows =
-              write.program.subqueryLock() == null
-                  ? write.changes(supplied)
-                  : ValueRows.of(write.send(write.pieces.pick(), List.of()))) {
-            write.forEachLot(rows, this::take);
-          } catch (SqlException error) {
-            if (error.code().matches("(22|23|P0).*")) {
-              // An earlier row's error goes first.
-              flush();
+    try (unsent) {
+      write.whileOpen(
+          () -> {},
+          this::flush,
+          () -> {
+            triggers.beforeStatement();
+            try (ValueRows rows = write.changes(supplied)) {
+              write.forEachLot(rows, this::take);
             }
-            throw error;
-          }
-          flush();
-        });
+          });
+    }
     triggers.afterStatement();
     return count;
   }
@@ -160,7 +165,12 @@ final class TriggeredWrite {
     write.requireChecks(forWriter, this::flush);
     requireUntouched.run();
     write.noteChanged(change);
-    return new Passed(decided, eventOf(change), forWriter);
+    return passed(decided, eventOf(change), forWriter);
+  }
+
+  private Passed passed(Change change, Trigger.Event meant, @Nullable Object[] forWriter) {
+    return new Passed(
+        change, meant, forWriter, write.firstColumn() + columns.size(), session.notices().mark());
   }
 
   private void hold(Passed passed) {
@@ -184,27 +194,24 @@ final class TriggeredWrite {
       upsert(lot);
       return;
     }
-    List<@Nullable Object[]> inserted = send(write.pieces.write(), lot);
+    write.write(lot, (part, result) -> noteSent(part, ValueRows.of(result).all()));
+  }
+
+  private void noteSent(List<Passed> lot, List<@Nullable Object[]> inserted) {
     if (onConflict == null) {
       lot.forEach(this::noteWritten);
     } else {
       for (@Nullable Object[] row : inserted) {
         // The extra columns are the same for every row of an insert.
         Change made = new Change(null, row);
-        noteWritten(
-            new Passed(made, Trigger.Event.INSERT, withRow(lot.getFirst().forWriter(), made)));
+        noteWritten(passed(made, Trigger.Event.INSERT, withRow(lot.getFirst().forWriter(), made)));
       }
     }
   }
 
   private List<@Nullable Object[]> send(int piece, List<Passed> lot) {
     return ValueRows.of(
-            write.send(
-                piece,
-                lot.stream()
-                    .<@Nullable Object[]>map(each ->
-                        Arrays.copyOf(each.forWriter(), write.firstColumn() + columns.size()))
-                    .toList()))
+            write.send(piece, lot.stream().<@Nullable Object[]>map(Passed::asSent).toList()))
         .all();
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,34 @@ record ValueRows(Supplier<@Nullable List<@Nullable Object[]>> lots, Runnable onC
               : IntStream.range(0, batch.size()).mapToObj(row -> Batches.row(batch, row)).toList();
         },
         batches::close);
+  }
+
+  /** These rows, and then the failure, if there is one. */
+  static ValueRows endingIn(List<@Nullable Object[]> rows, @Nullable SqlException failure) {
+    int[] given = {0};
+    return new ValueRows(
+        () -> {
+          int from = given[0];
+          given[0] = Math.min(rows.size(), from + Batches.ROWS);
+          if (from == rows.size() && failure != null) {
+            throw failure;
+          }
+          return from == rows.size() ? null : rows.subList(from, given[0]);
+        },
+        () -> {});
+  }
+
+  /** The same rows, each lot of which is also shown to {@code watcher}, if there is one. */
+  ValueRows shownTo(@Nullable Consumer<List<@Nullable Object[]>> watcher) {
+    return new ValueRows(
+        () -> {
+          List<@Nullable Object[]> lot = lots.get();
+          if (lot != null && watcher != null) {
+            watcher.accept(lot);
+          }
+          return lot;
+        },
+        onClose);
   }
 
   ValueRows thenClosing(Runnable more) {

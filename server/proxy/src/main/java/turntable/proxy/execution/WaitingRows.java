@@ -12,8 +12,9 @@ import turntable.sql.memory.ValueSizes;
 /**
  * Rows of a write that wait for each other, to be finished as one lot. That may happen inside a
  * routine which a later row calls, so the lot keeps the circumstances that its rows were made in.
+ * Later notices wait with it.
  */
-final class WaitingRows<T> {
+final class WaitingRows<T> implements AutoCloseable {
   private final Session session;
   private final Consumer<List<T>> finish;
   private List<T> rows = new ArrayList<>();
@@ -34,6 +35,7 @@ final class WaitingRows<T> {
     }
     if (own == null) {
       own = new Circumstances(session);
+      session.notices().hold();
     }
     rows.add(row);
     bytes += ValueSizes.of(Arrays.asList(change));
@@ -49,7 +51,20 @@ final class WaitingRows<T> {
       rows = new ArrayList<>();
       bytes = 0;
       own = null;
-      then.resume(() -> finish.accept(lot));
+      try {
+        then.resume(() -> finish.accept(lot));
+      } finally {
+        session.notices().release();
+      }
+    }
+  }
+
+  /** Gives up the rows that still wait. */
+  @Override
+  public void close() {
+    if (own != null) {
+      own = null;
+      session.notices().release();
     }
   }
 }

@@ -2,12 +2,14 @@ package turntable.proxy.execution;
 
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
+import turntable.proxy.dispatch.result.HeldResult;
 import turntable.proxy.dispatch.result.Result;
 import turntable.proxy.dispatch.retry.RerunException;
 import turntable.proxy.dispatch.retry.StalePlanException;
@@ -73,6 +75,15 @@ final class Writes {
 
   /** Runs one write in the transaction, and queues what must follow it. */
   Result stage(Confirmed write, Invocation invocation, AfterWrites.Queue queue) {
+    return stage(write, invocation, queue, null);
+  }
+
+  /** {@code early} is as in {@link Call}. */
+  Result stage(
+      Confirmed write,
+      Invocation invocation,
+      AfterWrites.Queue queue,
+      @Nullable Consumer<List<@Nullable Object[]>> early) {
     session.nesting().noteInner(write.plan().statement());
     if (!write.plan().firesTriggers()) {
       queue.events().beginWrite(null);
@@ -81,23 +92,43 @@ final class Writes {
       BiFunction<Confirmed, Invocation, Result> writer =
           (piece, rows) ->
               queue.watch(piece, rows, watched -> engines.dispatchPart(piece, watched));
-      return write.plan().firesTriggers()
-          ? PiecedWrite.run(
-              session,
-              engines,
-              write,
-              invocation,
-              writer,
-              pieced ->
-                  new TriggeredWrite(session, pieced, queue.events())
-                      .writeAll(invocation.supplied()))
-          : CallingWrite.run(session, engines, write, invocation, writer);
+      return PiecedWrite.run(
+          session,
+          engines,
+          write,
+          invocation,
+          writer,
+          early,
+          pieced ->
+              write.plan().firesTriggers()
+                  ? new TriggeredWrite(session, pieced, queue.events())
+                      .writeAll(invocation.supplied())
+                  : CallingWrite.writeAll(session, pieced, invocation.supplied()));
     }
     Confirmed staged =
         write.runner() instanceof EarlyWrite
             ? write
             : new Confirmed(write.plan(), transaction.work(), write.point(), write.entries());
-    return queue.watch(staged, invocation, watched -> engines.dispatchStep(staged, watched));
+    Result result =
+        queue.watch(staged, invocation, watched -> engines.dispatchStep(staged, watched));
+    return early == null ? result : shown(result, early);
+  }
+
+  /** Reads an answer of values at once. */
+  static Result shown(Result result, Consumer<List<@Nullable Object[]>> early) {
+    List<@Nullable Object[]> rows = ValueRows.of(result).shownTo(early).all();
+    return new HeldResult(
+        rows.isEmpty() ? List.of() : List.of(ValueRows.encode(rows, null)),
+        result.count(),
+        result.engine());
+  }
+
+  Confirmed inProxy(Confirmed write) {
+    return new Confirmed(
+        write.plan().inProxy(session.services().dispatcher().division()),
+        write.runner(),
+        write.point(),
+        write.entries());
   }
 
   /**

@@ -25,6 +25,8 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Division;
+import turntable.sql.bind.LateDraws;
+import turntable.sql.bind.LateRows;
 import turntable.sql.bind.Pieces;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.function.AdvisoryFunctions;
@@ -73,6 +75,11 @@ public final class CachedPlan {
   private volatile @Nullable PreparedQuery local;
   private volatile @Nullable SteppedPlan stepped;
   private volatile @Nullable PiecedPlan pieced;
+  private volatile @Nullable CachedPlan inProxy;
+  private volatile @Nullable Set<Integer> lateParameters;
+
+  /** Set before the plan is shared. */
+  private @Nullable Division ownDivision;
 
   /** Takes what {@code form} was bound to, and the names that served. */
   public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
@@ -210,6 +217,54 @@ public final class CachedPlan {
     fields = List.of();
   }
 
+  /** See {@link #inProxy}. */
+  private CachedPlan(CachedPlan model) {
+    statement = model.statement.asWritten(model.written());
+    scope = model.scope;
+    stamp = new Object();
+    lookups = model.lookups;
+    agreedWith = model.agreedWith;
+    constantErrors = model.constantErrors;
+    readsSystemView = model.readsSystemView;
+    hasEffects = model.hasEffects;
+    needsProxy = callsRoutines = namesEntries = true;
+    sessionValues = new SessionValues(model.written(), List.of());
+    fields = model.fields;
+    ownDivision = Division.IN_PROXY;
+  }
+
+  /**
+   * The same statement with its rows or changes computed in the proxy. Itself, if they cannot be.
+   */
+  public CachedPlan inProxy(Division shared) {
+    if (shared == Division.FIRST
+        || !steps.isEmpty()
+        || (written().program() instanceof Program.Write<Plan> write
+            && (write.command().locksOnly()
+                || (write.subqueryLock() != null
+                    && !(LateDraws.arePossible(write) && lateParameters().isEmpty()))))) {
+      return this;
+    }
+    CachedPlan plan = inProxy;
+    if (plan == null) {
+      inProxy = plan = new CachedPlan(this);
+    }
+    return plan;
+  }
+
+  public boolean isInProxy() {
+    return ownDivision != null;
+  }
+
+  /** The parameters from which this step reads {@link LateRows}. */
+  public Set<Integer> lateParameters() {
+    Set<Integer> found = lateParameters;
+    if (found == null) {
+      lateParameters = found = LateRows.readBy(written());
+    }
+    return found;
+  }
+
   public static CachedPlan ofSteps(String text, WriteSteps bound, Names names) {
     BoundStatement whole = bound.whole();
     // So that it is never taken for a keyed write, and runs early or twice.
@@ -265,7 +320,8 @@ public final class CachedPlan {
     return bound().program().fires() != null;
   }
 
-  public PiecedPlan pieces(Division division) {
+  public PiecedPlan pieces(Division shared) {
+    Division division = ownDivision == null ? shared : ownDivision;
     PiecedPlan plan = pieced;
     if (plan == null || plan.division != division) {
       pieced = plan = new PiecedPlan(this, division);

@@ -15,11 +15,14 @@ import turntable.metadata.Entries;
 import turntable.sql.bind.Division;
 import turntable.sql.bind.Pieces;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.SessionValues;
 
 /** The plans of a statement's {@link Pieces}. Safe for several threads. */
 public final class PiecedPlan {
   final Division division;
   private final Pieces pieces;
+  private final boolean singly;
   private final List<CachedPlan> sent;
   private final Map<Plan, PreparedQuery> prepared =
       Collections.synchronizedMap(new IdentityHashMap<>());
@@ -28,6 +31,13 @@ public final class PiecedPlan {
 
   PiecedPlan(CachedPlan whole, Division division) {
     this.division = division;
+    singly =
+        division != Division.IN_PROXY
+            || Pieces.areNeeded(whole.bound())
+            || !whole.lateParameters().isEmpty()
+            || (whole.bound().program() instanceof Program.Write<Plan> write
+                && Pieces.drawsByTurns(write))
+            || SessionValues.needsSession(whole.bound());
     pieces = Pieces.of(whole.bound(), division);
     sent =
         IntStream.range(0, pieces.sent().size())
@@ -49,7 +59,7 @@ public final class PiecedPlan {
         query,
         _ ->
             Planner.prepare(
-                query, pieces.sources(), estimatedRows, _ -> IndexOffer.NONE, true, resources));
+                query, pieces.sources(), estimatedRows, _ -> IndexOffer.NONE, singly, resources));
   }
 
   public TriggerFormulas formulas(Entries entries) {

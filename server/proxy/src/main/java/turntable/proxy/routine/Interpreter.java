@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.execution.NestedRows;
 import turntable.proxy.session.Session;
@@ -13,6 +15,7 @@ import turntable.proxy.transaction.Savepoints;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.ValueSizes;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.schema.Routine;
 import turntable.sql.syntax.Expression;
@@ -83,15 +86,20 @@ final class Interpreter {
             new SqlException(
                 SqlState.FUNCTION_EXECUTED_NO_RETURN,
                 "control reached end of function without RETURN"),
-            name(call));
+            name(call, session));
       }
     }
     return results.value();
   }
 
-  private static String name(RoutineCall call) {
+  private static String name(RoutineCall call, Session session) {
+    Entries entries = session.transaction().entries();
+    Item stored = call.id() == 0 ? null : entries.byId(call.id());
+    String schema = stored == null ? null : entries.schemaName(stored);
     return "PL/pgSQL function "
-        + call.name()
+        + (schema == null || session.names(entries, List.of()).searchPath().contains(schema)
+            ? Identifiers.quote(call.name())
+            : Identifiers.quote(schema, call.name()))
         + (call.id() == 0
             ? ""
             : call.inputTypes().stream()
@@ -100,11 +108,11 @@ final class Interpreter {
   }
 
   private String place(Line line) {
-    return place(call, line);
+    return place(call, line, session);
   }
 
-  static String place(RoutineCall call, Line line) {
-    return name(call) + " line " + line.number() + " at " + line.name();
+  static String place(RoutineCall call, Line line, Session session) {
+    return name(call, session) + " line " + line.number() + " at " + line.name();
   }
 
   private @Nullable Leap run(List<Line> lines) {
@@ -154,7 +162,7 @@ final class Interpreter {
       case Procedural.ReturnNext(var value) when value != null -> results.add(sql.value(value));
       case Procedural.ReturnNext _ -> results.addOutputs();
       case Procedural.ReturnQuery(var query) -> {
-        NestedRows rows = sql.runToFailure(query, SqlRunner.ALL);
+        NestedRows rows = sql.runToFailure(query, SqlRunner.ALL, guardedBlocks > 0);
         results.addExactly(rows);
         count(rows.whole().count());
       }
@@ -197,7 +205,7 @@ final class Interpreter {
 
   private @Nullable Leap guarded(Procedural.Block block) {
     Savepoints savepoints = session.transaction().savepoints();
-    session.nesting().beforeSavepoint();
+    session.nesting().flushWrites();
     savepoints.add(SAVEPOINT);
     SqlException failure;
     guardedBlocks++;

@@ -12,6 +12,7 @@ import turntable.proxy.execution.NestedRows;
 import turntable.proxy.plan.CachedPlan;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.RowSteps;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.LiveSettings;
@@ -61,7 +62,7 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
 
   private Turn overQuery(Procedural.EachRow each, Procedural.Loop loop) {
     SqlRunner.Ready query = cursors.queryOf(each.query());
-    if (!goesByFetches(query, loop, false)) {
+    if (!goesByFetches(query, loop, false, !mayCommit)) {
       return overRows(each.targets(), query, !mayCommit);
     }
     cursors.open(frame.declare(CURSOR, SqlType.REFCURSOR, false), "NO SCROLL", query);
@@ -74,7 +75,7 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
     List<List<String>> targets = List.of(List.of(each.variable()));
     frame.declare(each.variable(), Value.RECORD, false);
     boolean shared = has(loop, Procedural.Fetch.class);
-    if (!goesByFetches(query, loop, shared)) {
+    if (!goesByFetches(query, loop, shared, false)) {
       return overRows(targets, query, false);
     }
     Variable own = frame.declare(CURSOR, SqlType.REFCURSOR, false);
@@ -87,11 +88,12 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
    * Whether anyone could tell if all the rows were read first, and a cursor would last through the
    * loop.
    */
-  private boolean goesByFetches(SqlRunner.Ready query, Procedural.Loop loop, boolean shared) {
+  private boolean goesByFetches(
+      SqlRunner.Ready query, Procedural.Loop loop, boolean shared, boolean ahead) {
     CachedPlan plan = query.plan();
     return plan != null
         && (shared
-            || plan.writes()
+            || (plan.writes() && !endsWithFirstFetch(plan, query, ahead))
             || plan.hasEffects()
             || (plan.callsRoutines()
                 && (has(loop, Procedural.Jump.class) || has(loop, Procedural.Return.class)))
@@ -102,6 +104,10 @@ record Loops(Frame frame, SqlRunner sql, Cursors cursors, boolean mayCommit) {
         && !(mayCommit
             && (has(loop, Procedural.EndTransaction.class)
                 || Nodes.all(Procedural.Run.class, loop).anyMatch(Loops::mayEndTransaction)));
+  }
+
+  private static boolean endsWithFirstFetch(CachedPlan plan, SqlRunner.Ready query, boolean ahead) {
+    return RowSteps.mostRows(plan.bound(), query.arguments()) <= (ahead ? FIRST_ROWS : 1);
   }
 
   private static boolean readsSettings(CachedPlan plan) {

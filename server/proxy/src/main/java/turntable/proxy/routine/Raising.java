@@ -104,7 +104,7 @@ record Raising(Session session, Frame frame, SqlRunner sql) {
         || LEVELS.indexOf(raise.level())
             >= LEVELS.indexOf(session.settings().values().get(Settings.MIN_MESSAGES))) {
       session.nesting().noteEffect();
-      session.client().notice(raise.level().toUpperCase(Locale.ROOT), raised);
+      session.notices().send(raise.level().toUpperCase(Locale.ROOT), raised);
     }
   }
 

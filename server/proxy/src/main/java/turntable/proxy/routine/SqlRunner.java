@@ -211,15 +211,18 @@ final class SqlRunner {
 
   /** The result is that of the last statement, with at most so many of its rows. */
   NestedRows run(Procedural.Source source, long most) {
-    return runToFailure(source, most).whole();
+    return runToFailure(source, most, false).whole();
   }
 
-  /** The same, but it may return the rows from before a failure. */
-  NestedRows runToFailure(Procedural.Source source, long most) {
+  /**
+   * The same, but it may return the rows from before a failure: a read's, or {@code ofWrites} too.
+   */
+  NestedRows runToFailure(Procedural.Source source, long most, boolean ofWrites) {
     NestedRows rows = new NestedRows(null, List.of(), 0, 0);
     for (Supplier<Ready> statement : prepare(source)) {
       var _ = rows.whole();
-      rows = runToFailure(statement.get(), most);
+      Ready ready = statement.get();
+      rows = underOwnTerms(() -> execute(ready, most, ofWrites));
     }
     return rows;
   }
@@ -229,7 +232,7 @@ final class SqlRunner {
   }
 
   NestedRows runToFailure(Ready statement, long most) {
-    return underOwnTerms(() -> execute(statement, most));
+    return underOwnTerms(() -> execute(statement, most, false));
   }
 
   private <T extends @Nullable Object> T underOwnTerms(Supplier<T> statement) {
@@ -241,7 +244,7 @@ final class SqlRunner {
             statement);
   }
 
-  private NestedRows execute(Ready statement, long most) {
+  private NestedRows execute(Ready statement, long most, boolean keepsWritten) {
     CachedPlan plan = statement.plan();
     if (statement.tree() instanceof Statement.CallProcedure && plan != null) {
       return call(statement, false);
@@ -270,6 +273,9 @@ final class SqlRunner {
     }
 
     RetryBudget.current().goOnToNext();
+    if (snapshot == null) {
+      session.nesting().lockComputedRows();
+    }
     if (snapshot == null || !snapshot.isTaken()) {
       Entries entries = session.transaction().entries();
       session
@@ -286,6 +292,7 @@ final class SqlRunner {
         authority(),
         statement.arguments(),
         most,
+        keepsWritten,
         snapshot,
         session,
         routines.executor);
@@ -302,7 +309,13 @@ final class SqlRunner {
         routines.commands.run(
             new Prepared.Utility(statement.text(), statement.tree(), statement.types()),
             new Call(
-                statement.arguments(), List.of(true), Place.FOLLOWED, ALL, asValues, snapshot))) {
+                statement.arguments(),
+                List.of(true),
+                Place.FOLLOWED,
+                ALL,
+                asValues,
+                snapshot,
+                null))) {
       NestedRows rows = NestedRows.of(answer, asValues, most, session).whole();
       String tag = answer.tag(rows.count());
       String last = tag.substring(tag.lastIndexOf(' ') + 1);

@@ -149,7 +149,7 @@ public final class Unfolding {
   private void lines(List<Line> lines) {
     Supplier<String> outer = place;
     for (Line line : lines) {
-      place = () -> Interpreter.place(call, line);
+      place = () -> Interpreter.place(call, line, routines.session);
       attempt(() -> statement(line.statement()));
     }
     place = outer;

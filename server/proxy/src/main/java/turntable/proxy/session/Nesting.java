@@ -31,7 +31,7 @@ public final class Nesting implements RoutineCall.Runner {
         TriggerEvent event, Item relation, @Nullable Supplier<QueryView> rows);
   }
 
-  private record OpenWrite(long tableId, Runnable flush, Runnable onChange) {}
+  private record OpenWrite(long tableId, Runnable lock, Runnable flush, Runnable onChange) {}
 
   private final List<OpenWrite> writes = new ArrayList<>(0);
   private final List<long[]> used = new ArrayList<>(0);
@@ -122,11 +122,12 @@ public final class Nesting implements RoutineCall.Runner {
   }
 
   /**
-   * {@code flush} stages the rows that the write has computed, but not yet sent. {@code onChange}
-   * is run whenever another write may change rows of the table.
+   * {@code lock} locks the rows that the write has computed, and {@code flush} also stages them.
+   * {@code onChange} is run whenever another write may change rows of the table.
    */
-  public void whileWriting(long tableId, Runnable flush, Runnable onChange, Runnable work) {
-    writes.add(new OpenWrite(tableId, flush, onChange));
+  public void whileWriting(
+      long tableId, Runnable lock, Runnable flush, Runnable onChange, Runnable work) {
+    writes.add(new OpenWrite(tableId, lock, flush, onChange));
     try {
       work.run();
     } finally {
@@ -168,8 +169,13 @@ public final class Nesting implements RoutineCall.Runner {
     }
   }
 
-  /** What the statements around a routine have written so far must outlast its rollback. */
-  public void beforeSavepoint() {
+  /** For before a statement that may wait. Others must find the rows so far locked meanwhile. */
+  public void lockComputedRows() {
+    List.copyOf(writes).forEach(write -> write.lock().run());
+  }
+
+  /** For before a savepoint, which the rows so far must outlast, and before a deliberate wait. */
+  public void flushWrites() {
     List.copyOf(writes).forEach(write -> write.flush().run());
   }
 }

@@ -56,6 +56,7 @@ public final class Session implements AdvisoryLocks.Holder {
   private final TemporarySchema temporary;
   private final StatementClock clock;
   private final Nesting nesting = new Nesting();
+  private final Notices notices;
 
   private long startTime = now();
   private final InetSocketAddress peer;
@@ -105,6 +106,7 @@ public final class Session implements AdvisoryLocks.Holder {
     this.database = database;
     this.services = services;
     this.client = client;
+    this.notices = new Notices(client, nesting);
     this.introspection = introspection;
     this.processId = processId;
     this.secret = secret;
@@ -166,6 +168,15 @@ public final class Session implements AdvisoryLocks.Holder {
 
   Introspection introspection() {
     return introspection;
+  }
+
+  @Override
+  public void beforeWait() {
+    nesting.flushWrites();
+  }
+
+  public Notices notices() {
+    return notices;
   }
 
   public Nesting nesting() {
@@ -234,14 +245,14 @@ public final class Session implements AdvisoryLocks.Holder {
 
   public void notice(SqlException notice) {
     if (!List.of("warning", "error").contains(settings.values().get(Settings.MIN_MESSAGES))) {
-      client.notice("NOTICE", notice);
+      notices.send("NOTICE", notice);
     }
   }
 
   @Override
   public void warn(SqlState warning, String message) {
     if (!settings.values().get(Settings.MIN_MESSAGES).equals("error")) {
-      client.notice("WARNING", new SqlException(warning, message));
+      notices.send("WARNING", new SqlException(warning, message));
     }
   }
 

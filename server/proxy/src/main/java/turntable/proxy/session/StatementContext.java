@@ -2,6 +2,7 @@ package turntable.proxy.session;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,18 @@ public final class StatementContext implements Environment, RowShape.Finder {
       EagerThreads.leaveForLongWork();
     }
     session.checkCancelled();
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    if (duration.isPositive()) {
+      session.beforeWait();
+    }
+    pause(duration);
+  }
+
+  void pause(Duration duration) {
+    Environment.super.sleep(duration);
   }
 
   @Override

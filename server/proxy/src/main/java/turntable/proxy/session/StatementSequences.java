@@ -183,7 +183,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
         .withClient(
             (pause, since) -> {
               session.settings().values().terms().checkLockTimeout(since);
-              new StatementContext(session).sleep(pause);
+              new StatementContext(session).pause(pause);
             },
             work);
   }

@@ -24,8 +24,8 @@ import turntable.sql.plan.Plans;
 @SuppressWarnings("BadInstanceof")
 public // A pattern names a value that may be null.
 final class AdvisoryLocks implements AdvisoryFunctions.Locks {
-  /** About what PostgreSQL's lock table holds for all sessions by default. */
-  private static final int MAX_LOCKS = 10_000;
+  /** PostgreSQL's lock table, which is for all sessions, is by default full at under 12,800. */
+  private static final int MAX_LOCKS = 13_000;
 
   private static final class Held {
     final int number;
@@ -40,6 +40,9 @@ final class AdvisoryLocks implements AdvisoryFunctions.Locks {
   /** The session that has the locks. */
   public interface Holder {
     long databaseId();
+
+    /** Writes the rows that its open statements have computed, as PostgreSQL would have by now. */
+    void beforeWait();
 
     Cancellation cancellation();
 
@@ -113,11 +116,16 @@ final class AdvisoryLocks implements AdvisoryFunctions.Locks {
 
   @Override
   public boolean lock(Lock lock, boolean forSession, boolean patient) {
+    if (patient && !held.containsKey(lock)) {
+      session.beforeWait();
+    }
     Held hold = held.get(lock);
     if (hold == null) {
       if (held.size() >= MAX_LOCKS) {
         throw new SqlException(
-            SqlState.OUT_OF_MEMORY, "a session can hold at most " + MAX_LOCKS + " advisory locks");
+                SqlState.OUT_OF_MEMORY,
+                "a session can hold at most " + MAX_LOCKS + " advisory locks")
+            .from(SqlException.Origin.POSTGRES);
       }
       int number =
           locks.lock(

@@ -21,6 +21,7 @@ import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.TypeChange;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * The definitions at a REPEATABLE READ transaction's snapshot. Statements are bound to the newest
@@ -143,16 +144,38 @@ record SnapshotDefinitions(long position, Entries entries) {
         || !nameless(then.uniqueKeys().stream()).containsAll(nameless(now.uniqueKeys().stream()))) {
       return false;
     }
-    List<TableColumn> kept = then.columns().stream().map(SnapshotDefinitions::stored).toList();
+    boolean reads = statement.program() instanceof Program.Read;
+    List<TableColumn> kept =
+        then.columns().stream()
+            .map(column -> stored(reads ? lengthened(column, now) : column))
+            .toList();
     boolean onlyAdded =
-        statement.program() instanceof Program.Read
-            && now.columns().stream().map(SnapshotDefinitions::stored).toList().containsAll(kept);
+        reads && now.columns().stream().map(SnapshotDefinitions::stored).toList().containsAll(kept);
     return now.columns().stream()
         .filter(column -> !kept.contains(stored(column)))
         .filter(column -> !(onlyAdded && needsNoRewrite(column)))
         .noneMatch(column ->
             (now.primaryKey() != null && now.primaryKey().columnIds().contains(column.id()))
                 || statement.uses(table.id(), column.id()));
+  }
+
+  /** With its present type, if that only allows longer texts. They are all stored alike. */
+  private static TableColumn lengthened(TableColumn then, Definition.Table now) {
+    SqlType old = then.type();
+    return now.columns().stream()
+        .filter(column -> column.id() == then.id())
+        .map(TableColumn::type)
+        .filter(type -> isPlainText(old) && isPlainText(type))
+        .filter(type -> !type.hasModifier() || (old.hasModifier() && type.typmod() >= old.typmod()))
+        .findAny()
+        .map(type -> then.withType(type, then.missingValue()))
+        .orElse(then);
+  }
+
+  private static boolean isPlainText(SqlType type) {
+    return (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR)
+        && !type.array()
+        && !type.isDomain();
   }
 
   /** Whether older rows have a value for an added column, which its definition tells. */

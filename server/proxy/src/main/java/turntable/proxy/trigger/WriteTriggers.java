@@ -199,6 +199,7 @@ public final class WriteTriggers {
   /** Each trigger gets the row that the one before has returned. */
   private @Nullable Change inTurn(Item relation, Timing timing, Change proposed) {
     Change change = proposed;
+    boolean cleared = false;
     for (Trigger trigger : of(relation, timing, change.event(), true)) {
       TriggerEvent event = eventOf(trigger, relation, change.event(), withoutGenerated(change));
       if (!firing.holds(event, relation)) {
@@ -206,9 +207,15 @@ public final class WriteTriggers {
       }
       @Nullable Object[] returned =
           Firing.call(event, relation, firing.session(), () -> rowsBefore);
+      boolean suppresses = trigger.action().functionId() == Trigger.SUPPRESS_REDUNDANT_UPDATES;
       if (returned == null) {
+        if (suppresses && cleared) {
+          continue;
+        }
         return null;
       }
+      // In PostgreSQL a function's row keeps no generated value, and so differs from the old one.
+      cleared |= !suppresses && hasGeneratedValue(change.oldRow);
       change = change.newRow == null ? change : new Change(change.oldRow, returned);
       if (trigger.parentId() != 0 && hasStrayed(proposed, change, relation)) {
         throw SqlException.unsupported(
@@ -221,6 +228,10 @@ public final class WriteTriggers {
           "new row for relation \"" + relation.name() + "\" violates partition constraint");
     }
     return change;
+  }
+
+  private boolean hasGeneratedValue(@Nullable Object @Nullable [] row) {
+    return row != null && generated.stream().anyMatch(each -> row[each.place()] != null);
   }
 
   private Change withoutGenerated(Change change) {

@@ -135,6 +135,13 @@ public final class Statement {
         bound);
   }
 
+  /** The same, as it was bound: the session's values have not become parameters. */
+  public Statement asWritten(BoundStatement written) {
+    Statement statement = new Statement(form, text, searchPath, written);
+    statement.partitions = partitions;
+    return statement;
+  }
+
   /** One of its {@code Pieces}. */
   public Statement piece(Division division, int index, BoundStatement part) {
     Statement statement = new Statement(form, text, searchPath, part);

@@ -1,0 +1,88 @@
+package turntable.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+
+/**
+ * The rows of a locking step that runs only once its reader gets to it. To an engine this is an
+ * empty parameter, so under {@link Division#IN_PROXY} all that reads it stays in the proxy.
+ */
+public final class LateRows extends AbstractList<Object> {
+  /** Marks their scans. A column's name is no part of a plan's hash, which older nodes share. */
+  static final String COLUMN = "\0late row";
+
+  private static final ScalarFunction.ProxyBody ASK =
+      (values, _) -> ((LateRows) requireNonNull(values[0])).rows.get();
+
+  private static final ScalarFunction READ =
+      new ScalarFunction(
+          "late rows",
+          List.of(WriteSteps.ROWS),
+          WriteSteps.ROWS,
+          ScalarFunction.Volatility.SESSION,
+          false,
+          ScalarFunction.Intrinsic.NONE,
+          ASK);
+
+  private final Supplier<?> rows;
+
+  public LateRows(Supplier<?> rows) {
+    this.rows = rows;
+  }
+
+  /** The parameters from which a step reads such rows. */
+  public static Set<Integer> readBy(BoundStatement step) {
+    Set<Integer> parameters = new TreeSet<>();
+    for (Plan query : step.program().queries()) {
+      Plans.forEach(
+          query,
+          node -> {
+            if (isScan(node)) {
+              parameters.add(((Expr.Parameter) Plans.expressions(node).getFirst()).index());
+            }
+          });
+    }
+    return parameters;
+  }
+
+  /** The same step, which asks for the rows by a call that only a proxy can make. */
+  static BoundStatement askedFor(BoundStatement step) {
+    return step.with(step.program().map(LateRows::askedFor), step.parameters());
+  }
+
+  private static Plan askedFor(Plan node) {
+    return Plans.mapExpressions(
+        Plans.mapChildren(node, LateRows::askedFor),
+        expr -> isScan(node) ? new Expr.Call(READ, List.of(expr)) : inSubqueries(expr));
+  }
+
+  private static Expr inSubqueries(Expr expr) {
+    return Exprs.mapSubquery(Exprs.mapChildren(expr, LateRows::inSubqueries), LateRows::askedFor);
+  }
+
+  private static boolean isScan(Plan node) {
+    return node instanceof Plan.FunctionScan scan
+        && scan.output().stream().anyMatch(column -> column.name().equals(COLUMN));
+  }
+
+  @Override
+  public Object get(int index) {
+    throw new IndexOutOfBoundsException(index);
+  }
+
+  @Override
+  public int size() {
+    return 0;
+  }
+}
