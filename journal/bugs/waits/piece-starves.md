@@ -12,6 +12,6 @@ Found by: a model tester of the promises, as payments that got `40001` with no f
 
 **A first try** kept places from the first wait on. That split batches, and a busy row's queue in `RoundTrips` grew from 1.5 trips to 2.1.
 
-**Not mended.** A wait at the second of two writers has no such place. On five busy cores some payments are still refused at their commit after about 8 s, which was not traced.
+**Not mended here.** Some payments were still refused after about 8 s. They had [lost their turns to flips](turn-lost-to-a-flip.md).
 
 **Test.** `ClusterSimulationTest.aSlowQueueStarvesNoPieceAndWastesNoTurn`. Its first two scenarios got `40001` before.

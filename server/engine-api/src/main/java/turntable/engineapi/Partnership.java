@@ -121,7 +121,9 @@ public final class Partnership {
     public static final Seal NONE = new Seal(List.of(), List.of(), List.of(), false);
   }
 
-  public record Await(long batch, Request waiter, Lock lock, boolean holdsOthers) {}
+  /** The waiter joins the queue as if it had come {@code seniorityNanos} ago. */
+  public record Await(
+      long batch, Request waiter, Lock lock, boolean holdsOthers, long seniorityNanos) {}
 
   public record Awaited(Reply.@Nullable Why refusal) {}
 

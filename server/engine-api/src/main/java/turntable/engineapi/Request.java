@@ -30,6 +30,10 @@ public record Request(
     this(id, owner, caller, work, Terms.NONE);
   }
 
+  public Request withPatience(long nanos) {
+    return new Request(id, owner, caller, work, terms, nanos);
+  }
+
   /** Whether the node that runs it may also commit it. */
   public boolean mayCommit() {
     return work instanceof RunPiece
@@ -138,8 +142,16 @@ public record Request(
     REPLACE
   }
 
-  /** Runs a whole transaction, and commits it under this id. Any Written reply says that it has. */
-  public record RunPiece(CommitId id, Piece piece) implements Work {}
+  /**
+   * Runs a whole transaction, and commits it under this id. Any Written reply says that it has.
+   *
+   * @param lostItsTurn whether earlier attempts have waited long for nothing
+   */
+  public record RunPiece(CommitId id, Piece piece, boolean lostItsTurn) implements Work {
+    public RunPiece(CommitId id, Piece piece) {
+      this(id, piece, false);
+    }
+  }
 
   /** Rebuilds the lost answer of a write that committed as {@code version} at {@code position}. */
   public record Recall(Call call, long version, long position) implements Work {}

@@ -43,6 +43,9 @@ final class Jobs {
       Request request, @Nullable LongConsumer timer, Function<Job, CompletableFuture<Reply>> work) {
     Job job = new Job(request);
     job.memory().pauseBy(job::checkCancelled);
+    if (request.work() instanceof Request.Write write) {
+      job.queueing().setStatementTime(write.call().statementTime());
+    }
     running.put(job.id(), job);
     Function<Job, CompletableFuture<Reply>> counted =
         _ -> job.memory().computing(() -> work.apply(job));
@@ -77,6 +80,9 @@ final class Jobs {
                       .thenAccept(reply -> {
                         if (reply instanceof Reply.Again || reply instanceof Reply.Failed) {
                           job.cancel();
+                        }
+                        if (reply instanceof Reply.Again) {
+                          job.queueing().noteSentBack();
                         }
                         if (!job.hasMoreRows()) {
                           running.remove(job.id());

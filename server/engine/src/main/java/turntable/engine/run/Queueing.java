@@ -1,6 +1,8 @@
 package turntable.engine.run;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 
@@ -15,6 +17,29 @@ public final class Queueing {
   private long since;
   private long endedNanos;
   private long excusedNanos;
+  private long statementTime;
+  private final List<Runnable> ifSentBack = new ArrayList<>(0);
+
+  public synchronized void setStatementTime(long time) {
+    statementTime = time;
+  }
+
+  public synchronized long statementTime() {
+    return statementTime;
+  }
+
+  /** The action keeps a place in a queue for the request's next attempt. */
+  public synchronized void ifSentBack(Runnable action) {
+    ifSentBack.add(action);
+  }
+
+  public void noteSentBack() {
+    List<Runnable> actions;
+    synchronized (this) {
+      actions = List.copyOf(ifSentBack);
+    }
+    actions.forEach(Runnable::run);
+  }
 
   public synchronized void begin() {
     if (waiters++ == 0) {
@@ -41,7 +66,7 @@ public final class Queueing {
     return endedNanos + (waiters > 0 ? System.nanoTime() - since : 0);
   }
 
-  synchronized long countedNanos() {
+  public synchronized long countedNanos() {
     return totalNanos() - excusedNanos;
   }
 

@@ -9,6 +9,8 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
 import turntable.metadata.Premises;
+import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.proxy.constraint.KeySides;
 import turntable.proxy.dispatch.piece.Courier;
 import turntable.proxy.dispatch.piece.Delivery;
@@ -128,6 +130,7 @@ public final class OnePiece {
 
   private void deliver(List<Sent> statements) {
     boolean resend = false;
+    Deadline longWait = Deadline.after(TimeLimits.LOCK_KEPT);
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       session.cancellation().throwIfCancelled();
       Blueprint blueprint = Blueprint.of(statements, session, planning, engines, routines);
@@ -150,6 +153,9 @@ public final class OnePiece {
       Premises premises = blueprint.premises();
       if (premises == null) {
         return;
+      }
+      if (attempt > 0 && longWait.passed()) {
+        delivery.noteLostTurn();
       }
       switch (new Attempt(blueprint, premises, delivery, engines, resend).make()) {
         case Delivery.Answered answered -> {

@@ -251,7 +251,9 @@ class ClusterSimulationTest {
             "a piece in two slow queues: 1, the others [done]",
             "a turn after eight seconds: 0",
             "a piece that times out for a place: 57014, n = 2",
-            "a release between two flips: 1");
+            "a release between two flips: 1",
+            "a piece through flips of notes: 1, the others [done]",
+            "a piece through flips of t: 1, the others [done]");
   }
 
   @Test

@@ -24,6 +24,10 @@ public final class SlowQueues {
         Weather.STILL,
         SlowQueues::timeOutAtTheDoor);
     Scenarios.play(arguments, "a release between two flips", SlowQueues::releaseBetweenFlips);
+    for (String flipped : List.of("notes", "t")) {
+      Scenarios.play(
+          arguments, "a piece through flips of " + flipped, bed -> payThroughFlips(bed, flipped));
+    }
   }
 
   private static String timeOutAtTheDoor(Testbed bed) {
@@ -75,8 +79,30 @@ public final class SlowQueues {
   private static String payThroughBoth(Testbed bed) {
     Client payer = bed.client(1);
     Scenarios.createCounter(payer, "t");
-    payer.run("INSERT INTO t VALUES (2, 0)");
+    return amongCrowd(bed, payer, UPDATE + "1; " + UPDATE + "2", new AtomicBoolean());
+  }
+
+  /** Its turn takes longer to come than the next flip, which sends it back to its proxy. */
+  private static String payThroughFlips(Testbed bed, String flipped) {
+    Client payer = bed.client(1);
+    Client mover = bed.client(1);
+    Scenarios.createCounter(payer, "t");
+    Scenarios.createCounter(payer, "notes");
     AtomicBoolean over = new AtomicBoolean();
+    var _ =
+        bed.meanwhile(() -> {
+          for (int i = 0; !over.get(); i++) {
+            bed.pause(2_000);
+            mover.run("ALTER TABLE " + flipped + " SET ENGINE " + (i % 2 == 0 ? "b" : "a"));
+          }
+          return "done";
+        });
+    return amongCrowd(
+        bed, payer, UPDATE + "1; " + UPDATE + "2; UPDATE notes SET n = 1 WHERE k = 1", over);
+  }
+
+  private static String amongCrowd(Testbed bed, Client payer, String piece, AtomicBoolean over) {
+    payer.run("INSERT INTO t VALUES (2, 0)");
     List<CompletableFuture<String>> crowd = new ArrayList<>();
     for (int i = 0; i < 2 * CLIENTS_PER_ROW; i++) {
       Client client = bed.client(2);
@@ -84,7 +110,7 @@ public final class SlowQueues {
       crowd.add(bed.meanwhile(() -> takeTurns(bed, client, row, 400, over)));
     }
     bed.pause(1_000);
-    String outcome = bed.meanwhile(() -> payer.run(UPDATE + "1; " + UPDATE + "2").count()).join();
+    String outcome = bed.meanwhile(() -> payer.run(piece).count()).join();
     over.set(true);
     return outcome
         + ", the others "

@@ -60,9 +60,20 @@ final class Lock {
       int step,
       boolean inTurn,
       long since,
+      Waiting waiting,
       CompletableFuture<Void> granted) {
     Waiter {
       since = holder.waitingSince(since);
+    }
+
+    boolean cameBefore(Waiter other) {
+      return other.since - since > 0 ? !other.reclaimsTurnFrom(this) : reclaimsTurnFrom(other);
+    }
+
+    /** A piece that is sent again is new here, but the time that it has left shows its age. */
+    private boolean reclaimsTurnFrom(Waiter other) {
+      return waiting.hasLostItsTurn()
+          && Waiting.isSurelyOlder(waiting.patienceNanos(), other.waiting.patienceNanos());
     }
   }
 
@@ -319,7 +330,7 @@ final class Lock {
     } else {
       int place = waiter.inTurn() ? placeInTurn(waiter.holder()) : placeFor(waiter.step());
       while (place > 0
-          && waiters.get(place - 1).since() - waiter.since() > 0
+          && waiter.cameBefore(waiters.get(place - 1))
           && blockedBy(waiters.get(place - 1).holder()) == 0) {
         place--;
       }

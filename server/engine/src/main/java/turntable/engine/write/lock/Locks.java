@@ -155,7 +155,7 @@ public final class Locks {
   /** See {@link Seniority}. */
   public void noteWaited(int session, @Nullable RowKey key, long since) {
     try (var _ = guard.hold()) {
-      seniority.note(session, key, since);
+      seniority.note(session, _ -> true, key, since);
     }
   }
 
@@ -305,7 +305,8 @@ public final class Locks {
                   mode,
                   step,
                   inTurn,
-                  seniority.take(waiting.session(), key),
+                  seniority.take(waiting, key),
+                  waiting,
                   new CompletableFuture<>());
           lock.enqueue(waiter);
           holder.waits.add(waiter.granted());
@@ -353,6 +354,14 @@ public final class Locks {
 
   private void awaitTurn(Lock lock, Lock.Waiter waiter, Waiting waiting) {
     Holder holder = waiter.holder();
+    if (lock.key != null && waiting.session() != 0) {
+      waiting.ifSentBack(() -> {
+        try (var _ = guard.hold()) {
+          seniority.note(
+              waiting.session(), time -> time == waiting.statementTime(), lock.key, waiter.since());
+        }
+      });
+    }
     try {
       waiting.until(
           waiter.granted(),

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /** How one request waits for other transactions. */
@@ -52,6 +53,29 @@ public interface Waiting {
   /** The client's session, or zero. */
   default int session() {
     return 0;
+  }
+
+  /** When its client sent it, which all attempts at a write share. Zero for any other request. */
+  default long statementTime() {
+    return 0;
+  }
+
+  /** Runs the action if the request ends by asking its proxy to send it again. */
+  default void ifSentBack(Runnable action) {}
+
+  /** How much longer the request may stand in queues that are moving. */
+  default long patienceNanos() {
+    return 0;
+  }
+
+  /** Whether it is for a piece that was sent back after a long wait, and may pass later ones. */
+  default boolean hasLostItsTurn() {
+    return false;
+  }
+
+  /** Requests that came together may differ a little in the time that they have been excused. */
+  static boolean isSurelyOlder(long patienceNanos, long othersPatienceNanos) {
+    return othersPatienceNanos - patienceNanos > TimeLimits.LOCK_KEPT.toNanos();
   }
 
   /** For long work between waits. It throws if the request is cancelled. */

@@ -6,10 +6,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
@@ -40,6 +42,9 @@ public final class Waits {
   private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long LONGEST_STANDSTILL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Well past the time after which a wait behind a kept lock is excused. */
+  private static final long CONGESTED_NANOS = 2 * TimeLimits.LOCK_KEPT.toNanos();
 
   private static final long UNLISTED = 0;
 
@@ -88,6 +93,8 @@ public final class Waits {
   private final Map<Long, Wait> byRequest = new ConcurrentHashMap<>();
   private final AtomicBoolean looking = new AtomicBoolean();
 
+  private volatile Set<Long> congested = Set.of();
+
   /** Only the looking thread uses it. */
   private long lastId;
 
@@ -98,14 +105,8 @@ public final class Waits {
 
   /**
    * For one that only keeps a place for others, whose own waits are listed. If it {@code
-   * holdsOthers}, it gives up once its queue stands still, and so is never part of a deadlock.
-   */
-  public Waiting unlisted(Job job, boolean holdsOthers) {
-    return unlisted(job, holdsOthers, 0);
-  }
-
-  /**
-   * The longer those have waited, the longer a turn may take, or a slow queue would starve them.
+   * holdsOthers}, it gives up once its queue stands still, and so is never part of a deadlock. The
+   * longer those have waited, the longer a turn may take, or a slow queue would starve them.
    */
   public Waiting unlisted(Job job, boolean holdsOthers, long waitedNanos) {
     long standstill = Math.clamp(waitedNanos / 2, STANDSTILL_NANOS, LONGEST_STANDSTILL_NANOS);
@@ -126,6 +127,21 @@ public final class Waits {
       @Override
       public int session() {
         return job.terms().session();
+      }
+
+      @Override
+      public long statementTime() {
+        return job.queueing().statementTime();
+      }
+
+      @Override
+      public void ifSentBack(Runnable action) {
+        job.queueing().ifSentBack(action);
+      }
+
+      @Override
+      public long patienceNanos() {
+        return job.patienceNanos();
       }
 
       @Override
@@ -176,7 +192,7 @@ public final class Waits {
       } finally {
         looking.set(false);
       }
-    } while ((!byRequest.isEmpty() || deadlocks.hasReported())
+    } while ((!byRequest.isEmpty() || !congested.isEmpty() || deadlocks.hasReported())
         && looking.compareAndSet(false, true));
   }
 
@@ -197,6 +213,11 @@ public final class Waits {
             Deadlocks.edge(wait.id, wait.job.owner(), wait.job.terms().companion(), blockers));
       }
     }
+    congested =
+        waits.stream()
+            .filter(wait -> wait.job.queueing().countedNanos() > CONGESTED_NANOS)
+            .map(wait -> wait.tableId)
+            .collect(Collectors.toSet());
     long took = System.nanoTime() - start;
     List<WaitReports.Verdict> verdicts = deadlocks.report(edges);
     for (int i = 0; i < verdicts.size(); i++) {
@@ -246,6 +267,11 @@ public final class Waits {
       wait.event.completeExceptionally(reason);
     }
     return !wait.event.isDone();
+  }
+
+  /** Whether a request has stood long in that table's queues, though no client keeps its lock. */
+  public boolean isCongested(long tableId) {
+    return congested.contains(tableId);
   }
 
   public EngineProtocol.LockWaits list() {

@@ -16,6 +16,7 @@ import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.Services;
 import turntable.engine.write.lock.Places;
+import turntable.engine.write.lock.Waiting;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Reply;
@@ -82,6 +83,16 @@ final class Arrival {
 
   CommitId id() {
     return work.id();
+  }
+
+  boolean hasLostItsTurn() {
+    return work.lostItsTurn();
+  }
+
+  /** Whether it has a claim to an earlier place in a queue than the other. */
+  boolean mayPass(Arrival other) {
+    return hasLostItsTurn()
+        && Waiting.isSurelyOlder(job.patienceNanos(), other.job.patienceNanos());
   }
 
   Piece piece() {

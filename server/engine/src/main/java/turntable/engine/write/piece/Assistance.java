@@ -2,6 +2,7 @@ package turntable.engine.write.piece;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engine.write.lock.Places;
+import turntable.engine.write.lock.Waiting;
 import turntable.engine.write.rows.Version;
 import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.EngineProtocol;
@@ -26,6 +28,7 @@ import turntable.engineapi.Partnership.Account;
 import turntable.engineapi.Piece;
 import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
+import turntable.net.Deadline;
 
 /**
  * This node's part in a batch that another leads. The leader sends the commits, so they cannot be
@@ -63,9 +66,15 @@ final class Assistance {
             .standIn(
                 wish.waiter(),
                 Terms.NONE.withLockTimeoutAtMost((int) Partnership.LONGEST_WAIT.toMillis()));
-    batch
-        .loan()
-        .await(Need.Here.of(wish.lock(), writer), shop.waits().unlisted(job, wish.holdsOthers()));
+    Request waiter = wish.waiter();
+    Deadline patience = Deadline.after(Duration.ofNanos(waiter.patienceNanos()));
+    Waiting waiting =
+        shop.waits().unlisted(job, wish.holdsOthers(), PieceWaiting.spentNanos(waiter));
+    Loan loan = batch.loan();
+    loan.holderIn(writer).waitFor(List.of(), System.nanoTime() - wish.seniorityNanos());
+    loan.await(
+        Need.Here.of(wish.lock(), writer),
+        new PieceWaiting(waiter, patience::remainingNanos, waiting));
   }
 
   synchronized Partnership.Accounts take(Partnership.Turn turn) {

@@ -115,13 +115,14 @@ final class Partner {
             .anyMatch(run -> run.hasAnswers() && accountOf(run.arrival()).seal() == null);
   }
 
-  void await(Need.AtPartner need, Request waiter, boolean holdsOthers) {
+  void await(Need.AtPartner need, Arrival piece, boolean holdsOthers, long seniorityNanos) {
+    Request waiter = piece.request().withPatience(piece.job().patienceNanos());
     Partnership.Lock lock =
         new Partnership.Lock(0, need.tableId(), need.key().array(), need.mode());
     Reply.Why why =
         call(
                 Partnership.AWAIT,
-                new Partnership.Await(batch, waiter, lock, holdsOthers),
+                new Partnership.Await(batch, waiter, lock, holdsOthers, seniorityNanos),
                 Partnership.LONGEST_WAIT.plus(TimeLimits.SILENCE))
             .refusal();
     if (why != null) {

@@ -18,6 +18,7 @@ import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Waiting;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Terms;
+import turntable.net.TimeLimits;
 import turntable.sql.memory.Futures;
 
 /**
@@ -75,9 +76,13 @@ final class Vigil {
     this.first = first;
     this.awaited = path.getFirst();
     path.forEach(need -> since.put(need, first.waitingSince(need)));
-    long now = System.nanoTime();
-    this.senior = since.values().stream().anyMatch(met -> now - met > SENIOR.toNanos());
+    this.senior = hasWaitedFor(SENIOR);
     var _ = join(first);
+  }
+
+  private boolean hasWaitedFor(Duration time) {
+    long now = System.nanoTime();
+    return since.values().stream().anyMatch(met -> now - met > time.toNanos());
   }
 
   List<Need> path() {
@@ -89,7 +94,8 @@ final class Vigil {
     Need need = awaited;
     long younger = piece.waitingSince(need) - requireNonNull(since.get(need));
     boolean cameTogether = senior && younger < BRIEF.toNanos();
-    if (over || -younger > SENIOR.toNanos() || (!cameTogether && isFollowed.getAsBoolean())) {
+    boolean older = -younger > SENIOR.toNanos() || piece.mayPass(first);
+    if (over || older || (!cameTogether && isFollowed.getAsBoolean())) {
       return false;
     }
     CompletableFuture<Void> dismissed = new CompletableFuture<>();
@@ -123,11 +129,15 @@ final class Vigil {
     try {
       Job job = standInFor(loan);
       boolean holdsOthers = false;
-      long waited = System.nanoTime() - requireNonNull(since.get(needs.getFirst()));
+      long waited =
+          Math.max(
+              System.nanoTime() - requireNonNull(since.get(needs.getFirst())),
+              PieceWaiting.spentNanos(first.request()));
       for (Need need : needs) {
         awaited = need;
         switch (need) {
-          case Need.AtPartner there -> loan.partner().await(there, first.request(), holdsOthers);
+          case Need.AtPartner there ->
+              loan.partner().await(there, first, holdsOthers, seniorityNanos(need));
           case Need.Here here -> await(here, loan, shop.waits().unlisted(job, holdsOthers, waited));
         }
         holdsOthers = true;
@@ -141,14 +151,21 @@ final class Vigil {
 
   private void await(Need.Here need, Loan loan, Waiting waiting) {
     Holder holder = loan.holderIn(need.writer());
-    holder.waitFor(sessions, senior ? requireNonNull(since.get(need)) : System.nanoTime());
+    holder.waitFor(sessions, System.nanoTime() - seniorityNanos(need));
     isFollowed = () -> need.writer().locks().hasWaitersBehind(holder, need.key());
     loan.await(
         need,
-        (event, inTheWay) -> {
-          cause = inTheWay;
-          waiting.until(event, inTheWay);
-        });
+        new PieceWaiting(
+            first.request(),
+            first.job()::patienceNanos,
+            (event, inTheWay) -> {
+              cause = inTheWay;
+              waiting.until(event, inTheWay);
+            }));
+  }
+
+  private long seniorityNanos(Need need) {
+    return senior ? System.nanoTime() - requireNonNull(since.get(need)) : 0;
   }
 
   private synchronized Job standInFor(Loan loan) {
@@ -166,12 +183,15 @@ final class Vigil {
 
   /**
    * A piece that kept its row while it asked its partner would make the next one wait, and so on
-   * for ever. So one that is alone first tries as if it had just arrived.
+   * for ever. So one that is alone first tries as if it had just arrived, unless turns are slow to
+   * come.
    */
   synchronized boolean isBetterWithoutLocks() {
     return members.size() == 1
         && first.piece().partner() != null
         && first.waits() <= WAITS_WITHOUT_KEEPING
+        && !first.hasLostItsTurn()
+        && !hasWaitedFor(TimeLimits.LOCK_KEPT)
         && path.stream().allMatch(Need.Here.class::isInstance);
   }
 
@@ -194,7 +214,7 @@ final class Vigil {
       return;
     }
     try {
-      if (!isCrowded() || timed) {
+      if (timed || !(piece.hasLostItsTurn() || isCrowded())) {
         if (awaited instanceof Need.Here need) {
           need.writer().locks().noteWaited(piece.job().terms().session(), need.key(), began);
         }
@@ -208,7 +228,11 @@ final class Vigil {
     }
   }
 
+  /** A busy row's own queue is short if the crowd is still waiting for the rows before it. */
   private boolean isCrowded() {
+    if (shop.waits().isCongested(awaited.tableId())) {
+      return true;
+    }
     int others =
         awaited instanceof Need.Here need ? need.writer().locks().queueLength(need.key()) - 1 : 0;
     synchronized (this) {

@@ -43,7 +43,9 @@ class LockQueueTest {
           lock.grant(holder, mode, step);
         } else {
           waiting.put(
-              holder, new Lock.Waiter(holder, mode, step, true, 0, new CompletableFuture<>()));
+              holder,
+              new Lock.Waiter(
+                  holder, mode, step, true, 0, Waiting.NEVER, new CompletableFuture<>()));
           lock.enqueue(waiting.get(holder));
         }
         waiting.values().removeIf(each -> each.granted().isDone());

@@ -60,6 +60,7 @@ public final class Delivery {
   private final List<Request.Target> targets;
   private final @Nullable ReadPoint confirmed;
   private final List<Runnable> notesOfTexts = new ArrayList<>();
+  private boolean lostItsTurn;
 
   Delivery(
       Links links,
@@ -76,6 +77,11 @@ public final class Delivery {
     this.leader = requireNonNull(writers.get(lead));
     this.targets = targets;
     this.confirmed = confirmed;
+  }
+
+  /** For a piece whose earlier attempts took long. It then passes those that came since. */
+  public void noteLostTurn() {
+    lostItsTurn = true;
   }
 
   /** The writer of its target, or of a table that it reads. */
@@ -161,7 +167,8 @@ public final class Delivery {
       Request.RunPiece request =
           new Request.RunPiece(
               new CommitId(Math.max(position(), links.positions().fresh()), id),
-              new Piece(premises.conditions(), tables, steps, partner));
+              new Piece(premises.conditions(), tables, steps, partner),
+              lostItsTurn);
       Reply reply = exchange(request, cancellation, budget);
       if (reply instanceof Reply.Again(Reply.Why why)) {
         return new Returned(why);
