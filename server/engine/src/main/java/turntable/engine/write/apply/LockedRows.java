@@ -291,57 +291,6 @@ public final class LockedRows {
                         != RowKey.stampOf(each.getKey().findIn(run.view().own()))));
   }
 
-  /**
-   * Locks and returns those of these rows that have been given another primary key since the read
-   * point.
-   */
-  public List<Row> takeMoved(Set<Long> ids, LockMode mode) {
-    List<Row> moved = new ArrayList<>();
-    Set<Long> sought = new HashSet<>(ids);
-    Set<Long> triedStamps = new HashSet<>();
-    for (boolean again = true; again && !sought.isEmpty(); ) {
-      again = false;
-      for (Row hint : lastWritten(sought)) {
-        Slot slot = takeRow(layout.primaryKey(hint), hint.id(), mode);
-        if (slot != null) {
-          slot.keep(mode);
-          moved.add(requireNonNull(slot.row));
-          sought.remove(hint.id());
-        } else {
-          // It may have moved again while this statement waited for the lock.
-          again |= triedStamps.add(hint.stamp());
-        }
-      }
-    }
-    return moved;
-  }
-
-  /** Since the statement's snapshot. */
-  boolean wasChangedByAnother(long id) {
-    return !lastWritten(Set.of(id)).isEmpty();
-  }
-
-  private Collection<Row> lastWritten(Set<Long> ids) {
-    Map<Long, Row> last = new HashMap<>();
-    if (locking != null && layout.hasPrimaryKey()) {
-      Head head = locking.writer().head();
-      head.drain();
-      run.changes()
-          .visitBetween(
-              run.view().committed().version(),
-              head.version(),
-              row -> {
-                if (!row.deleted() && ids.contains(row.id())) {
-                  last.put(row.id(), row);
-                }
-              });
-      head.pendingRows().stream()
-          .filter(row -> ids.contains(row.id()))
-          .forEach(row -> last.put(row.id(), row));
-    }
-    return last.values();
-  }
-
   public void insert(Row row) {
     run.keyLog().note(run, null, row);
     for (RowKey key : layout.keys(row)) {

@@ -158,7 +158,7 @@ final class ProposalLocks {
     Row own = proposal.oldKey().findIn(run.view().own());
     // The transaction may only have taken the key that another's change left free.
     return RowKey.stampOf(own) != proposal.stamp()
-        && (own == null || own.id() == proposal.id() || !rows.wasChangedByAnother(proposal.id()));
+        && (own == null || own.id() == proposal.id() || !new MovedRows(run, rows, List.of(proposal)).anyWasChanged());
   }
 
   private boolean isStale(Proposal proposal) {
@@ -168,7 +168,7 @@ final class ProposalLocks {
   /** Returns the keys of the rows that SKIP LOCKED passed over. */
   private Set<RowKey> lockEach(List<Proposal> proposals) {
     Set<RowKey> skipped = new HashSet<>();
-    Map<LockMode, Set<Long>> missing = new EnumMap<>(LockMode.class);
+    MovedRows movedRows = new MovedRows(run, rows, proposals);
     for (Proposal proposal : proposals) {
       if (proposal.inserts()
           || isStale(proposal)
@@ -178,15 +178,14 @@ final class ProposalLocks {
       if (!lockOne(proposal)) {
         skipped.add(proposal.oldKey());
       } else if (isStale(proposal) && stale.get(proposal.id()) == null) {
-        missing.computeIfAbsent(keptFor(proposal), _ -> new HashSet<>()).add(proposal.id());
+        // At once, or those who take their rows in one order could deadlock.
+        Row row = movedRows.take(proposal, keptFor(proposal));
+        if (row != null) {
+          stale.put(row.id(), row);
+          moved.add(row.id());
+        }
       }
     }
-    missing.forEach((mode, ids) -> {
-      for (Row row : rows.takeMoved(ids, mode)) {
-        stale.put(row.id(), row);
-        moved.add(row.id());
-      }
-    });
     return skipped;
   }
 
