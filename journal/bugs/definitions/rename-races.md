@@ -28,6 +28,8 @@ could be another type's, and stored a wrong value; and that partitions' indexes 
 **Other errors in place of `40001`.** A transaction that had renamed a label and added it again got `55P04` for another's new default, at the commit or in a statement, and `22P02` or another type's value was
 as possible. Such a transaction can never commit, so it is now refused as soon as it hears of the other's (`LateDependents.areStranded`). Test: `RenameRacesTest`, which also retries.
 
+**A domain's new check** is carried over if the transaction has written no row and redefined no committed table, as then there is no value that the check has missed. Test: `cases/definitions-side-by-side.txt`.
+
 **Open.** `rename-beside-definition`: three forms keep the `40001`, which a retry cures, because carrying the change over would store what is wrong. A domain that gains a check has not seen the other's rows, and PostgreSQL
 commits them although they break it. A transaction that has renamed a type, its schema or a label, or changed a domain, may have written to the other's new table under that table's older copy. And a default has no ids, so if
 the renamer has given the old name to another schema, its own statements may have drawn from the wrong sequence.

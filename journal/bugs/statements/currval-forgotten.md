@@ -8,6 +8,8 @@ Found by a model tester of the core, as P62 with seed 11006.
 
 **Fix.** It forgets them only if the statement names a sequence.
 
-**Open,** as `lost-currval`. The values that such a statement drew were known only to its engine, and its rows need not show them.
+**Its own values** were still lost, as only its engine knew them, and its rows need not show them. The writer now tells the proxy before it commits. If the proxy does not hear, the proxy commits.
 
-**Test.** Two in `FailuresTest`, one of them an expected failure.
+**Cost.** One round trip between the two for a write outside `BEGIN` that names a sequence. An engine of the last release does not tell, and the values are then forgotten as before.
+
+**Test.** Three in `FailuresTest`.

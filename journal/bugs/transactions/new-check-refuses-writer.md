@@ -10,4 +10,6 @@ Found by: the review that made the list of known bugs.
 
 **Test.** Two cases of `cases/renames-and-old-uses.txt`. Both forms were expected failures.
 
-**Open.** The other forms of `early-refusal` were not tried.
+**A domain's new check** refused a writer too. It no longer does, unless the write also reads a table, from which it could copy a value that the check forbids. Test: `cases/definitions-side-by-side.txt`.
+
+**Open,** as `early-refusal`: that form, [a row that a large update skipped](skipped-row-stamped.md), and the order of a check and a conflict in an update that calls a function. No fix of those was built.

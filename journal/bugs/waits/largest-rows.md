@@ -1,11 +1,13 @@
-# A row near the limit gets `40001` each time
+# A row near the limit got `40001` each time
 
 Found by a model developer.
 
-**Open.** With a whole cluster on two cores, rows of up to 100 MB loaded. One of 127 MB failed five times in six, since the proxy gave up on its engine.
+**Showed.** With a whole cluster on three cores, a `COPY` of one row of 127 MB failed five times in five, since the proxy gave up on its engine.
 
-**Cause.** Not proved. A probe shares the row's connection, so it probably waits behind it for more than the second that a node may be silent.
+**Cause.** The engine's buffer for the request grew by 4 MB at a time, and so copied 2 GB. That took over a second, and probes wait behind the request, so the engine seemed silent.
 
-**Tried.** A connection refuses requests while 128 MB are queued. Making them wait instead did not help, and was undone.
+**Fix.** The buffer gets the frame's size at once. A node is not silent while a frame of over 4 MB is getting through to or from it, as a slow link needs. The same load then passed four times in four, in 3.6 to 5 s. No slow link was tried.
 
-**Test.** None, since it would assert on speed.
+**A failed try.** A connection refuses requests while 128 MB are queued. Making them wait instead did not help, and was undone.
+
+**Test.** Two in `NetworkTest`.

@@ -14,6 +14,10 @@ public final class SequenceProtocol {
   public static final Method<OfSequence, Transactions> USERS =
       Method.of("proxy.sequenceUsers", OfSequence.class, Transactions.class);
 
+  /** Asks a proxy which of its transactions are waiting for a sequence. */
+  public static final Method<Long, Waiters> WAITERS =
+      Method.of("proxy.sequenceWaiters", Long.class, Waiters.class);
+
   /** Asks a proxy which transaction has this alteration, if it is still open. */
   public static final Method<Long, Transactions> HOLDER =
       Method.of("proxy.sequenceHolder", Long.class, Transactions.class);
@@ -53,6 +57,10 @@ public final class SequenceProtocol {
   }
 
   public record Foretold(long request, List<Reply.LastValue> values) {}
+
+  public record Waiter(Transactions transaction, boolean alters, long waitedNanos) {}
+
+  public record Waiters(List<Waiter> list) {}
 
   public record Blocked(long request, long sequenceId, SequenceReply.Held held) {}
 

@@ -3,9 +3,13 @@ package turntable.proxy.command;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +99,10 @@ public final class SessionWorkspace implements Workspace {
   private final List<EntryChange> changes = new ArrayList<>();
 
   private LockMode tableMode = LockMode.EXCLUSIVE;
+  private Function<Item, Optional<List<Item>>> changedPartitions = _ -> Optional.empty();
+
+  /** By partitioned table, the mode that stands for ACCESS EXCLUSIVE. */
+  private final Map<Long, LockMode> strongest = new HashMap<>(0);
 
   public SessionWorkspace(
       CommandContext context, List<SqlType> types, List<@Nullable Object> parameters) {
@@ -203,7 +211,7 @@ public final class SessionWorkspace implements Workspace {
     }
     // Earlier changes must be carried over too.
     transaction.entries();
-    return new Rebase(List.of(), committedAtFirst, committed).of(change);
+    return new Rebase(List.of(), committedAtFirst, committed, true).of(change);
   }
 
   /**
@@ -245,10 +253,31 @@ public final class SessionWorkspace implements Workspace {
   }
 
   @Override
-  public void lock(Item item, LockMode mode, boolean nowait) {
+  public void changesOnly(Function<Item, Optional<List<Item>>> partitions) {
+    changedPartitions = partitions;
+  }
+
+  private LockMode lockPartitionsOf(Item table) {
+    Optional<List<Item>> changed = changedPartitions.apply(table);
+    return changed.isPresent()
+            && transaction
+                .locks()
+                .takePartitions(table, changed.get(), entries, session.cancellation())
+        ? LockMode.EXCLUSIVE
+        : LockMode.ACCESS_EXCLUSIVE;
+  }
+
+  @Override
+  public void lock(Item item, LockMode wanted, boolean nowait) {
     if (item.kind() == Entry.Kind.VIEW && !RelationLocks.isShared(item, entries)) {
       return;
     }
+    LockMode mode =
+        wanted == LockMode.ACCESS_EXCLUSIVE
+                && item.kind() == Entry.Kind.TABLE
+                && item.partitioning() != null
+            ? strongest.computeIfAbsent(item.id(), _ -> lockPartitionsOf(item))
+            : wanted;
     if (transaction.locks().take(item, entries, mode, nowait, null, session.cancellation())) {
       // After a wait, its name may mean another.
       Entries now = RetryBudget.waitFor(session.services().mirror()::confirmed);

@@ -1,6 +1,8 @@
 package turntable.proxy.command;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
@@ -171,4 +173,7 @@ final class TrialWorkspace implements Workspace {
   public void checkBody(Item routine) {
     var _ = new RoutineCode(routine.name(), routine.routine());
   }
+
+  @Override
+  public void changesOnly(Function<Item, Optional<List<Item>>> partitions) {}
 }

@@ -46,6 +46,7 @@ public final class SchemaChanges {
   /** Returns the command tag. */
   public static String apply(SchemaChange change, Editor editor) {
     Entries before = editor.entries();
+    TableLocks.spareOtherPartitions(change, editor);
     String tag = dispatch(change, editor);
     boolean only =
         change instanceof Alter alter

@@ -45,6 +45,7 @@ import turntable.proxy.dispatch.fleet.Positions;
 import turntable.proxy.dispatch.fleet.RecentTargets;
 import turntable.proxy.dispatch.fleet.SharedDivision;
 import turntable.proxy.dispatch.lock.LockOwner;
+import turntable.proxy.dispatch.lock.Lockable;
 import turntable.proxy.dispatch.lock.Readers;
 import turntable.proxy.dispatch.lock.TableGrantedException;
 import turntable.proxy.dispatch.piece.Courier;
@@ -329,7 +330,17 @@ public final class FleetDispatcher implements Dispatcher {
     // A statement begins with its snapshot. Until then it may yet see its holder's commit.
     Set<Long> notBegun =
         withoutSnapshot(waits.stream().mapToLong(EngineProtocol.LockWait::waiter).toArray());
-    return waits.stream().filter(wait -> !notBegun.contains(wait.waiter())).toList();
+    return waits.stream()
+        .filter(wait -> !notBegun.contains(wait.waiter()))
+        .map(wait ->
+            new EngineProtocol.LockWait(
+                Lockable.relationOf(wait.tableId()),
+                wait.waiter(),
+                wait.holder(),
+                wait.waitedMillis(),
+                wait.session(),
+                wait.whole()))
+        .toList();
   }
 
   @Override
@@ -340,6 +351,11 @@ public final class FleetDispatcher implements Dispatcher {
     return askAll(nodes, RanPlans.TAKE, profile, Deadline.after(QUESTION_WAIT)).stream()
         .flatMap(plans -> plans.lines().stream())
         .toList();
+  }
+
+  @Override
+  public boolean readersLockPartitions() {
+    return readers.allLockPartitions();
   }
 
   @Override

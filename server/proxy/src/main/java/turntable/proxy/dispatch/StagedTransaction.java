@@ -527,6 +527,11 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public boolean writesRows() {
+    return work.written().stream().anyMatch(StagedTable::changesRows);
+  }
+
+  @Override
   public void guardWith(NamedLocks locks) {
     work.guardWith(locks);
   }

@@ -135,6 +135,8 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
   /** Whether its commit would change any rows or entries. */
   boolean hasChanges();
 
+  boolean writesRows();
+
   /** Whether this is the error of a transaction that a failure has cost a lock. */
   static boolean lostLock(RuntimeException failure) {
     return failure instanceof SqlException error

@@ -86,6 +86,14 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   @Override
   public SequenceState alter(
       SequenceRef sequence, Definition.Sequence options, @Nullable Long restart) {
+    return session
+        .transaction()
+        .sequences()
+        .inQueueFor(sequence.id(), () -> alterInTurn(sequence, options, restart));
+  }
+
+  private SequenceState alterInTurn(
+      SequenceRef sequence, Definition.Sequence options, @Nullable Long restart) {
     awaitTurn(sequence);
     return hold(
         sequence,

@@ -9,6 +9,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Premises;
+import turntable.proxy.dispatch.lock.Lockable;
 import turntable.proxy.dispatch.retry.RetryBudget;
 
 /**
@@ -25,7 +26,7 @@ final class ExclusiveCommits {
     }
     Item record = committed.byName(name(relationId));
     return record == null
-        ? committed.byId(relationId) == null
+        ? committed.byId(Lockable.relationOf(relationId)) == null
         : record.entry().definedAt() > position;
   }
 
@@ -35,7 +36,7 @@ final class ExclusiveCommits {
         Premises.of(
             committed,
             noted -> {
-              var _ = noted.byId(relationId);
+              var _ = noted.byId(Lockable.relationOf(relationId));
               var _ = noted.byName(name(relationId));
             });
     return Stream.concat(
@@ -52,6 +53,7 @@ final class ExclusiveCommits {
             .flatMap(change ->
                 change instanceof EntryChange.Drop drop ? Stream.of(drop.id()) : Stream.empty())
             .filter(id -> isShared(id, known))
+            .flatMap(id -> Stream.of(id, Lockable.allPartitionsOf(id)))
             .toList();
     List<Long> shared = locked.stream().filter(id -> isShared(id, known)).toList();
     if (shared.isEmpty() && dropped.isEmpty()) {
@@ -84,8 +86,13 @@ final class ExclusiveCommits {
   }
 
   private static boolean isShared(long id, Entries entries) {
-    Item item = entries.byId(id);
-    return item != null && RelationLocks.isShared(item, entries);
+    Item item = entries.byId(Lockable.relationOf(id));
+    return item != null && areRecordedFor(item, entries);
+  }
+
+  static boolean areRecordedFor(Item item, Entries entries) {
+    return (item.kind() == Entry.Kind.TABLE || item.kind() == Entry.Kind.VIEW)
+        && RelationLocks.isLasting(item, entries);
   }
 
   private static Entry.Name name(long tableId) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.lock.Lockable;
 import turntable.proxy.dispatch.retry.Cancellation;
@@ -43,7 +45,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
   /** Keeps one entry of the log under a megabyte. */
   private static final int MARKS_PER_COMMIT = 4_096;
 
-  /** Whether other sessions can lock it. A partition is locked with its table. */
+  /** Whether other sessions can lock it. A partition has only {@link PartitionLocks}. */
   public static boolean isShared(Item item, Entries entries) {
     return (item.kind() == Entry.Kind.TABLE
             || (item.kind() == Entry.Kind.VIEW && item.partition() == null))
@@ -91,8 +93,10 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
         .map(Names.Lookup::found)
         .anyMatch(item ->
             item != null
-                && (committed.isMarked(item.id())
-                    || ExclusiveCommits.anyAfter(point.position(), item.id(), committed)));
+                && withPartitions(item, plan, committed).stream()
+                    .anyMatch(id ->
+                        committed.isMarked(id)
+                            || ExclusiveCommits.anyAfter(point.position(), id, committed)));
   }
 
   /**
@@ -107,16 +111,68 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     boolean keeps = false;
     for (Names.Lookup lookup : plan.lookups()) {
       Item item = lookup.found();
-      if (item != null
-          && isLockedBy(plan, item, entries)
-          && !transaction.hasTaken(item.id(), LockMode.ACCESS_SHARE)) {
-        keeps = true;
-        // If that fails, it queues behind the locker that it can see, or counts as having run
-        // first.
-        var _ = (work != null ? work : transaction.loneRead()).lockHere(item.id(), point);
+      if (item != null && isLockedBy(plan, item, entries)) {
+        for (long id : withPartitions(item, plan, entries)) {
+          if (!transaction.hasTaken(id, LockMode.ACCESS_SHARE)) {
+            keeps = true;
+            // If that fails, it queues behind the locker that it can see, or counts as having run
+            // first.
+            var _ = (work != null ? work : transaction.loneRead()).lockHere(id, point);
+          }
+        }
       }
     }
     return keeps && mustQueue(plan, point);
+  }
+
+  private List<Long> withPartitions(Item item, CachedPlan plan, Entries entries) {
+    return PartitionLocks.areOf(item)
+        ? Stream.concat(
+                lacking(item, PartitionLocks.neededBy(plan.bound(), item, entries)).stream(),
+                Stream.of(item.id()))
+            .toList()
+        : List.of(item.id());
+  }
+
+  /** Those of a table's {@link PartitionLocks} that a reader has yet to take. */
+  private List<Long> lacking(Item table, List<Long> partitions) {
+    return partitions.isEmpty()
+            || transaction.hasTaken(table.id(), LockMode.ROW_SHARE)
+            || transaction.hasTaken(Lockable.allPartitionsOf(table.id()), LockMode.ACCESS_SHARE)
+        ? List.of()
+        : partitions.stream()
+            .distinct()
+            .filter(id -> !transaction.hasTaken(id, LockMode.ACCESS_SHARE))
+            .toList();
+  }
+
+  /**
+   * Keeps off those readers of a table who can reach these partitions, so that EXCLUSIVE will do
+   * for the table. False if it will not.
+   */
+  public boolean takePartitions(
+      Item table, List<Item> changed, Entries entries, Cancellation cancellation) {
+    if (!PartitionLocks.areOf(table)
+        || !isShared(table, entries)
+        || !cluster.dispatcher().readersLockPartitions()) {
+      return false;
+    }
+    List<Lockable> locks =
+        Stream.concat(
+                changed.stream()
+                    .flatMap(new PartitionTree(entries, table)::from)
+                    .filter(partition -> PartitionLocks.hasOwn(partition, entries))
+                    .map(partition -> lockable(partition, entries)),
+                Stream.of(
+                    AdvisoryTable.keyOf(
+                        Lockable.allPartitionsOf(table.id()), table.name(), cluster)))
+            .toList();
+    locks.stream()
+        .gather(Gatherers.windowFixed(MARKS_PER_COMMIT))
+        .forEach(some -> transaction.work().announceExclusive(some, cancellation));
+    locks.forEach(
+        lock -> transaction.work().lock(lock, LockMode.ACCESS_EXCLUSIVE, false, cancellation));
+    return true;
   }
 
   private static boolean isLockedBy(CachedPlan plan, Item item, Entries entries) {
@@ -138,7 +194,9 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     boolean outdated = plan.writes() && transaction.workIfBegun() == null;
     transaction.work();
     for (Map.Entry<Item, LockMode> each : missing.entrySet()) {
-      outdated |= take(each.getKey(), entries, each.getValue(), false, point, cancellation);
+      List<Long> partitions = PartitionLocks.neededBy(plan.bound(), each.getKey(), entries);
+      outdated |=
+          take(each.getKey(), partitions, entries, each.getValue(), false, point, cancellation);
     }
     if (!outdated && point != null) {
       transaction.view().reads().noteReadAt(point);
@@ -152,6 +210,17 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
    */
   public boolean take(
       Item item,
+      Entries entries,
+      LockMode mode,
+      boolean nowait,
+      @Nullable ReadPoint known,
+      Cancellation cancellation) {
+    return take(item, PartitionLocks.all(item), entries, mode, nowait, known, cancellation);
+  }
+
+  private boolean take(
+      Item item,
+      List<Long> partitions,
       Entries entries,
       LockMode mode,
       boolean nowait,
@@ -179,19 +248,52 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
       announce(List.of(item), mode, entries, cancellation);
       return transaction.work().lock(lockable(item, entries), mode, nowait, cancellation);
     }
-    if (!hasReaders(item, entries) || transaction.hasTaken(item.id(), mode)) {
+    if (!hasReaders(item, entries)) {
       return false;
     }
+    boolean outdated = takeToRead(item, partitions, nowait, known, cancellation);
+    if (!transaction.hasTaken(item.id(), mode)) {
+      outdated |= takeToRead(item.id(), () -> lockable(item, entries), nowait, known, cancellation);
+    }
+    return outdated;
+  }
+
+  private boolean takeToRead(
+      Item table,
+      List<Long> partitions,
+      boolean nowait,
+      @Nullable ReadPoint known,
+      Cancellation cancellation) {
+    boolean outdated = false;
+    for (long id : lacking(table, partitions)) {
+      outdated |=
+          takeToRead(
+              id,
+              () -> AdvisoryTable.keyOf(id, table.name(), cluster),
+              nowait,
+              known,
+              cancellation);
+    }
+    return outdated;
+  }
+
+  private boolean takeToRead(
+      long id,
+      Supplier<Lockable> lockable,
+      boolean nowait,
+      @Nullable ReadPoint known,
+      Cancellation cancellation) {
     Transaction work = transaction.work();
     boolean outdated = true;
-    if (known != null && work.lockHere(item.id(), known)) {
-      outdated = ExclusiveCommits.anyAfter(known.position(), item.id(), cluster.mirror().current());
+    if (known != null && work.lockHere(id, known)) {
+      outdated = ExclusiveCommits.anyAfter(known.position(), id, cluster.mirror().current());
     } else {
-      work.lockLoosely(lockable(item, entries), LockMode.ACCESS_SHARE, nowait, known, cancellation);
+      work.lockLoosely(lockable.get(), LockMode.ACCESS_SHARE, nowait, known, cancellation);
     }
     // The holder that it waited for may have dropped the relation, which it then never reads.
-    if (!outdated || RetryBudget.waitFor(cluster.mirror()::confirmed).byId(item.id()) != null) {
-      transaction.view().reads().noteLocked(item.id());
+    if (!outdated
+        || RetryBudget.waitFor(cluster.mirror()::confirmed).byId(Lockable.relationOf(id)) != null) {
+      transaction.view().reads().noteLocked(id);
     }
     return outdated;
   }
@@ -203,6 +305,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     Entries today = RetryBudget.waitFor(cluster.mirror()::confirmed);
     Item item = today.byId(id);
     if (item != null && hasReaders(item, today)) {
+      takeToRead(item, PartitionLocks.all(item), nowait, null, cancellation);
       takeLoosely(item, today, LockMode.ACCESS_SHARE, nowait, cancellation);
       Entries granted = RetryBudget.waitFor(cluster.mirror()::confirmed);
       if (granted.byId(id) != null) {
@@ -226,7 +329,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
   public boolean awaitReadable(long id, Cancellation cancellation) {
     Entries entries = transaction.entries();
     Item item = entries.byId(id);
-    if (item == null || !entries.isMarked(id)) {
+    if (item == null || !(entries.isMarked(id) || entries.isMarked(Lockable.allPartitionsOf(id)))) {
       return item != null;
     }
     Runnable release = transaction.savepoints().undoPoint();
@@ -307,7 +410,8 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
       Item item = lookup.found();
       if (item != null && isLockedBy(plan, item, entries)) {
         LockMode mode = written.getOrDefault(item.id(), LockMode.ACCESS_SHARE);
-        if (transaction.hasTaken(item.id(), mode)) {
+        if (transaction.hasTaken(item.id(), mode)
+            && withPartitions(item, plan, entries).size() == 1) {
           transaction.modesTaken().note(item.id(), mode);
         } else {
           missing.put(item, mode);
@@ -383,10 +487,14 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
 
   private void lockForCommit(List<Long> ids, Entries committed, Transaction work) {
     for (long id : ids) {
-      Item item = committed.byId(id);
-      if (item != null && isShared(item, committed)) {
+      Item item = committed.byId(Lockable.relationOf(id));
+      if (item != null && ExclusiveCommits.areRecordedFor(item, committed)) {
+        Lockable lock =
+            id == item.id()
+                ? lockable(item, committed)
+                : AdvisoryTable.keyOf(id, item.name(), cluster);
         try {
-          work.lock(lockable(item, committed), LockMode.READ, true, new Cancellation());
+          work.lock(lock, LockMode.READ, true, new Cancellation());
         } catch (SqlException error) {
           throw error.state() == SqlState.LOCK_NOT_AVAILABLE ? Conflicts.readOvertaken() : error;
         }

@@ -15,6 +15,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Names;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
@@ -75,7 +76,8 @@ record SnapshotDefinitions(long position, Entries entries) {
         || then.id() != now.id()
         || then.kind() == Entry.Kind.INDEX
         || then.entry().definedAt() > position
-        || now.rel().regroupedSince(then.rel())
+        || (now.rel().regroupedSince(then.rel())
+            && !PartitionLocks.spare(plan.bound(), now, position, committed))
         || isUnpopulated(then) != isUnpopulated(now)
         || requireNonNull(entries.byId(then.parent())).entry().definedAt() > position) {
       return false;
@@ -83,7 +85,7 @@ record SnapshotDefinitions(long position, Entries entries) {
     if (then.rel().definition().equals(now.rel().definition())) {
       return true;
     }
-    Definition former = withNewerTypes(then, committed, plan.writes());
+    Definition former = withNewerTypes(then, committed, mayStoreOldValue(plan));
     return former.equals(now.rel().definition())
         || (former instanceof Definition.Table table && rowsFit(table, now, plan.bound()));
   }
@@ -127,6 +129,16 @@ record SnapshotDefinitions(long position, Entries entries) {
             && newer instanceof NamedType.Domain now
             && (then.notNull() || !now.notNull())
             && then.checks().containsAll(now.checks()));
+  }
+
+  /**
+   * The rows that a write replaces are unchanged since the snapshot, so a new check has seen them.
+   */
+  private static boolean mayStoreOldValue(CachedPlan plan) {
+    return plan.writes()
+        && (!plan.steps().isEmpty()
+            || plan.bound().sources().stream()
+                .anyMatch(source -> source.role() == Source.Role.TABLE));
   }
 
   private static boolean isUnpopulated(Item view) {

@@ -37,7 +37,9 @@ public final class StagedChanges {
   StagedChanges(ClusterAccess cluster, TransactionState transaction) {
     this.cluster = cluster;
     this.transaction = transaction;
-    this.staged = new StagedDefinitions(renewed -> transaction.work().restage(renewed));
+    this.staged =
+        new StagedDefinitions(
+            renewed -> transaction.work().restage(renewed), () -> transaction.work().writesRows());
   }
 
   boolean isEmpty() {

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -24,6 +25,7 @@ import turntable.sql.schema.StoredObject;
 
 /** A transaction's changes to definitions, and how they look over the committed ones. */
 final class StagedDefinitions {
+  private final BooleanSupplier writesRows;
   private static final long SMALL_BYTES = 1 << 20;
 
   private final List<EntryChange> changes = new ArrayList<>();
@@ -46,7 +48,8 @@ final class StagedDefinitions {
   /** The committed entries that the changes were last carried over to. */
   private Entries stagedOn = Entries.EMPTY;
 
-  StagedDefinitions(Consumer<UnaryOperator<EntryChange>> restageWork) {
+  StagedDefinitions(Consumer<UnaryOperator<EntryChange>> restageWork, BooleanSupplier writesRows) {
+    this.writesRows = writesRows;
     this.restageWork = restageWork;
   }
 
@@ -69,7 +72,7 @@ final class StagedDefinitions {
     }
     if (!committed.equals(overlayBase)) {
       overlayBase = committed;
-      restage(new Rebase(changes, stagedOn, committed)::of);
+      restage(new Rebase(changes, stagedOn, committed, writesRows.getAsBoolean())::of);
       stagedOn = committed;
       overlay = committed.with(changes, overlay);
       overtaken =

@@ -9,9 +9,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request.Submit;
 import turntable.catalog.state.Command;
 import turntable.engineapi.Request;
@@ -61,6 +63,16 @@ class DrawsThroughFlipsTest extends TappedCluster {
     } while (singly.getAndSet(0) > 0);
     flipDuringCommitOf(pay, movedFirst.equals("t") ? "log" : "t");
     assertThat(one.must("SELECT max(id) - count(*), max(v) - count(*) FROM log")).isEqualTo("0|0");
+  }
+
+  @Test
+  @ExpectedToFail("shared-serials")
+  void aPieceWhoseSequenceOthersUse() {
+    String add = "INSERT INTO log DEFAULT VALUES";
+    String piece = add + "; " + add;
+    one.must(piece, "SELECT nextval('log_id_seq')", piece);
+    flipDuringCommitOf(piece, "log");
+    assertThat(one.must("SELECT max(id) FROM log")).isEqualTo("7");
   }
 
   private void flipDuringCommitOf(String sql, String table) {

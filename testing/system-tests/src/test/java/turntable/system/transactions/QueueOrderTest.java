@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
 
@@ -166,6 +165,16 @@ class QueueOrderTest extends TappedCluster {
   @ParameterizedTest
   @ValueSource(strings = {"%s", "BEGIN; INSERT INTO t VALUES (-%2$d, 0); %1$s; COMMIT"})
   void largeAndShortWritesOfOneRowTakeTurns(String shortWrite) throws SQLException {
+    assertTurns(shortWrite, "", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, COMMIT", "ba, COMMIT", "bab, COMMIT", "b, ROLLBACK"})
+  void soTheyDoThroughFlips(String engines, String end) throws SQLException {
+    assertTurns("%s", engines, end);
+  }
+
+  private void assertTurns(String shortWrite, String engines, String end) throws SQLException {
     one.must("INSERT INTO t SELECT generate_series(3, 1500), 0");
     two.must("BEGIN", "UPDATE t SET v = 0 WHERE id = 1");
     for (int place = 1; place <= 7; place++) {
@@ -175,7 +184,8 @@ class QueueOrderTest extends TappedCluster {
               : shortWrite.formatted(APPEND.formatted(place), place);
       awaitWaiters(place, start("proxy-" + (1 + place % 2), sql));
     }
-    two.must("COMMIT");
+    engines.chars().forEach(engine -> one.must("ALTER TABLE t SET ENGINE " + (char) engine));
+    two.must(end);
     assertThat(valueAtTheEnd()).isEqualTo("1234567");
   }
 
@@ -200,7 +210,6 @@ class QueueOrderTest extends TappedCluster {
 
   /** Chance can keep the order a few times. */
   @Test
-  @ExpectedToFail("queue-order")
   void soDoADrawAndAnAlteration() throws SQLException {
     one.must("CREATE SEQUENCE s");
     List<String> both = List.of("SELECT nextval('s')", "ALTER SEQUENCE s RESTART 200");

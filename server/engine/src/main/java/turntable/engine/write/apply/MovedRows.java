@@ -1,36 +1,24 @@
 package turntable.engine.write.apply;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import turntable.engine.run.AgainException;
 import turntable.engine.write.chain.Head;
-import turntable.engine.write.rows.Expectations;
-import turntable.engine.write.rows.Layout;
+import turntable.engine.write.rows.Proposal;
 import turntable.engine.write.rows.RowKey;
 import turntable.engine.write.rows.Version;
 import turntable.engine.write.table.Locking;
-import turntable.engine.write.table.TableWriter;
 import turntable.engineapi.LockMode;
-import turntable.engineapi.Request;
-import turntable.sql.SqlException;
 import turntable.table.Row;
 import turntable.table.Snapshot;
-import java.util.stream.Collectors;
 
-/** Finds those rows of some proposals that others have given new primary keys since the snapshot. */
+/**
+ * Finds those rows of some proposals that others have given new primary keys since the snapshot.
+ */
 final class MovedRows {
   private final WriteRun run;
   private final LockedRows rows;
@@ -83,13 +71,19 @@ final class MovedRows {
       return;
     }
     if (ids.isEmpty()) {
-      ids = proposals.stream().filter(each -> !each.inserts()).map(Proposal::id).collect(Collectors.toSet());
+      ids =
+          proposals.stream()
+              .filter(each -> !each.inserts())
+              .map(Proposal::id)
+              .collect(Collectors.toSet());
     }
     Head head = locking.writer().head();
     head.drain();
     // In this order, a commit that applies meanwhile is in one of the two at least.
     pending.clear();
-    head.pendingRows().stream().filter(row -> ids.contains(row.id())).forEach(row -> pending.put(row.id(), row));
+    head.pendingRows().stream()
+        .filter(row -> ids.contains(row.id()))
+        .forEach(row -> pending.put(row.id(), row));
     Version version = head.version();
     run.changes()
         .visitBetween(

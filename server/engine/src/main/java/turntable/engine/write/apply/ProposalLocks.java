@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -158,7 +157,9 @@ final class ProposalLocks {
     Row own = proposal.oldKey().findIn(run.view().own());
     // The transaction may only have taken the key that another's change left free.
     return RowKey.stampOf(own) != proposal.stamp()
-        && (own == null || own.id() == proposal.id() || !new MovedRows(run, rows, List.of(proposal)).anyWasChanged());
+        && (own == null
+            || own.id() == proposal.id()
+            || !new MovedRows(run, rows, List.of(proposal)).anyWasChanged());
   }
 
   private boolean isStale(Proposal proposal) {

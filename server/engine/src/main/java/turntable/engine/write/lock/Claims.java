@@ -121,7 +121,6 @@ public final class Claims {
       if (rival != null) {
         return false;
       }
-      locks.places().take(waiting.session(), null, Places.CLAIM);
       // Claiming a region again replaces the claim. Those who hold keys can then pass, and finish.
       withdraw(each -> each != claim && each.region.equals(region));
       Deadline giveUp = Deadline.after(patience);
@@ -133,6 +132,8 @@ public final class Claims {
         obstacle = obstacleOrGrant(claim, waiting);
       }
       if (obstacle == null) {
+        // No sooner, or the next could stand in line before it.
+        locks.places().take(waiting.session(), null, Places.CLAIM);
         return true;
       }
       withdraw(each -> each == claim);

@@ -101,7 +101,7 @@ final class Lines {
       }
       CompletableFuture<Void> alike = lastWokenAmong(byKey.get(place.key()));
       // Most newcomers want none of a claim's rows.
-      return alike != null || number == NEWCOMER
+      return alike != null || (number == NEWCOMER && !locks.places().has(place.session()))
           ? alike
           : lastWokenAmong(place.key() == null ? visits : byKey.get(null));
     }

@@ -160,7 +160,7 @@ final class Lock {
    * since} does not count.
    */
   boolean hasJustResumed(long since) {
-    return lastTurnWasLong && lastPassedAt - since > LONG_TURN_NANOS && !waiters.isEmpty();
+    return lastTurnWasLong && lastPassedAt - since > LONG_TURN_NANOS;
   }
 
   /** Leaves the time so far out of the present turn. */

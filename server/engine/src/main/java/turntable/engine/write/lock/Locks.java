@@ -408,8 +408,12 @@ public final class Locks {
 
   private boolean hasJustResumed(Lock lock) {
     try (var _ = guard.hold()) {
-      return lock.hasJustResumed(fencePassedAt);
+      return mayBeAwaited(lock) && lock.hasJustResumed(fencePassedAt);
     }
+  }
+
+  private boolean mayBeAwaited(Lock lock) {
+    return lock.queueLength() > 0 || (lock.key != null && !lines.isEmpty());
   }
 
   /** For when a commit that this writer sealed has just applied, so the table has not flipped. */
@@ -656,7 +660,9 @@ public final class Locks {
         holders.stream()
             .filter(holder -> !holder.waits.isEmpty())
             .flatMap(Holder::unkept)
-            .filter(hold -> hold.lock.queueLength() > 0)
+            .filter(hold ->
+                hold.lock.queueLength() > 0
+                    || (mayBeAwaited(hold.lock) && hold.lock.hasJustResumed(fencePassedAt)))
             .map(hold ->
                 new Places.Place(hold.holder.session, hold.holder, hold.lock.key, hold.mode));
     Stream<Places.Place> queued =

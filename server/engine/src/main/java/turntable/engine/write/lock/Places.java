@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.rows.Layout;
 import turntable.engine.write.rows.RowKey;
@@ -24,6 +26,8 @@ public final class Places {
   /** The mode of a place for a claim. It has no conflict with those of the table. */
   static final LockMode CLAIM = LockMode.CHANGE_KEY;
 
+  private static final int NEWCOMER = Integer.MAX_VALUE;
+
   /**
    * @param key null for the table's own lock, and for a claim
    * @param until null unless it has been kept before. Further flips do not give it more time.
@@ -32,6 +36,10 @@ public final class Places {
       int session, Holder holder, @Nullable RowKey key, LockMode mode, @Nullable Deadline until) {
     Place(int session, Holder holder, @Nullable RowKey key, LockMode mode) {
       this(session, holder, key, mode, null);
+    }
+
+    boolean isForRows() {
+      return key != null || mode == CLAIM;
     }
 
     static Place of(EngineProtocol.Place given, Layout layout) {
@@ -55,10 +63,11 @@ public final class Places {
     }
   }
 
-  record Kept(Place place, CompletableFuture<Void> gone) {}
+  record Kept(Place place, int number, CompletableFuture<Void> gone) {}
 
   private final Map<@Nullable RowKey, List<Kept>> byKey = new HashMap<>(0);
   private volatile boolean any;
+  private int lastNumber;
 
   /** Takes over those that a writer has handed on. */
   public void keep(List<EngineProtocol.Place> places, Layout layout, Duration time) {
@@ -73,6 +82,7 @@ public final class Places {
           .add(
               new Kept(
                   new Place(place.session(), place.holder(), place.key(), place.mode(), until),
+                  ++lastNumber,
                   new CompletableFuture<>()));
       any = true;
     }
@@ -84,17 +94,45 @@ public final class Places {
       return null;
     }
     synchronized (this) {
+      List<Kept> claims =
+          byKey.getOrDefault(null, List.of()).stream()
+              .filter(kept -> kept.place().isForRows())
+              .toList();
+      // A large write that has gone over to chunks keeps the place of its claim.
+      int ofClaim = key == null ? NEWCOMER : firstOf(session, claims.stream());
       Kept nearest = null;
       for (Kept kept : byKey.getOrDefault(key, List.of())) {
-        if (kept.place().session() == session) {
+        if (kept.place().session() == session || kept.number() > ofClaim) {
           break;
         }
         if (kept.place().mode().blocks(mode)) {
           nearest = kept;
         }
       }
-      return nearest;
+      if (nearest != null || (key == null ? mode != CLAIM : claims.isEmpty())) {
+        return nearest;
+      }
+      // A place does not say which rows its claim has, and most newcomers want none of them.
+      int own = firstOf(session, forRows());
+      return key != null && own == NEWCOMER
+          ? null
+          : (key == null ? forRows() : claims.stream())
+              .filter(kept -> kept.number() < own)
+              .max(Comparator.comparingInt(Kept::number))
+              .orElse(null);
     }
+  }
+
+  private Stream<Kept> forRows() {
+    return byKey.values().stream().flatMap(List::stream).filter(kept -> kept.place().isForRows());
+  }
+
+  private static int firstOf(int session, Stream<Kept> places) {
+    return places
+        .filter(kept -> kept.place().session() == session)
+        .mapToInt(Kept::number)
+        .min()
+        .orElse(NEWCOMER);
   }
 
   /** For a session that now has the lock, or stands in its queue. */
@@ -106,6 +144,9 @@ public final class Places {
             kept ->
                 kept.place().session() == session
                     && (key != null || (kept.place().mode() == CLAIM) == (mode == CLAIM)));
+        if (key != null) {
+          take(session, null, CLAIM);
+        }
       }
     }
   }
@@ -124,6 +165,10 @@ public final class Places {
 
   public void takeAll(int session) {
     of(session).forEach(place -> take(session, place.key(), place.mode()));
+  }
+
+  boolean has(int session) {
+    return !of(session).isEmpty();
   }
 
   private List<Place> of(int session) {
@@ -145,7 +190,12 @@ public final class Places {
 
   /** Gives up all that are left, in their order. */
   synchronized List<Place> handOver() {
-    List<Place> left = byKey.values().stream().flatMap(List::stream).map(Kept::place).toList();
+    List<Place> left =
+        byKey.values().stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingInt(Kept::number))
+            .map(Kept::place)
+            .toList();
     removeIf(_ -> true);
     return left;
   }

@@ -248,17 +248,17 @@ public final class TableWriters {
   private static void keepPlaces(
       TableWriter writer, EngineProtocol.TableLocks locks, boolean redefined) {
     Places places = writer.locks().places();
+    if (!redefined) {
+      places.keep(locks.places(), writer.layout(), TimeLimits.SILENCE);
+      return;
+    }
     Map<Boolean, List<EngineProtocol.Place>> forRows =
         locks.places().stream().collect(Collectors.partitioningBy(place -> place.key() != null));
-    places.keep(
-        requireNonNull(forRows.get(false)),
-        writer.layout(),
-        redefined ? PLACES_AT_NEW_DEFINITION : TimeLimits.SILENCE);
+    places.keep(requireNonNull(forRows.get(false)), writer.layout(), PLACES_AT_NEW_DEFINITION);
     // Rows have the same keys under a definition that was made beside their locks.
-    if (!redefined
-        || locks.holdings().stream()
-            .flatMap(holding -> outlasting(holding).stream())
-            .anyMatch(part -> requireNonNull(part.grant()).table() == LockMode.ROW_SHARE)) {
+    if (locks.holdings().stream()
+        .flatMap(holding -> outlasting(holding).stream())
+        .anyMatch(part -> requireNonNull(part.grant()).table() == LockMode.ROW_SHARE)) {
       places.keep(requireNonNull(forRows.get(true)), writer.layout(), TimeLimits.SILENCE);
     }
   }

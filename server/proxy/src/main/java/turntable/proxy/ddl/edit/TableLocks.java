@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.LockMode;
@@ -71,6 +72,55 @@ public final class TableLocks {
     return mode == LockMode.ROW_EXCLUSIVE
         ? List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
         : List.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
+  }
+
+  /**
+   * Only for a statement that is alone. A later one of its transaction could come to wait for a
+   * reader that it had spared, and who by then waits to write.
+   */
+  public static void spareOtherPartitions(SchemaChange change, Editor editor) {
+    if (editor.commitsAtOnce()) {
+      editor.workspace().changesOnly(table -> partitionsChangedBy(change, table, editor));
+    }
+  }
+
+  private static Optional<List<Item>> partitionsChangedBy(
+      SchemaChange change, Item table, Editor editor) {
+    return switch (change) {
+      case SchemaChange.Truncate truncate -> partitions(truncate.tables(), table, editor);
+      case SchemaChange.Drop drop when drop.kind() == SchemaChange.ObjectKind.TABLE ->
+          partitions(drop.names(), table, editor);
+      case SchemaChange.CreatePartition create
+          when member(create.parent(), table, editor).isPresent() ->
+          Optional.of(List.of());
+      case SchemaChange.Alter alter
+          when alter.kind() == SchemaChange.ObjectKind.TABLE
+              && alter.alterations().size() == 1
+              && member(alter.name(), table, editor).isPresent() ->
+          switch (alter.alterations().getFirst()) {
+            case SchemaChange.Attach _ -> Optional.of(List.of());
+            case SchemaChange.Detach detach ->
+                partitions(List.of(detach.partition()), table, editor);
+            default -> Optional.empty();
+          };
+      default -> Optional.empty();
+    };
+  }
+
+  /** Empty unless all are partitions of the table. */
+  private static Optional<List<Item>> partitions(
+      List<QualifiedName> names, Item table, Editor editor) {
+    List<Item> found =
+        names.stream()
+            .flatMap(name -> member(name, table, editor).stream())
+            .filter(item -> item.partition() != null)
+            .toList();
+    return found.size() == names.size() ? Optional.of(found) : Optional.empty();
+  }
+
+  private static Optional<Item> member(QualifiedName name, Item table, Editor editor) {
+    return Optional.ofNullable(editor.findRelation(name))
+        .filter(item -> PartitionTree.of(item, editor.entries()).table().id() == table.id());
   }
 
   /** A partition is locked with its table. */

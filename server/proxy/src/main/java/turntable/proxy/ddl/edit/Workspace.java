@@ -1,7 +1,9 @@
 package turntable.proxy.ddl.edit;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
@@ -129,4 +131,10 @@ public interface Workspace {
 
   /** Deletes rows of a locked table. No right is needed, and nothing follows from it. */
   void delete(Item table, String condition);
+
+  /**
+   * Says, for a table that it is about to lock, which partitions are all that the statement changes
+   * of it. The readers of the others are then not waited for.
+   */
+  void changesOnly(Function<Item, Optional<List<Item>>> partitions);
 }

@@ -39,8 +39,20 @@ public final class Rebase {
 
   private final TypeChanges types;
 
+  /**
+   * Whether it has rows, or may have given a column to stored ones. A new check has seen neither.
+   */
+  private final boolean hasValues;
+
   /** {@code then} and {@code now} are committed entries, without the staged changes. */
-  public Rebase(List<EntryChange> staged, Entries then, Entries now) {
+  public Rebase(List<EntryChange> staged, Entries then, Entries now, boolean writesRows) {
+    this.hasValues =
+        writesRows
+            || staged.stream()
+                .anyMatch(change ->
+                    change instanceof EntryChange.Replace(Entry entry, long definedAt)
+                        && entry.kind() == Entry.Kind.TABLE
+                        && definedAt != 0);
     this.then = then;
     this.now = now;
 
@@ -179,7 +191,7 @@ public final class Rebase {
 
   private boolean isFollowedType(long id) {
     return types.steps().stream().anyMatch(step -> step.newer().entryId() == id)
-        && TypeChanges.admitsAsMuch(get(then, id), get(now, id));
+        && (!hasValues || TypeChanges.admitsAsMuch(get(then, id), get(now, id)));
   }
 
   /** What rests on a table does not mind new indexes. */

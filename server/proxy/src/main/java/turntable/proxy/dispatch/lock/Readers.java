@@ -54,6 +54,10 @@ public final class Readers {
   public static final Method<Method.Nothing, long[]> RELATIONS =
       Method.of("proxy.relationsRead", Method.Nothing.class, long[].class);
 
+  /** A proxy of an earlier release does not serve it. */
+  private static final Method<Method.Nothing, Boolean> LOCKS_PARTITIONS =
+      Method.of("proxy.locksPartitions", Method.Nothing.class, Boolean.class);
+
   /** The other proxies hear of a new one with their next heartbeats, and only then ask it. */
   private static final Duration BECOMING_KNOWN = Duration.ofMillis(1_500);
 
@@ -77,6 +81,7 @@ public final class Readers {
   public Readers(Links links) {
     this.links = links;
     this.staleMarks = new StaleMarks(links);
+    links.transport().serve(LOCKS_PARTITIONS, _ -> CompletableFuture.completedFuture(true));
     links.transport().serveBlocking(PASS_ON, this::passOn);
     links
         .transport()
@@ -106,6 +111,20 @@ public final class Readers {
                     .exceptionally(_ -> new long[0]))
             .toList();
     return answers.stream().map(Overdue::await).flatMapToLong(Arrays::stream);
+  }
+
+  /** False too if a proxy does not answer. */
+  public boolean allLockPartitions() {
+    List<CompletableFuture<Boolean>> answers =
+        proxies().stream()
+            .map(proxy ->
+                links
+                    .transport()
+                    .call(
+                        proxy, LOCKS_PARTITIONS, Method.NOTHING, Deadline.after(TimeLimits.SILENCE))
+                    .exceptionally(_ -> false))
+            .toList();
+    return answers.stream().allMatch(Overdue::await);
   }
 
   private Set<Address> proxies() {

@@ -24,6 +24,7 @@ public final class SequenceAccess {
     this.links = links;
     links.transport().serveBlocking(SequenceProtocol.USERS, this::users);
     links.transport().serveBlocking(SequenceProtocol.HOLDER, this::holder);
+    links.transport().serveBlocking(SequenceProtocol.WAITERS, this::waiters);
     links.transport().serveBlocking(SequenceProtocol.TURN, this::turn);
     links.transport().serveBlocking(SequenceProtocol.CACHED, this::cached);
   }
@@ -47,6 +48,11 @@ public final class SequenceAccess {
             .filter(use -> use.id() != question.id())
             .map(use -> use.ifUsing(question.sequenceId()))
             .toList());
+  }
+
+  private SequenceProtocol.Waiters waiters(long sequenceId) {
+    return new SequenceProtocol.Waiters(
+        open.stream().flatMap(use -> use.asWaiterFor(sequenceId)).toList());
   }
 
   private Transactions holder(long alteration) {

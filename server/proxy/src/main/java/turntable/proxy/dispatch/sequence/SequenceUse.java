@@ -52,6 +52,7 @@ public final class SequenceUse {
   private final SequenceWait wait;
   private final RetryBudget budget = RetryBudget.current();
   private long requests;
+  private volatile @Nullable SequencePlace place;
   private volatile @Nullable SequenceCache cache;
 
   SequenceUse(Links links, Supplier<LongStream> owners, Consumer<SequenceUse> onEnd) {
@@ -102,8 +103,56 @@ public final class SequenceUse {
     try (RetryBudget _ = RetryBudget.resume()) {
       return work.apply(new SequenceClient(links.catalog(), RetryBudget::waitFor, used, waiter));
     } finally {
-      wait.end();
+      stopWaiting();
     }
+  }
+
+  private void stopWaiting() {
+    SequencePlace own = place;
+    if (own != null && !own.alters()) {
+      place = null;
+    }
+    wait.end();
+  }
+
+  /** Runs an alteration, which later draws do not pass while it waits. */
+  public <T> T inQueueFor(long sequenceId, Supplier<T> alteration) {
+    SequencePlace last = place;
+    SequencePlace own =
+        new SequencePlace(
+            sequenceId,
+            true,
+            last != null && last.isFor(sequenceId) ? last.since() : System.nanoTime());
+    place = own;
+    try {
+      return alteration.get();
+    } finally {
+      place = own.keptForRerun();
+    }
+  }
+
+  Stream<SequenceProtocol.Waiter> asWaiterFor(long sequenceId) {
+    return Stream.ofNullable(place)
+        .filter(own -> own.isFor(sequenceId))
+        .map(own -> own.asWaiter(asHolder()));
+  }
+
+  /** One who has used the sequence goes ahead, as alterations wait for it. */
+  private Turn behindEarlier(long sequenceId) {
+    SequencePlace own = place;
+    Transactions earlier =
+        own == null || !own.isFor(sequenceId) || hasUsed(sequenceId)
+            ? Transactions.NONE
+            : union(own.earlier(links.transport(), proxies()));
+    Turn turn = wait.behind(sequenceId, ids(), earlier, true);
+    return turn == Turn.AHEAD ? Turn.FREE : turn;
+  }
+
+  private Stream<Address> proxies() {
+    return Stream.concat(
+            Stream.of(links.self()),
+            links.catalog().fleet().withRole(Member.Role.PROXY).stream().map(Member::address))
+        .distinct();
   }
 
   public boolean hasUsed(long sequenceId) {
@@ -142,6 +191,7 @@ public final class SequenceUse {
   public SequenceState awaitUsers(
       SequenceClient client, SequenceRef sequence, SequenceRequest.Holder holder, long since) {
     SequenceRequest.Claim claim = new SequenceRequest.Claim(holder);
+    client.await(() -> behindEarlier(sequence.id()), since);
     SequenceReply claimed = client.send(sequence, 0, claim, since);
     client.await(() -> wait.behind(sequence.id(), ids(), otherUsers(sequence.id()), false), since);
     return ((SequenceReply.Done) claimed).state();
@@ -149,15 +199,7 @@ public final class SequenceUse {
 
   private Transactions otherUsers(long sequenceId) {
     SequenceProtocol.OfSequence question = new SequenceProtocol.OfSequence(sequenceId, id);
-    return together(
-        Stream.concat(
-                Stream.of(links.self()),
-                links.catalog().fleet().members().stream()
-                    .filter(member -> member.role() == Member.Role.PROXY)
-                    .map(Member::address))
-            .distinct()
-            .map(proxy -> ask(proxy, SequenceProtocol.USERS, question))
-            .toList());
+    return together(proxies().map(proxy -> ask(proxy, SequenceProtocol.USERS, question)).toList());
   }
 
   /** A proxy that is silent loses its part in sequences, as it does in locks. */
@@ -170,7 +212,10 @@ public final class SequenceUse {
   }
 
   static Transactions together(List<CompletableFuture<Transactions>> answers) {
-    List<Transactions> all = answers.stream().map(CompletableFuture::join).toList();
+    return union(answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  private static Transactions union(List<Transactions> all) {
     return new Transactions(
         all.stream().flatMapToLong(each -> Arrays.stream(each.ids())).toArray(),
         all.stream().anyMatch(Transactions::unsure),
@@ -182,11 +227,14 @@ public final class SequenceUse {
       return Turn.AHEAD;
     }
     SequenceRequest.Holder holder = held.holder();
-    return wait.behind(
-        sequenceId,
-        ids(),
-        ask(holder.proxy(), SequenceProtocol.HOLDER, holder.alteration()).join(),
-        held.onlyClaimed());
+    SequencePlace own = place;
+    if (own == null || !own.isFor(sequenceId)) {
+      place = new SequencePlace(sequenceId, false, System.nanoTime());
+    }
+    Transactions holding = ask(holder.proxy(), SequenceProtocol.HOLDER, holder.alteration()).join();
+    return holding.any()
+        ? wait.behind(sequenceId, ids(), holding, held.onlyClaimed())
+        : behindEarlier(sequenceId);
   }
 
   public void note(Reply.Drew drew) {
@@ -207,7 +255,7 @@ public final class SequenceUse {
                 note(drew);
               }
               pending.remove(sent);
-              wait.end();
+              stopWaiting();
             });
     return exchange;
   }

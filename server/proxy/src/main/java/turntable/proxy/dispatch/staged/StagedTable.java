@@ -248,7 +248,7 @@ public final class StagedTable {
     locks = new HeldLocks(trace, version);
   }
 
-  boolean changesRows() {
+  public boolean changesRows() {
     return parts.stream().anyMatch(part -> part.kind() != StagedPart.Kind.LOCKS);
   }
 
