@@ -44,6 +44,11 @@ public record Sighting(Origin origin, int term, long leader, long firstIndex, lo
   }
 
   public boolean isGivenUpIn(int laterTerm) {
+    return isLeap(term, laterTerm);
+  }
+
+  /** Whether a forced recovery lies between two terms. */
+  public static boolean isLeap(int term, int laterTerm) {
     return laterTerm - term >= TERM_LEAP / 2;
   }
 }

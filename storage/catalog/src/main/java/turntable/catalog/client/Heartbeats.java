@@ -162,7 +162,8 @@ public final class Heartbeats {
                     pulse.queueing(),
                     List.copyOf(unreachable),
                     share,
-                    link.edition().zoneRulesAt()),
+                    link.edition().zoneRulesAt(),
+                    link.witness().cached()),
             takeCarried(),
             known.version(),
             view.relay() != null || termOf(known.version()) == view.term() ? null : known);

@@ -42,6 +42,10 @@ public final class Witness {
     caches = true;
   }
 
+  @Nullable Sighting cached() {
+    return caches ? seen : null;
+  }
+
   /** What must be asked of this reply's sender before the reply can be admitted, if anything. */
   Request.@Nullable Account questionOn(@Nullable Reply reply) {
     Sighting before = seen;

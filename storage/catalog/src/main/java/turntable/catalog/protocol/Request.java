@@ -68,7 +68,7 @@ public sealed interface Request {
    * A sign of life from one node, with how long its last ones travelled, how late they began, and
    * how long work waited meanwhile for the busiest of its network threads. It asks for {@code
    * share} sixteenths of its tables. {@code zoneRulesAt} names the time-zone rules that it uses, or
-   * is 0.
+   * is 0. Its caches may hold the commits up to {@code cached}.
    */
   record Beat(
       Member member,
@@ -78,7 +78,8 @@ public sealed interface Request {
       Lag queueing,
       List<Member> unreachable,
       int share,
-      long zoneRulesAt) {}
+      long zoneRulesAt,
+      @Nullable Sighting cached) {}
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which

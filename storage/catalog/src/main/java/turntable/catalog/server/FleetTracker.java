@@ -114,13 +114,19 @@ final class FleetTracker {
       int leaderTerm, Request.Heartbeat heartbeat, Edition edition, @Nullable Sighting sighting) {
     enter(leaderTerm);
     Request.Beat own = heartbeat.own();
-    if (own != null && edition.replacesZoneRules(own.zoneRulesAt())) {
+    Predicate<Request.Beat> unfit =
+        beat ->
+            edition.replacesZoneRules(beat.zoneRulesAt())
+                || isOfAnotherHistory(beat.cached(), leaderTerm, sighting);
+    if (own != null && unfit.test(own)) {
       // It gets no work, and stops when it reads this.
       return new Reply.Alive(null, (int) TICK.toMillis(), edition, sighting);
     }
     // A new leader starts from the fleet that its clients know, before it tells them of any other.
     Fleet known = heartbeat.known();
-    if (known != null && ticks < SILENCE_TICKS) {
+    if (known != null
+        && ticks < SILENCE_TICKS
+        && !Sighting.isLeap((int) (known.version() >> Integer.SIZE), leaderTerm)) {
       homes.adopt(known.homes());
       boolean relayed =
           known.members().stream().anyMatch(member -> member.role() == Member.Role.RELAY);
@@ -142,9 +148,7 @@ final class FleetTracker {
       note(own, "");
     }
     String relay = own == null ? "a relay" : own.member().name();
-    heartbeat.carried().stream()
-        .filter(beat -> !edition.replacesZoneRules(beat.zoneRulesAt()))
-        .forEach(beat -> note(beat, relay));
+    heartbeat.carried().stream().filter(unfit.negate()).forEach(beat -> note(beat, relay));
     if (published == null || homes.haveChanged()) {
       published =
           new Fleet(
@@ -160,6 +164,14 @@ final class FleetTracker {
         (int) TICK.multipliedBy(heartbeatTicks()).toMillis(),
         edition,
         sighting);
+  }
+
+  /** Caches go by the numbers of versions, which another history uses for other rows. */
+  private static boolean isOfAnotherHistory(
+      @Nullable Sighting cached, int term, @Nullable Sighting now) {
+    return cached != null
+        && (cached.isGivenUpIn(term)
+            || (now != null && cached.fateIn(now) == Sighting.Fate.FOREIGN));
   }
 
   private void note(Request.Beat beat, String via) {

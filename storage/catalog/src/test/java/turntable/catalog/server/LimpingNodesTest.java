@@ -59,7 +59,8 @@ class LimpingNodesTest {
                           busy.contains(number) ? new Lag(60, 90, 4) : Lag.NONE,
                           number == 4 ? missedByProxy : List.of(),
                           aside.contains(number) ? 0 : Fleet.WHOLE_SHARE,
-                          0),
+                          0,
+                          null),
                       number < 8 ? "" : "n7"))
               .toList());
     }
@@ -210,7 +211,8 @@ class LimpingNodesTest {
 
   private static LimpingNodes.Report report(Member member, Lag travel, String via) {
     return new LimpingNodes.Report(
-        new Request.Beat(member, 0, travel, Lag.NONE, Lag.NONE, List.of(), Fleet.WHOLE_SHARE, 0),
+        new Request.Beat(
+            member, 0, travel, Lag.NONE, Lag.NONE, List.of(), Fleet.WHOLE_SHARE, 0, null),
         via);
   }
 
