@@ -28,7 +28,7 @@ public final class Resources implements AutoCloseable {
 
   private static final ScopedValue<Boolean> ALONE = ScopedValue.newInstance();
 
-  private final Path spillDirectory;
+  private final ScratchDisk disk;
   private final int threads;
   private final MemoryAccount memory;
   private final ThreadPoolExecutor helpers;
@@ -45,7 +45,7 @@ public final class Resources implements AutoCloseable {
   @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
   private Resources(MemoryAccount memory, Path spillDirectory, int threads) {
     this.memory = memory;
-    this.spillDirectory = spillDirectory;
+    this.disk = new ScratchDisk(spillDirectory);
     this.threads = threads;
     // No queue: a query that finds no free helper does the work itself, and never waits for another
     // query.
@@ -78,8 +78,8 @@ public final class Resources implements AutoCloseable {
     return new Resources(MemoryAccount.ofHeap(), Path.of(System.getProperty("java.io.tmpdir")), 0);
   }
 
-  public Path spillDirectory() {
-    return spillDirectory;
+  public ScratchDisk disk() {
+    return disk;
   }
 
   public long memoryBytes() {
@@ -136,5 +136,6 @@ public final class Resources implements AutoCloseable {
   @Override
   public void close() {
     helpers.shutdown();
+    disk.retire();
   }
 }

@@ -133,6 +133,9 @@ public final class EngineProtocol {
       Queued queued,
       long position,
       boolean leavesCommit) {
+    /** The stall of a request that hangs on its node's disk, and should be given up. */
+    public static final long FOR_GOOD = Long.MAX_VALUE;
+
     public static final Progress UNKNOWN =
         new Progress(Activity.ABSENT, 0, 0, Queued.NEVER, 0, false);
   }

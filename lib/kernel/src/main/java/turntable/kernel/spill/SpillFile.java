@@ -1,33 +1,25 @@
 package turntable.kernel.spill;
 
-import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.ScratchDisk;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
 
 /** Batches appended to a scratch file, and read back by position. */
 public final class SpillFile implements Run.Held {
-  /**
-   * Queries leave this much of the disk, or a twentieth of a small one, to the node's other files.
-   */
-  private static final long KEPT_FREE_BYTES = 4L << 30;
-
   static final long PIECE_BYTES = 256 << 10;
   private static final long BYTES_BETWEEN_CHECKS = 16 << 20;
 
   private final Run run;
+  private final ScratchDisk disk;
   private final FileChannel channel;
   private long end;
   private long nextCheck;
@@ -38,17 +30,8 @@ public final class SpillFile implements Run.Held {
 
   public SpillFile(Run run) {
     this.run = run;
-    try {
-      Path directory = Files.createDirectories(run.resources().spillDirectory());
-      channel =
-          FileChannel.open(
-              Files.createTempFile(directory, "spill", null),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
-    } catch (IOException e) {
-      throw failure(e);
-    }
+    disk = run.resources().disk();
+    channel = disk.open();
     run.hold(this);
   }
 
@@ -68,29 +51,37 @@ public final class SpillFile implements Run.Held {
 
   public void write(Batch batch) {
     WorkMemory.expectValue(Batches.bytes(batch));
+    if (end >= nextCheck) {
+      disk.requireRoom();
+      nextCheck = end + BYTES_BETWEEN_CHECKS;
+    }
+    byte[] bytes = encode(batch);
+    largestBatch = Math.max(largestBatch, bytes.length);
+    ByteBuffer frame =
+        ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).flip();
+    long start = end;
+    end =
+        disk.use(() -> {
+          while (frame.hasRemaining()) {
+            channel.write(frame, start + frame.position());
+          }
+          return start + frame.position();
+        });
+  }
+
+  private static byte[] encode(Batch batch) {
     try {
-      if (end >= nextCheck) {
-        requireFreeDisk();
-        nextCheck = end + BYTES_BETWEEN_CHECKS;
-      }
-      byte[] bytes = BatchBytes.encode(batch);
-      largestBatch = Math.max(largestBatch, bytes.length);
-      ByteBuffer frame =
-          ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).flip();
-      while (frame.hasRemaining()) {
-        end += channel.write(frame, end);
-      }
+      return BatchBytes.encode(batch);
     } catch (IOException e) {
-      throw failure(e);
+      throw new UncheckedIOException(e);
     }
   }
 
   public Read read(long position) {
     run.environment().checkCancelled();
-    int length = read(position, Integer.BYTES).getInt();
-    return new Read(
-        BatchBytes.decode(read(position + Integer.BYTES, length)),
-        position + Integer.BYTES + length);
+    ByteBuffer bytes =
+        disk.use(() -> read(position + Integer.BYTES, read(position, Integer.BYTES).getInt()));
+    return new Read(BatchBytes.decode(bytes), position + Integer.BYTES + bytes.capacity());
   }
 
   /** The batches between two positions. */
@@ -121,35 +112,16 @@ public final class SpillFile implements Run.Held {
 
   @Override
   public void free() {
-    try {
-      channel.close();
-    } catch (IOException _) {
-      // Its contents are no longer wanted, and it has no name left to remove.
-    }
+    disk.close(channel);
   }
 
-  private ByteBuffer read(long position, int length) {
+  private ByteBuffer read(long position, int length) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(length);
-    try {
-      while (buffer.hasRemaining()) {
-        if (channel.read(buffer, position + buffer.position()) < 0) {
-          throw new IOException("the file is too short");
-        }
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, position + buffer.position()) < 0) {
+        throw new IOException("the file is too short");
       }
-    } catch (IOException e) {
-      throw failure(e);
     }
     return buffer.flip();
-  }
-
-  private void requireFreeDisk() throws IOException {
-    File directory = run.resources().spillDirectory().toFile();
-    if (directory.getUsableSpace() < Math.min(KEPT_FREE_BYTES, directory.getTotalSpace() / 20)) {
-      throw new IOException("the disk is nearly full");
-    }
-  }
-
-  private static SqlException failure(IOException cause) {
-    return new SqlException(SqlState.DISK_FULL, "could not use a temporary file: " + cause);
   }
 }

@@ -43,6 +43,7 @@ public final class WorkMemory {
   private final boolean confined;
 
   private volatile int session;
+  private volatile boolean stuck;
 
   // Guarded by this.
   private long state;
@@ -132,6 +133,15 @@ public final class WorkMemory {
 
   Object client() {
     return session == 0 ? this : Integer.valueOf(session);
+  }
+
+  /** For when one of the statement's threads hangs on the disk that it spills to. */
+  public void noteStuck() {
+    stuck = true;
+  }
+
+  public boolean isStuck() {
+    return stuck;
   }
 
   boolean isResting() {

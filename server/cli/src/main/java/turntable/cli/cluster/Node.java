@@ -209,7 +209,7 @@ public final class Node implements AutoCloseable {
                     transport,
                     catalog,
                     tables,
-                    queryEngine(data),
+                    queryEngine(data, catalog, member),
                     EngineNode.Settings.defaults(member)
                         .withBatchAnswers(spark().roomForAnswers())));
         monitor.add(page -> Metrics.ofEngine(page, engine));
@@ -377,12 +377,14 @@ public final class Node implements AutoCloseable {
     return new SparkNodes(directory, cluster, self, this::own);
   }
 
-  private QueryEngine queryEngine(Path scratch) throws IOException {
+  private QueryEngine queryEngine(Path scratch, Catalog catalog, Member member) throws IOException {
     if (self.engine() != null) {
       return InstalledEngines.start(
           self.engine(), Files.createDirectories(scratch.resolve("port-" + self.port())));
     }
     Resources resources = Resources.ofMachine(scratch);
+    // The leader then takes this node for a limping one, and its tables go to the others.
+    resources.disk().reportTo(failing -> catalog.setUnreachable(member, failing));
     return self.memberRole() == Member.Role.ENGINE_A
         ? new StandInA(resources)
         : new StandInB(resources);

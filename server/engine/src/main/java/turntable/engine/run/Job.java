@@ -285,6 +285,9 @@ public final class Job {
    * parked and does not is waiting on another node, and one that is queued waits for this one.
    */
   private long stalledNanos() {
+    if (memory.isStuck()) {
+      return EngineProtocol.Progress.FOR_GOOD;
+    }
     Thread running = thread;
     long quiet = System.nanoTime() - sliceStart;
     boolean computes =

@@ -125,7 +125,13 @@ final class LimpingNodes {
       for (Member far : report.beat().unreachable()) {
         if (believed && peersOf(far, reports).contains(far)) {
           changed |=
-              noteSlow(tick, far, reports, report.beat().member().name() + " cannot reach it");
+              noteSlow(
+                  tick,
+                  far,
+                  reports,
+                  far.equals(report.beat().member())
+                      ? "its disk fails or hangs"
+                      : report.beat().member().name() + " cannot reach it");
         }
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -26,6 +27,7 @@ import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalSize;
+import turntable.client.Endpoint;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -101,6 +103,25 @@ final class LimpingNodeTest {
   }
 
   @Test
+  void anEngineNodeThatCannotSpillLosesItsTables(@TempDir Path root) throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root);
+        Connection connection = cluster.connect();
+        Statement sql = connection.createStatement()) {
+      Path disk = new ClusterDirectory(root).dataRoot().resolve("engine-a-1");
+      Files.move(Files.createDirectories(disk), root.resolve("lost"));
+      Files.createFile(disk);
+      sql.execute("SET turntable.memory_limit = '8MB'");
+      String limps = "SELECT count(*) FROM turntable.nodes WHERE limping AND name = 'engine-a-1'";
+      for (int table = 0; table < 30 && number(sql, limps) == 0; table++) {
+        persist(sql, "CREATE TABLE t%d AS SELECT generate_series(1, 300000) i".formatted(table));
+        persist(
+            sql, "SELECT count(*) FROM (SELECT DISTINCT md5(i::text) FROM t%d) x".formatted(table));
+      }
+      assertThat(number(sql, limps)).isOne();
+    }
+  }
+
+  @Test
   void aSlowProxyEndsOnlySessionsThatLoseNothing(@TempDir Path root) throws Exception {
     createBehindBalancer(root);
     try (EmbeddedCluster cluster =
@@ -139,6 +160,19 @@ final class LimpingNodeTest {
                   .doesNotThrowAnyException());
       for (Connection connection : kept.values()) {
         connection.close();
+      }
+    }
+  }
+
+  private static void persist(Statement sql, String text) throws SQLException {
+    for (Deadline deadline = Deadline.after(Duration.ofSeconds(60)); ; ) {
+      try {
+        sql.execute(text);
+        return;
+      } catch (SQLException error) {
+        if (!Endpoint.isRefusal(error) || deadline.passed()) {
+          throw error;
+        }
       }
     }
   }

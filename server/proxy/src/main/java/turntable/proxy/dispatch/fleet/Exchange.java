@@ -304,7 +304,7 @@ public final class Exchange {
                 || silentNanos() > Math.clamp(worked / 4, TimeLimits.SILENCE.toNanos(), longest);
     if (lost) {
       giveUp(RpcException.Reason.TIMED_OUT, "does not answer");
-    } else if (overdue && stuck) {
+    } else if ((overdue && stuck) || last.stalledNanos() == EngineProtocol.Progress.FOR_GOOD) {
       giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");
     } else if (cancelledSlices > OVERDUE_SLICES
         && (!mayCommit || leavesCommit || silentNanos() > TimeLimits.SILENCE.toNanos())) {
