@@ -73,6 +73,10 @@ public final class ControlProtocol {
   public static final Method<KnownShape, KnownShape> CHECK =
       Method.of("proxy.checkShape", KnownShape.class, KnownShape.class);
 
+  /** As {@link #CHECK}, but it only looks for a quarantine that covers the shape. */
+  public static final Method<KnownShape, KnownShape> CHECK_BANS =
+      Method.of("proxy.checkBans", KnownShape.class, KnownShape.class);
+
   /** By a shape's key, a number that grows while a proxy's check of it gets on. */
   public static final Method<Long, Long> CHECK_PROGRESS =
       Method.of("proxy.checkProgress", Long.class, Long.class);

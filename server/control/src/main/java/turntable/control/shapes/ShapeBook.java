@@ -96,7 +96,7 @@ public final class ShapeBook {
     boolean anyQuarantine =
         Quarantine.TYPE.readAll(entries.records()).stream()
             .anyMatch(quarantine -> !quarantine.bans().isEmpty());
-    Survey survey = Survey.take(tables, registry, usage, anyQuarantine, forSingles, checks::check);
+    Survey survey = Survey.take(tables, registry, usage, anyQuarantine, forSingles, checks);
     archive.saveNeeds();
     return survey;
   }

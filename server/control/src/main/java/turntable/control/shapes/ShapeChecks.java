@@ -13,6 +13,7 @@ import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
 import turntable.net.Deadline;
+import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
@@ -38,6 +39,22 @@ public final class ShapeChecks {
   }
 
   KnownShape check(KnownShape shape) {
+    return ask(ControlProtocol.CHECK, shape);
+  }
+
+  KnownShape checkBans(KnownShape shape) {
+    try {
+      return ask(ControlProtocol.CHECK_BANS, shape);
+    } catch (RpcException e) {
+      if (e.reason() != RpcException.Reason.NOT_SENT) {
+        throw e;
+      }
+      // A proxy of the last release does not know that question.
+      return check(shape);
+    }
+  }
+
+  private KnownShape ask(Method<KnownShape, KnownShape> question, KnownShape shape) {
     List<Member> proxies = catalog.fleet().withRole(Member.Role.PROXY);
     if (proxies.isEmpty()) {
       throw new RpcException(RpcException.Reason.NOT_SENT, "no proxy is running");
@@ -46,8 +63,7 @@ public final class ShapeChecks {
     AtomicLong worked = new AtomicLong(Long.MAX_VALUE);
     return await(
         proxy,
-        transport.call(
-            proxy.address(), ControlProtocol.CHECK, shape, Deadline.after(Survey.LONGEST_CHECK)),
+        transport.call(proxy.address(), question, shape, Deadline.after(Survey.LONGEST_CHECK)),
         check -> askAbout(shape, proxy, worked, check));
   }
 

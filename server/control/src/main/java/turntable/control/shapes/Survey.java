@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import turntable.controlapi.ControlProtocol.Evidence;
@@ -43,7 +42,7 @@ public record Survey(
       Usage usage,
       boolean anyQuarantine,
       Duration forSingles,
-      UnaryOperator<KnownShape> check) {
+      ShapeChecks checks) {
     Deadline singlesUntil = Deadline.after(forSingles);
     List<ShapeRegistry.Known> known =
         registry.contents().shapes().stream()
@@ -59,10 +58,10 @@ public record Survey(
                     shape -> {
                       boolean single =
                           shape.verdict() == Verdict.UNCHECKED && !singlesUntil.passed();
-                      if (!anyQuarantine && !single && !registry.needsCheck(shape)) {
-                        return shape;
+                      if (!single && !registry.needsCheck(shape)) {
+                        return anyQuarantine ? registry.put(checks.checkBans(shape)) : shape;
                       }
-                      return registry.put(check.apply(shape));
+                      return registry.put(checks.check(shape));
                     }))
             .toList();
     List<Obstacle> obstacles = new ArrayList<>();

@@ -107,7 +107,9 @@ public final class DriftGuard implements AutoCloseable {
     needs = new NeedNotes(records, counts);
     ControllerLink link =
         new ControllerLink(transport, catalog, shapes, counts, meter, rehearsal, slowdowns, flips);
-    transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
+    transport.serveBlocking(
+        ControlProtocol.CHECK, shape -> check(shape, rebind, witnesses::ensure));
+    transport.serveBlocking(ControlProtocol.CHECK_BANS, shape -> check(shape, rebind, _ -> {}));
     transport.serveBlocking(
         ControlProtocol.CHECK_PROGRESS,
         key -> Optional.ofNullable(shapes.find(key)).map(watch -> watch.signsOfB.get()).orElse(0L));
@@ -186,7 +188,8 @@ public final class DriftGuard implements AutoCloseable {
     return Method.NOTHING;
   }
 
-  private KnownShape check(KnownShape shape, Function<KnownShape, List<Statement>> rebind) {
+  private KnownShape check(
+      KnownShape shape, Function<KnownShape, List<Statement>> rebind, Consumer<Watch> witness) {
     Optional<Quarantine.Ban> ban = quarantines.confirmed().banOn(shape.key(), List.of());
     if (ban.isPresent()) {
       return shape.judged(Verdict.DRIFTED, 0, reason(ban.get()));
@@ -209,7 +212,7 @@ public final class DriftGuard implements AutoCloseable {
           ? shape
           : shape.judged(Verdict.UNCHECKED, 0, gone.getMessage());
     }
-    Optional<String> obstacle = obstacle(watch, witnesses::ensure);
+    Optional<String> obstacle = obstacle(watch, witness);
     return shape.judged(
         obstacle.isPresent() ? Verdict.DRIFTED : watch.known.verdict(),
         watch.known.checkedUnder(),
@@ -498,7 +501,7 @@ public final class DriftGuard implements AutoCloseable {
       Statement statement, ZoneId zone, Caller caller, long count) {
     Watch watch = shapes.seen(statement, null, zone, () -> caller);
     return new ControlProtocol.Logged(
-        check(watch.known.seenAgain(), _ -> List.of(statement)),
+        check(watch.known.seenAgain(), _ -> List.of(statement), witnesses::ensure),
         Shapes.tablesOf(statement),
         new Runs(watch.key, caller, count, System.currentTimeMillis(), counts.targetOf(statement)));
   }

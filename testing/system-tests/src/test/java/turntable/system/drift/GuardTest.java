@@ -392,6 +392,18 @@ class GuardTest {
     assertThat(answer("SELECT sum(cents) FROM @ WHERE id > 0")).isEqualTo("300");
   }
 
+  @Test
+  void anOpenReportDoesNotHaveEveryOneOffShapeChecked() {
+    ENGINE_B.plant("max\\(", "min(", false);
+    assertThat(answer("SELECT max(cents) FROM @")).isEqualTo("200");
+    answer("CREATE TABLE @_a (@_once int)");
+    // This harmless edit counts the times that the shape reaches B.
+    ENGINE_B.plant(table + "_once", "$0 ", false);
+    answer("SELECT @_once FROM @_a");
+    assertThat(answer("SELECT count(*) > 0 FROM turntable.needs_engine_a")).isEqualTo("t");
+    assertThat(ENGINE_B.edits()).isZero();
+  }
+
   /** As a node of an earlier release may, during an upgrade. */
   @Test
   void aFunctionThatEngineBLacksIsNoDrift() {
