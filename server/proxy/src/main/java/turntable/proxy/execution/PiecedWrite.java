@@ -266,9 +266,9 @@ final class PiecedWrite {
    * the target. That is also run at the end.
    */
   void whileOpen(Runnable lock, Runnable flush, Runnable work) {
-    Runnable all =
+    Runnable lockAll =
         () -> {
-          flush.run();
+          lock.run();
           lockGathered();
         };
     Runnable toTheEnd =
@@ -286,7 +286,7 @@ final class PiecedWrite {
           }
           flush.run();
         };
-    session.nesting().whileWriting(table.id(), lock, all, () -> overtaken++, toTheEnd);
+    session.nesting().whileWriting(table.id(), lockAll, flush, () -> overtaken++, toTheEnd);
   }
 
   private void lockGathered() {

@@ -173,6 +173,7 @@ public final class Session implements AdvisoryLocks.Holder {
   @Override
   public void beforeWait() {
     nesting.flushWrites();
+    nesting.lockComputedRows();
   }
 
   public Notices notices() {
