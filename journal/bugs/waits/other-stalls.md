@@ -12,4 +12,4 @@ Found by: the review that made the list of known bugs. Unless a row links to a f
 | `starved-proxy` | A proxy without processor time for a second loses the locks that others want. | That [cannot be told from a failure](../transactions/silent-proxy-loses-locks.md), in which `40001` is allowed. |
 | `slow-listener` | A listener with 16 MB waiting is disconnected. | It is a stated limit, and no connected listener misses anything. PostgreSQL would keep 8 GB on disk. |
 | `untraced` | A refusal after a zone's kill, a slow start of a move, and 14.4 s over several tries. | The first is allowed, and the second is speed. No try of the third passed 9.3 s, but why it was refused is not known. |
-| `restart-conditions` | `restart` refuses a proxy if memory is short, or if it advertises another port. | **Open,** and no fix was tried. Its sockets need a second process, which needs memory and a port that others can reach. Stopping it first would end connections, so the command fails and the old process serves on. |
+| `restart-conditions` | `restart` refuses a proxy if memory is short, or if it advertises another port. | [Fixed](restart-conditions.md), given some memory and a spare port. |

@@ -92,7 +92,12 @@ public final class LocalCluster {
       }
     }
     try {
-      await(started, node -> NodeLock.isReady(directory, node), Deadline.after(START_WAIT));
+      Deadline deadline = Deadline.after(START_WAIT);
+      await(
+          started,
+          node -> node.memberRole() == Role.CATALOG || NodeLock.isReady(directory, node),
+          deadline);
+      await(started, node -> becomesReadySoon(node) || waitsToBeAdded(node), deadline);
     } catch (IllegalStateException e) {
       started.values().forEach(Process::destroyForcibly);
       throw e;
@@ -109,6 +114,29 @@ public final class LocalCluster {
         started,
         node -> !NodeLock.isCopying(directory, node) || patience.passed(),
         Deadline.after(START_WAIT));
+  }
+
+  private boolean becomesReadySoon(NodeDescription node) throws IOException {
+    for (Deadline soon = Deadline.after(REPORT_EVERY); !NodeLock.isReady(directory, node); ) {
+      if (soon.passed()) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    return true;
+  }
+
+  /** Whether the catalog serves, and this node of it runs without a seat. */
+  private boolean waitsToBeAdded(NodeDescription node) throws IOException {
+    if (node.memberRole() != Role.CATALOG || !node.listens()) {
+      return false;
+    }
+    CatalogStatus catalog = catalogStatus();
+    return catalog.leader() != null && !hasSeat(node, catalog);
+  }
+
+  private static boolean hasSeat(NodeDescription node, CatalogStatus catalog) {
+    return catalog.members().stream().anyMatch(seat -> seat.address().equals(node.address()));
   }
 
   /** Fails if the node is down. */
@@ -179,8 +207,7 @@ public final class LocalCluster {
     if (catalog.leader() == null) {
       return allMembersRunHere;
     }
-    return node.memberRole() != Role.CATALOG
-        || catalog.members().stream().anyMatch(seat -> seat.address().equals(node.address()));
+    return node.memberRole() != Role.CATALOG || hasSeat(node, catalog);
   }
 
   /**
@@ -240,13 +267,15 @@ public final class LocalCluster {
     if (!nodes().contains(node)) {
       throw new IllegalArgumentException(node.name() + " belongs on " + node.machine());
     }
+    List<String> java =
+        options.contains(STAND_BY)
+            ? NodeLauncher.ofSuccessor(directory, node, nodes().size())
+            : NodeLauncher.command(directory, node, nodes().size());
     // A session of its own keeps the node alive when the terminal that started it closes.
     List<String> command =
         Stream.concat(
                 givesSessions() ? Stream.of(SETSID.toString()) : Stream.empty(),
-                Stream.concat(
-                    NodeLauncher.command(directory, node, nodes().size()).stream(),
-                    options.stream()))
+                Stream.concat(java.stream(), options.stream()))
             .toList();
     return new ProcessBuilder(command)
         .redirectErrorStream(true)

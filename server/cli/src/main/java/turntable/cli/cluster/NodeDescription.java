@@ -141,10 +141,24 @@ public record NodeDescription(
     return advertised == null ? listenAddress() : Address.parse(advertised);
   }
 
+  /** Whether others reach it by another port than it listens on. */
+  boolean isForwarded() {
+    return address().port() != port;
+  }
+
   /** A frozen node still accepts connections, so it is found too. */
   public boolean listens() {
+    return accepts(address());
+  }
+
+  /** For its own machine. What forwards a port may accept connections that lead nowhere. */
+  boolean portIsTaken() {
+    return accepts(listenAddress());
+  }
+
+  private static boolean accepts(Address address) {
     try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(address().host(), address().port()), CONNECT_MILLIS);
+      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS);
       return true;
     } catch (IOException _) {
       return false;

@@ -1,5 +1,8 @@
 package turntable.cli.cluster;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,12 +53,13 @@ public final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  private static List<String> jvmOptions(NodeDescription node, int nodesHere, Collector collector) {
+  private static List<String> jvmOptions(
+      NodeDescription node, int nodesHere, boolean wholeHeap, Collector collector) {
     return Stream.of(
             List.of("-Xmx" + node.memoryMb() + "m", "-D" + Cores.NODES_HERE + "=" + nodesHere),
             node.engine() != null || SparkNodes.isOne(node)
                 ? List.of("-XX:+UseG1GC")
-                : collector.options(node.memoryMb(), nodesHere == 1),
+                : collector.options(node.memoryMb(), wholeHeap),
             JVM_OPTIONS,
             node.engine() == null && !SparkNodes.isOne(node)
                 ? CodeCache.of(collector, node.memoryMb()).options()
@@ -66,12 +70,38 @@ public final class NodeLauncher {
 
   public static List<String> command(
       ClusterDirectory directory, NodeDescription node, int nodesHere) {
+    return command(directory, node, nodesHere, nodesHere == 1);
+  }
+
+  /** For a process that starts beside the one that it replaces. */
+  static List<String> ofSuccessor(ClusterDirectory directory, NodeDescription node, int nodesHere) {
+    return command(directory, node, nodesHere, nodesHere == 1 && availableMb() > node.memoryMb());
+  }
+
+  /** The memory that Linux could give a new process. */
+  public static long availableMb() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/meminfo"))) {
+      return lines
+          .filter(line -> line.startsWith("MemAvailable:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
+          .sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<String> command(
+      ClusterDirectory directory, NodeDescription node, int nodesHere, boolean wholeHeap) {
     List<String> command = new ArrayList<>();
     int cores = Runtime.getRuntime().availableProcessors();
     List<String> given =
         new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList();
     command.addAll(
-        jvmOptions(node, nodesHere, Collector.choose(node.memoryMb(), nodesHere, cores, given)));
+        jvmOptions(
+            node,
+            nodesHere,
+            wholeHeap,
+            Collector.choose(node.memoryMb(), nodesHere, cores, given)));
     // With a thread for every core, idle ones wake each other, and one node's collector stops its
     // neighbours.
     int threads = Math.clamp(THREADS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores);

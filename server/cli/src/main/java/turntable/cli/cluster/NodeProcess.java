@@ -149,7 +149,8 @@ public final class NodeProcess {
     List<Integer> taken =
         others().filter(run -> run.stage() != Stage.RELAYING).map(ProcessNote.Run::port).toList();
     return SparePorts.of(self, directory.description()).stream()
-        .filter(place -> !taken.contains(place.port()) && (place.equals(self) || !place.listens()))
+        .filter(
+            place -> !taken.contains(place.port()) && (place.equals(self) || !place.portIsTaken()))
         .findFirst()
         .orElseThrow(() ->
             new IllegalStateException(
@@ -164,7 +165,7 @@ public final class NodeProcess {
     Deadline deadline = Deadline.after(CALL_WAIT);
     List<CompletableFuture<Boolean>> answers =
         directory.description().catalogAddresses().stream()
-            .filter(member -> !member.host().equals(address.host()))
+            .filter(member -> self.isForwarded() || !member.host().equals(address.host()))
             .map(member ->
                 transport.call(member, REACH, address, deadline).exceptionally(_ -> false))
             .toList();
@@ -174,7 +175,7 @@ public final class NodeProcess {
               + self.name()
               + " on its spare port, at "
               + address
-              + "; open that port to them");
+              + "; open or forward that port");
     }
   }
 

@@ -1,5 +1,6 @@
 package turntable.cli.cluster;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -25,11 +26,14 @@ public final class SparePorts {
 
   private SparePorts() {}
 
-  /** Whether a second process of the node can run beside the first. */
+  /**
+   * Whether a second process of the node can run beside the first. An engine node can do without,
+   * so nobody has to forward further ports for it.
+   */
   static boolean allowOverlap(NodeDescription node) {
-    return Set.of(Member.Role.PROXY, Member.Role.ENGINE_A, Member.Role.ENGINE_B)
-            .contains(node.memberRole())
-        && node.address().port() == node.port();
+    return node.memberRole() == Member.Role.PROXY
+        || (Set.of(Member.Role.ENGINE_A, Member.Role.ENGINE_B).contains(node.memberRole())
+            && !node.isForwarded());
   }
 
   /** The node as described, and then on each of its spare ports. */
@@ -38,14 +42,19 @@ public final class SparePorts {
       return List.of(node);
     }
     List<NodeDescription> here = onMachineOf(node, cluster);
-    List<NodeDescription> sharers = here.stream().filter(SparePorts::allowOverlap).toList();
+    List<NodeDescription> sharers =
+        here.stream()
+            .filter(SparePorts::allowOverlap)
+            .sorted(Comparator.comparing(NodeDescription::isForwarded))
+            .toList();
     IntSummaryStatistics ports = here.stream().mapToInt(NodeDescription::port).summaryStatistics();
     int last =
         Math.min(
             65_535,
             Math.max(
                 ports.getMin() + LAST_AFTER_FIRST, ports.getMax() + GAP + EACH * sharers.size()));
-    Set<Integer> taken = cluster.portsWith(here);
+    Set<Integer> taken = new HashSet<>(cluster.portsWith(here));
+    here.forEach(each -> taken.add(each.address().port()));
     int first = last + 1 - EACH * (sharers.indexOf(node) + 1);
     return Stream.concat(
             Stream.of(node),

@@ -1,9 +1,5 @@
 package turntable.cli.restart;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -13,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Member;
+import turntable.catalog.client.SoundMembers;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.NodeDescription;
+import turntable.cli.cluster.NodeLauncher;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Transport;
@@ -62,10 +60,9 @@ record Slack(ClusterDescription cluster, CatalogClient catalog, Consumer<String>
   }
 
   private List<String> missedPeers(NodeDescription node) {
-    if (node.memberRole() == Member.Role.CATALOG) {
-      CatalogStatus status = status();
-      List<Address> sound = status.with(CatalogStatus.Health.UP);
-      int members = Math.max(status.members().size(), 1);
+    if (node.memberRole() == Member.Role.CATALOG && peers(node).findAny().isPresent()) {
+      int members = Math.max(status().members().size(), 1);
+      List<Address> sound = SoundMembers.of(catalog);
       return sound.stream().filter(member -> !member.equals(node.address())).count() > members / 2
           ? List.of()
           : peers(node)
@@ -95,17 +92,13 @@ record Slack(ClusterDescription cluster, CatalogClient catalog, Consumer<String>
                 .filter(node -> node.machine().equals(nodes.getFirst().machine()))
                 .count()
             == 1;
-    try (Stream<String> lines = Files.lines(Path.of("/proc/meminfo"))) {
-      long availableMb =
-          lines
-              .filter(line -> line.startsWith("MemAvailable:"))
-              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
-              .sum();
-      return availableMb
-          > nodes.stream().mapToLong(NodeDescription::memoryMb).sum()
-              / (alone ? 1 : FIRST_PART_OF_HEAP);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return NodeLauncher.availableMb() > neededMb(nodes, alone);
+  }
+
+  /** A proxy cannot stop first, so it makes do with a part of its heap even where it is alone. */
+  static long neededMb(List<NodeDescription> nodes, boolean alone) {
+    boolean whole = alone && nodes.getFirst().memberRole() != Member.Role.PROXY;
+    return nodes.stream().mapToLong(NodeDescription::memoryMb).sum()
+        / (whole ? 1 : FIRST_PART_OF_HEAP);
   }
 }

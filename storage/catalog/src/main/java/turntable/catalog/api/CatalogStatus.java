@@ -27,6 +27,8 @@ public record CatalogStatus(
     SUSPECT,
     /** Suspect, and it came back with an empty or damaged disk. */
     LOST_DISK,
+    /** It answers, but its disk takes over a second to sync, or has hung. */
+    STUCK,
     DOWN
   }
 

@@ -20,6 +20,7 @@ import turntable.catalog.state.CatalogState;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
+import turntable.net.TimeLimits;
 
 /**
  * What operators ask of the catalog. A refusal fails the future with an IllegalStateException that
@@ -136,9 +137,12 @@ public final class Administration {
     if (member.objection() != null) {
       return CatalogStatus.Health.LOST_DISK;
     }
-    return member.trust() == Trust.TRUSTED
-        ? CatalogStatus.Health.UP
-        : member.whole() ? CatalogStatus.Health.SUSPECT : CatalogStatus.Health.LOST_DISK;
+    if (member.trust() != Trust.TRUSTED) {
+      return member.whole() ? CatalogStatus.Health.SUSPECT : CatalogStatus.Health.LOST_DISK;
+    }
+    return member.syncNanos() > TimeLimits.SILENCE.toNanos()
+        ? CatalogStatus.Health.STUCK
+        : CatalogStatus.Health.UP;
   }
 
   /**

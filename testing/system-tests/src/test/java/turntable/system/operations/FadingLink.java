@@ -1,6 +1,7 @@
 package turntable.system.operations;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -24,17 +25,24 @@ final class FadingLink implements AutoCloseable {
         .start(() -> {
           try {
             while (true) {
-              Socket client = entrance.accept();
-              Socket server = new Socket(InetAddress.getLoopbackAddress(), to);
-              sockets.addAll(List.of(client, server));
-              AtomicBoolean silent = new AtomicBoolean();
-              Thread.ofPlatform().daemon().start(() -> pass(client, server, silent));
-              Thread.ofPlatform().daemon().start(() -> pass(server, client, silent));
+              relay(entrance.accept(), to);
             }
           } catch (IOException _) {
             // It has been closed.
           }
         });
+  }
+
+  private void relay(Socket client, int to) throws IOException {
+    try {
+      Socket server = new Socket(InetAddress.getLoopbackAddress(), to);
+      sockets.addAll(List.of(client, server));
+      AtomicBoolean silent = new AtomicBoolean();
+      Thread.ofPlatform().daemon().start(() -> pass(client, server, silent));
+      Thread.ofPlatform().daemon().start(() -> pass(server, client, silent));
+    } catch (ConnectException _) {
+      client.close();
+    }
   }
 
   int port() {

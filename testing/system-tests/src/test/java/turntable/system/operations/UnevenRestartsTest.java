@@ -3,6 +3,7 @@ package turntable.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
@@ -72,14 +72,65 @@ class UnevenRestartsTest {
     }
   }
 
-  /** The command refuses a proxy that cannot run beside its successor. */
+  /** The first restart takes it to a spare port, and the second back. */
   @Test
-  @ExpectedToFail(value = "restart-conditions", withExceptions = AssertionError.class)
-  void aProxyBehindAForwardedPortCanBeReplaced() {
-    NodeDescription proxy =
-        new NodeDescription(
-            "proxy-1", "proxy", "127.0.0.1", 7003, "127.0.0.1:8003", null, 7004, null, 512, null);
-    assertThat(LocalCluster.canOverlap(proxy)).isTrue();
+  void aProxyBehindAForwardedPortCanBeReplaced() throws Exception {
+    ObjectNode description = described(size(1, 0));
+    ObjectNode proxy = nodeOf(description, "proxy-1");
+    try (FadingLink forwarder = new FadingLink(proxy.get("port").asInt())) {
+      proxy.put("advertised", "127.0.0.1:" + forwarder.port());
+      new ClusterDirectory(root)
+          .create(ClusterDirectory.JSON.treeToValue(description, ClusterDescription.class));
+      try (ProcessCluster cluster = new ProcessCluster(root);
+          Client client = new Client(cluster.connect(), "forwarded")) {
+        client.must("CREATE TABLE t (id int)");
+        for (int i = 0; i < 2; i++) {
+          long before = cluster.node("proxy-1").get("pid").asLong();
+          cluster.turntable("restart", "proxy-1").checked();
+          assertThat(cluster.node("proxy-1").get("pid").asLong()).isNotEqualTo(before);
+          client.must("BEGIN", "INSERT INTO t VALUES (1)", "COMMIT");
+        }
+        assertThat(client.must("SELECT count(*) FROM t")).isEqualTo("2");
+      }
+    }
+  }
+
+  @Test
+  void upDoesNotWaitForAMemberThatIsYetToBeAdded() throws Exception {
+    try (ProcessCluster cluster =
+        new ProcessCluster(root, "--blobs=1", "--engines-a=1", "--engines-b=0", "--proxies=1")) {
+      cluster.turntable("down").checked();
+      ClusterDirectory directory = new ClusterDirectory(root);
+      ObjectNode description = ClusterDirectory.JSON.valueToTree(directory.description());
+      ObjectNode first = nodeOf(description, "catalog-1");
+      description
+          .withArray("nodes")
+          .add(
+              first
+                  .deepCopy()
+                  .put("name", "catalog-4")
+                  .put("port", first.get("port").asInt() + 25)
+                  .putNull("http_port"));
+      directory.describe(ClusterDirectory.JSON.treeToValue(description, ClusterDescription.class));
+      cluster.turntable("up", "--detach").checked();
+      cluster.turntable("catalog", "add", "catalog-4").checked();
+      assertThat(cluster.node("catalog-4").get("up").asBoolean()).isTrue();
+    }
+  }
+
+  private static ObjectNode described(String... size) {
+    return ClusterDirectory.JSON.valueToTree(
+        CommandLine.populateCommand(new LocalSize(), size).describe(FreePorts.block()));
+  }
+
+  private static ObjectNode nodeOf(ObjectNode description, String name) {
+    return (ObjectNode)
+        description
+            .get("nodes")
+            .valueStream()
+            .filter(node -> node.get("name").asText().equals(name))
+            .findAny()
+            .orElseThrow();
   }
 
   @Test

@@ -257,6 +257,15 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void aRestartCountsOnlyOnMembersThatStoreEntries() throws Exception {
+    assertThat(simulate(UnsoundMembers.class, 0, 2))
+        .containsExactly(
+            "no fault: 0 unsound, 0 stuck",
+            "hung disk: 1 unsound, 1 stuck",
+            "cut off: 1 unsound, 0 stuck");
+  }
+
+  @Test
   void aCancelEndsAWaitForAFailedNodeAndKeepsEarlierLocks() throws Exception {
     assertThat(simulate(Cancels.class, 0, 1))
         .containsExactly(
