@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,12 @@ import java.util.function.IntConsumer;
 public final class Move {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_LOSSES_IN_A_ROW = 40;
+
+  /** Long enough for a controller, or the catalog, to be started again. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** Only a frozen proxy neither answers nor refuses a short query in this time. */
+  private static final Map<String, String> FOR_SHORT_QUERIES = Map.of("socketTimeout", "15");
 
   /** One row of turntable.migrations. */
   public record Status(
@@ -44,6 +51,7 @@ public final class Move {
     return follow(
         endpoint,
         progress,
+        PATIENCE,
         "id > ? AND undoes IS NULL AND engine = lower(?) AND tables = ?",
         before,
         engine,
@@ -76,16 +84,22 @@ public final class Move {
       Endpoint.executeRetrying(
           connection, "CALL turntable.steer_migration(" + id + ", '" + action + "')");
     }
-    return follow(endpoint, progress, "id = ?", action.equals("undo") ? id + 1 : id);
+    return follow(endpoint, progress, PATIENCE, "id = ?", action.equals("undo") ? id + 1 : id);
   }
 
   /** Follows the migration that is now the newest. */
   public static Status follow(Endpoint endpoint, Consumer<Status> progress) throws SQLException {
+    return follow(endpoint, progress, PATIENCE);
+  }
+
+  /** It fails once no controller has been seen for the time of its {@code patience}. */
+  public static Status follow(Endpoint endpoint, Consumer<Status> progress, Duration patience)
+      throws SQLException {
     long id;
-    try (Connection connection = endpoint.connect()) {
+    try (Connection connection = endpoint.connect(FOR_SHORT_QUERIES)) {
       id = newest(connection);
     }
-    return follow(endpoint, progress, "id = ?", id);
+    return follow(endpoint, progress, patience, "id = ?", id);
   }
 
   /** Zero if there has been none. */
@@ -100,10 +114,15 @@ public final class Move {
 
   /** Stays with the first that meets the condition, also while proxies restart. */
   private static Status follow(
-      Endpoint endpoint, Consumer<Status> progress, String condition, Object... values)
+      Endpoint endpoint,
+      Consumer<Status> progress,
+      Duration patience,
+      String condition,
+      Object... values)
       throws SQLException {
+    long giveUpAt = System.nanoTime() + patience.toNanos();
     for (int losses = 0; ; LockSupport.parkNanos(POLL_NANOS)) {
-      try (Connection connection = endpoint.connect()) {
+      try (Connection connection = endpoint.connect(FOR_SHORT_QUERIES)) {
         for (; ; LockSupport.parkNanos(POLL_NANOS)) {
           Optional<Status> status = first(connection, condition, values);
           losses = 0;
@@ -111,12 +130,33 @@ public final class Move {
           if (status.isPresent() && !status.get().running()) {
             return status.get();
           }
+          if (status.isPresent() && seesController(connection)) {
+            giveUpAt = System.nanoTime() + patience.toNanos();
+          } else if (System.nanoTime() - giveUpAt > 0) {
+            throw new SQLException(
+                "no controller is seen to run; the migration goes on once one does, and migrate then follows it",
+                "55000");
+          }
         }
       } catch (SQLException e) {
-        if (!Endpoint.isDoubt(e) || ++losses > MAX_LOSSES_IN_A_ROW) {
+        if (!Endpoint.isDoubt(e)
+            || ++losses > MAX_LOSSES_IN_A_ROW
+            || System.nanoTime() - giveUpAt > 0) {
           throw e;
         }
       }
+    }
+  }
+
+  private static boolean seesController(Connection connection) throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement("SELECT FROM turntable.nodes WHERE role = 'controller'")) {
+      return query.executeQuery().next();
+    } catch (SQLException e) {
+      if (!Endpoint.isRefusal(e)) {
+        throw e;
+      }
+      return false;
     }
   }
 

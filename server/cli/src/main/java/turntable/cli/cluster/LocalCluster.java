@@ -180,7 +180,11 @@ public final class LocalCluster {
    */
   public boolean awaitRefill(NodeDescription node, Runnable ifLong) throws IOException {
     Deadline notice = Deadline.after(SHORT_REFILL);
+    FrozenProcesses frozen = new FrozenProcesses();
     for (boolean told = false; NodeLock.isCopying(directory, node); ) {
+      if (process(node).filter(copier -> frozen.include(copier.pid())).isPresent()) {
+        throw failure(node, "has frozen");
+      }
       if (!told && notice.passed()) {
         told = true;
         ifLong.run();
@@ -346,6 +350,7 @@ public final class LocalCluster {
       Consumer<String> report)
       throws IOException {
     Set<Long> asked = new HashSet<>();
+    FrozenProcesses frozen = new FrozenProcesses();
     Deadline patience = Deadline.after(wait);
     Deadline nextReport = Deadline.after(REPORT_EVERY);
     for (boolean any = true; any; ) {
@@ -363,7 +368,7 @@ public final class LocalCluster {
           }
           if (asked.add(run.pid())) {
             run.stop();
-          } else if (patience.passed()) {
+          } else if (patience.passed() || frozen.include(run.pid())) {
             run.kill();
           } else if (reports && !run.waitsFor().isEmpty()) {
             report.accept(node.name() + " waits for " + run.waitsFor() + ".");
