@@ -34,14 +34,16 @@ public final class ProcessCluster implements Server {
                     Stream.of(
                         "up",
                         "--detach",
-                        "--memory",
-                        "8000",
                         "--port",
                         String.valueOf(
                             directory.exists()
                                 ? EmbeddedCluster.unchecked(directory::description).endpointPort()
                                 : FreePorts.block())),
-                    Stream.of(sizeOptions))
+                    Stream.concat(
+                        Stream.of(sizeOptions),
+                        List.of(sizeOptions).contains("--memory")
+                            ? Stream.of()
+                            : Stream.of("--memory", "8000")))
                 .toArray(String[]::new))
         .checked();
     Fleets.awaitWhole(this, EmbeddedCluster.unchecked(directory::description));

@@ -25,6 +25,8 @@ final class LiteralLifter {
   private static final Set<String> ENDS_LIFTING =
       Keywords.words(
           "select group having window order returning fetch for join using conflict union intersect except");
+  private static final Set<String> ENDS_KEYS =
+      Keywords.words("from where having limit offset returning on union intersect except");
   private static final Set<String> BEFORE_OPERAND =
       Keywords.words("= <> < <= > >= + - * / % || ( [ , between and limit offset then else");
   private static final Set<String> BEFORE_PLAIN_PARENTHESIS =
@@ -51,6 +53,12 @@ final class LiteralLifter {
 
   /** Between ON CONFLICT and DO, where literals must match those of an index. */
   private boolean namesKey;
+
+  /** The depth of the outermost open list of keys to group or sort by, or -1. */
+  private int keysDepth = -1;
+
+  /** A key's subquery or filter has a literal, which its copies would have under other numbers. */
+  private boolean liftsInKey;
 
   /** Whether a minus has stayed in the text, where it may be the sign of a later number. */
   private boolean passedMinus;
@@ -108,7 +116,7 @@ final class LiteralLifter {
       }
       end = token.end();
     }
-    if (next.kind() != Kind.END) {
+    if (next.kind() != Kind.END || liftsInKey) {
       return null;
     }
     return new Shape(
@@ -159,6 +167,7 @@ final class LiteralLifter {
    * that would make bad syntax good.
    */
   private boolean replace(int start, String literal, String suffix) {
+    liftsInKey |= keysDepth >= 0;
     if (next.is("[")
         || next.is(".")
         || next.is("(")
@@ -215,6 +224,17 @@ final class LiteralLifter {
       }
       case "from" -> lifting &= previous.equals("distinct");
       default -> lifting = lifting && !ENDS_LIFTING.contains(symbol);
+    }
+    trackKeys(symbol);
+  }
+
+  private void trackKeys(String symbol) {
+    boolean afterDistinct = previous.equals("distinct");
+    if (keysDepth < 0) {
+      keysDepth = symbol.equals("by") || (afterDistinct && symbol.equals("on")) ? depth : -1;
+    } else if (depth < keysDepth
+        || (depth == keysDepth && !afterDistinct && ENDS_KEYS.contains(symbol))) {
+      keysDepth = -1;
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
@@ -42,6 +43,7 @@ import turntable.controlapi.Slowdown;
 import turntable.controlapi.TablePattern;
 import turntable.controlapi.TrafficWindow;
 import turntable.controlapi.Wave;
+import turntable.net.Deadline;
 
 /**
  * Runs the newest migration. What is left to move is always worked out from the catalog's routes,
@@ -60,6 +62,9 @@ public final class Migrator {
 
   /** In a larger move, only tables that are written together count as busy. */
   private static final int FEW_TABLES = 25;
+
+  /** A node that was only paused is back in the fleet by then. */
+  private static final Duration RETURN_OF_A_NODE = Duration.ofSeconds(5);
 
   private final Catalog catalog;
   private final EntryCache entries;
@@ -104,8 +109,7 @@ public final class Migrator {
   /** {@code startedAt} is the log position at which it was started, resumed or last advanced. */
   private void run(Migration migration, long startedAt, long position) {
     Engine to = migration.to();
-    if (catalog.fleet().writer(to, 0) == null) {
-      end(migration, State.HALTED, "no engine " + to + " node is running");
+    if (haltedForNoNode(migration)) {
       return;
     }
     List<Long> named = tablesOf(migration);
@@ -169,6 +173,7 @@ public final class Migrator {
           to);
       if (haltedForHarm(migration, before, startedAt)
           || pausedForSlowShape(migration, moving)
+          || haltedForNoNode(migration)
           || !flip(migration, wave, moved, chosen.size(), evidence, position)) {
         return;
       }
@@ -178,7 +183,7 @@ public final class Migrator {
             moved - movedBefore < Waves.LARGEST * 2 ? BETWEEN_FIRST_WAVES : BETWEEN_WAVES);
       }
     }
-    if (!haltedForHarm(migration, before, startedAt)) {
+    if (!haltedForHarm(migration, before, startedAt) && !haltedForNoNode(migration)) {
       bringOwnTables(migration);
       String idle =
           elsewhere.isEmpty() && movedBy(migration.id()).findAny().isEmpty()
@@ -196,6 +201,18 @@ public final class Migrator {
                   .at(Collections.frequency(now, to), now.size(), System.currentTimeMillis())
                   .in(State.DONE, System.currentTimeMillis(), note));
     }
+  }
+
+  private boolean haltedForNoNode(Migration migration) {
+    for (Deadline limit = Deadline.after(RETURN_OF_A_NODE);
+        catalog.fleet().writer(migration.to(), 0) == null;
+        LockSupport.parkNanos(Duration.ofMillis(100).toNanos())) {
+      if (limit.passed()) {
+        end(migration, State.HALTED, "no engine " + migration.to() + " node is running");
+        return true;
+      }
+    }
+    return false;
   }
 
   /** An undo moves only what its migration did, which may not be all that the pattern names. */

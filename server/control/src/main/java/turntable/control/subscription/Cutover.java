@@ -14,6 +14,8 @@ import turntable.sql.SqlState;
  * writers' pause. In the pause, only a table whose stamp or definition has changed is read again.
  */
 final class Cutover {
+  private static final Duration PATIENCE_IN_PAUSE = Duration.ofSeconds(8);
+
   /** While this stays the same, the source sends all that happens to the table's rows. */
   private record Shape(Published published, Table definition) {}
 
@@ -31,7 +33,7 @@ final class Cutover {
     this.freezes = freezes;
     this.compares = compares;
     servers = command.servers;
-    source = new Source(servers.source(), servers.subscription);
+    source = new Source(servers.holding(servers.source()), servers.subscription);
     target = servers.target();
     views = new ViewCopies(source, target);
   }
@@ -50,6 +52,7 @@ final class Cutover {
     long start = System.nanoTime();
     try {
       if (freezes) {
+        servers.snapshotPatience = PATIENCE_IN_PAUSE;
         freeze.impose(source.sql());
       }
       Sequences paired = Sequences.pair(source.sql(), target);

@@ -2,16 +2,19 @@ package turntable.control.subscription;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.QueryExecutor;
 import turntable.client.Endpoint;
@@ -39,6 +42,9 @@ final class Servers implements AutoCloseable {
   private static final Map<String, String> LINK =
       Map.of("tcpKeepAlive", "true", "loginTimeout", "20");
 
+  /** With the subscription's own number, the advisory lock that marks a session as its holder. */
+  private static final int MARK = 0x7475726e;
+
   interface Task<T> {
     void run(Sql source, T table) throws SQLException;
   }
@@ -47,7 +53,11 @@ final class Servers implements AutoCloseable {
   private final Subscriptions.Cluster cluster;
   private final Set<Connection> opened = Collections.newSetFromMap(new WeakHashMap<>());
   private volatile boolean tookOver;
+  private final AtomicBoolean tookOverSource = new AtomicBoolean();
   private volatile boolean closed;
+
+  /** How long a snapshot may wait for one of the source's transactions. Zero is for ever. */
+  volatile Duration snapshotPatience = Duration.ZERO;
 
   Servers(Subscription subscription, Subscriptions.Cluster cluster) {
     this.subscription = subscription;
@@ -98,7 +108,22 @@ final class Servers implements AutoCloseable {
         source.connection(),
         settings.containsKey("replication"),
         in -> new WatchedInput(in, source, () -> new Sql(endpoint.connect(LINK))));
+    if (!tookOverSource.getAndSet(true)) {
+      source.run(
+          "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory' AND classid = %d AND objid = %d AND objsubid = 2 AND usename = session_user"
+              .formatted(MARK, ownNumber()));
+    }
     return source;
+  }
+
+  /** Marks a session that keeps locks or a slot on the source, for the next controller to end. */
+  Sql holding(Sql source) throws SQLException {
+    source.run("SELECT pg_try_advisory_lock_shared(%d, %d)".formatted(MARK, ownNumber()));
+    return source;
+  }
+
+  private int ownNumber() {
+    return Objects.hash(subscription.id(), subscription.slot()) & Integer.MAX_VALUE;
   }
 
   void requireOpen() throws SQLException {
@@ -126,7 +151,7 @@ final class Servers implements AutoCloseable {
     try (ExecutorService workers = Executors.newCachedThreadPool()) {
       for (int i = 0; i < Math.min(TABLES_AT_ONCE, tables.size()); i++) {
         workers.execute(() -> {
-          try (Sql source = source()) {
+          try (Sql source = holding(source())) {
             source.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
             source.run("SET TRANSACTION SNAPSHOT " + Identifiers.literal(snapshot.name()));
             for (T table; failures.isEmpty() && (table = left.poll()) != null; ) {

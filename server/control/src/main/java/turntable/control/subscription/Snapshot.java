@@ -3,12 +3,26 @@ package turntable.control.subscription;
 import java.sql.SQLException;
 import java.util.UUID;
 import org.postgresql.replication.LogSequenceNumber;
+import turntable.sql.SqlState;
 
 /** The source with exactly the transactions whose commits lie before {@code position}. */
 record Snapshot(Sql holder, String name, long position) implements AutoCloseable {
   /** Only a new slot says which position a snapshot has. It goes with its connection. */
   static Snapshot take(Servers servers) throws SQLException {
-    Sql holder = servers.replication();
+    Sql holder = servers.holding(servers.replication());
+    holder.run("SET lock_timeout = " + servers.snapshotPatience.toMillis());
+    try {
+      return exportedBy(holder);
+    } catch (SQLException e) {
+      throw Sql.is(e, SqlState.LOCK_NOT_AVAILABLE)
+          ? Sql.refusal(
+              SqlState.LOCK_NOT_AVAILABLE,
+              "a writing transaction in another database of the source's server is still open; try again when it has ended")
+          : e;
+    }
+  }
+
+  private static Snapshot exportedBy(Sql holder) throws SQLException {
     return holder
         .query(
             row ->

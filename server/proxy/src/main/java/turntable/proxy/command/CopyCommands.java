@@ -97,17 +97,24 @@ final class CopyCommands {
             ? columns.stream().map(CopyCommands::optional).toList()
             : columns;
     CopyIn rows =
-        new CopyIn(connection, table.name(), read, options, new StatementContext(session));
-    try (ParquetCopy file =
-        options.parquet()
-            ? new ParquetCopy(
-                rows,
-                table.name(),
-                columns,
-                !copy.columns().isEmpty(),
-                new StatementContext(session),
-                session.services().memory())
-            : null) {
+        new CopyIn(
+            connection,
+            table.name(),
+            read,
+            options,
+            new StatementContext(session),
+            session.services().memory());
+    try (rows;
+        ParquetCopy file =
+            options.parquet()
+                ? new ParquetCopy(
+                    rows,
+                    table.name(),
+                    columns,
+                    !copy.columns().isEmpty(),
+                    new StatementContext(session),
+                    session.services().memory())
+                : null) {
       return executor.count(
           Execution.of(
               insert,

@@ -16,6 +16,8 @@ import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Message;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.Environment;
 
@@ -23,12 +25,13 @@ import turntable.sql.type.Environment;
  * The rows that a client sends. It is told to start only when the first is wanted, so any refusal
  * comes before.
  */
-public final class CopyIn implements Iterator<@Nullable Object[]> {
+public final class CopyIn implements Iterator<@Nullable Object[]>, AutoCloseable {
   /** How long a cancel can go unnoticed while the client sends nothing. */
   private static final Duration CANCEL_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final Connection connection;
   private final Environment environment;
+  private final Charge charge;
   private final RowParser parser;
   private final boolean binary;
   private final int columns;
@@ -41,12 +44,20 @@ public final class CopyIn implements Iterator<@Nullable Object[]> {
       String table,
       List<Definition.TableColumn> columns,
       CopyOptions options,
-      Environment environment) {
+      Environment environment,
+      MemoryAccount memory) {
+    this.charge = memory.open("this COPY");
     this.connection = connection;
     this.environment = environment;
     this.binary = options.binary();
     this.columns = columns.size();
-    this.parser = new RowParser(new Input(this::nextMessage), table, columns, options, environment);
+    this.parser =
+        new RowParser(new Input(this::nextMessage, charge), table, columns, options, environment);
+  }
+
+  @Override
+  public void close() {
+    charge.close();
   }
 
   @Override

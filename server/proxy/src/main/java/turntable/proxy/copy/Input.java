@@ -4,6 +4,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
 
 /**
  * The bytes of a COPY, whose messages may be cut anywhere. {@code bytes[start..end)} are those not
@@ -13,16 +14,31 @@ final class Input {
   /** Bounds one line, or one binary value, which is copied several times on its way. */
   static final int MAX_ROW_BYTES = (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
 
+  private static final int FIRST_BYTES = 1 << 16;
+
+  /** What the buffer holds is also parsed and encoded. */
+  private static final int COPIES = 2;
+
   private final Supplier<byte @Nullable []> messages;
+  final Charge charge;
   private boolean ended;
 
-  byte[] bytes = new byte[1 << 16];
+  byte[] bytes = new byte[FIRST_BYTES];
   int start;
   int end;
 
   /** {@code messages} gives null at the end. */
-  Input(Supplier<byte @Nullable []> messages) {
+  Input(Supplier<byte @Nullable []> messages, Charge charge) {
     this.messages = messages;
+    this.charge = charge;
+    count(FIRST_BYTES);
+  }
+
+  private void count(int more) {
+    long needed = (long) COPIES * more;
+    if (!charge.addIfRoom(needed)) {
+      throw charge.refusal(needed, false);
+    }
   }
 
   static SqlException badFormat(String message) {
@@ -69,8 +85,12 @@ final class Input {
   private void append(byte[] more) {
     if (end + more.length > bytes.length) {
       int unused = end - start;
-      byte[] roomier =
-          2 * unused + more.length > bytes.length ? new byte[2 * unused + more.length] : bytes;
+      int wanted = 2 * unused + more.length;
+      byte[] roomier = bytes;
+      if (wanted > bytes.length) {
+        count(wanted - bytes.length);
+        roomier = new byte[wanted];
+      }
       System.arraycopy(bytes, start, roomier, 0, unused);
       bytes = roomier;
       start = 0;

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
+import turntable.sql.memory.ValueSizes;
 
 /**
  * Cuts records into blocks on the caller's thread, and parses a few blocks side by side. Rows and
@@ -24,7 +25,26 @@ final class ReadAhead {
   private static final int MAX_BYTES_AHEAD = 8 * BLOCK_BYTES;
   private static final int MAX_BLOCKS_AHEAD = 8;
 
-  private record Block(int bytes, long[] lines, CompletableFuture<List<@Nullable Object[]>> rows) {}
+  /** For the values of a block that is parsed ahead. Its other records wait for their turn. */
+  private static final int VALUE_BYTES = 16 * BLOCK_BYTES;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Text(byte[] bytes, int[] starts, long[] lines) {
+    int length() {
+      return starts[lines.length];
+    }
+
+    @Nullable Object[] parse(int record, Records by) {
+      return by.parse(bytes, starts[record], starts[record + 1] - starts[record], lines[record]);
+    }
+  }
+
+  /** {@code rows} are those of its first records. */
+  private record Block(Text text, long charged, CompletableFuture<List<@Nullable Object[]>> rows) {
+    static Block unparsed(Text text) {
+      return new Block(text, 0, CompletableFuture.completedFuture(List.of()));
+    }
+  }
 
   private final Input input;
   private final Lines lines;
@@ -37,7 +57,7 @@ final class ReadAhead {
   private @Nullable SqlException failure;
 
   private List<@Nullable Object[]> rows = List.of();
-  private long[] rowLines = {};
+  private Block current = Block.unparsed(new Text(new byte[0], new int[1], new long[0]));
   private int taken;
 
   ReadAhead(Input input, Lines lines, Records records) {
@@ -48,10 +68,9 @@ final class ReadAhead {
 
   /** Null at the end. */
   @Nullable Object @Nullable [] next() {
-    while (taken == rows.size()) {
-      while (!ended && bytesAhead < MAX_BYTES_AHEAD && ahead.size() < MAX_BLOCKS_AHEAD) {
-        cut();
-      }
+    while (taken == current.text.lines.length) {
+      input.charge.remove(current.charged);
+      fill();
       Block block = ahead.poll();
       if (block == null) {
         if (failure != null) {
@@ -59,20 +78,40 @@ final class ReadAhead {
         }
         return null;
       }
-      bytesAhead -= block.bytes;
+      bytesAhead -= block.text.length();
+      current = block;
       rows = Transport.await(block.rows);
-      rowLines = block.lines;
       taken = 0;
     }
-    return rows.get(taken++);
+    int record = taken++;
+    return record < rows.size() ? rows.get(record) : current.text.parse(record, records);
   }
 
   /** The line of the row that was given last. */
   long line() {
-    return rowLines[taken - 1];
+    return current.text.lines[taken - 1];
   }
 
-  private void cut() {
+  /** Nothing is parsed ahead while other work needs the memory. */
+  private void fill() {
+    long room = VALUE_BYTES + 2L * BLOCK_BYTES;
+    while (!ended
+        && bytesAhead < MAX_BYTES_AHEAD
+        && ahead.size() < MAX_BLOCKS_AHEAD
+        && input.charge.addOrSpill(room)) {
+      Text text = cut();
+      ahead.add(
+          new Block(
+              text,
+              room,
+              CompletableFuture.supplyAsync(() -> firstRows(text), Thread::startVirtualThread)));
+    }
+    if (!ended && ahead.isEmpty()) {
+      ahead.add(Block.unparsed(cut()));
+    }
+  }
+
+  private Text cut() {
     ByteBuf text = Unpooled.buffer(BLOCK_BYTES + BLOCK_BYTES / 8);
     int[] starts = new int[BLOCK_RECORDS + 1];
     long[] numbers = new long[BLOCK_RECORDS];
@@ -89,21 +128,22 @@ final class ReadAhead {
       failure = records.located(error, lines.number(), "");
       ended = true;
     }
-    long[] cutLines = Arrays.copyOf(numbers, count);
     bytesAhead += text.writerIndex();
-    ahead.add(
-        new Block(
-            text.writerIndex(),
-            cutLines,
-            CompletableFuture.supplyAsync(
-                () -> parse(text.array(), starts, cutLines), Thread::startVirtualThread)));
+    return new Text(text.array(), starts, Arrays.copyOf(numbers, count));
   }
 
-  private List<@Nullable Object[]> parse(byte[] text, int[] starts, long[] numbers) {
+  private List<@Nullable Object[]> firstRows(Text text) {
     Records own = records.forAnotherThread();
-    List<@Nullable Object[]> parsed = new ArrayList<>(numbers.length);
-    for (int i = 0; i < numbers.length; i++) {
-      parsed.add(own.parse(text, starts[i], starts[i + 1] - starts[i], numbers[i]));
+    List<@Nullable Object[]> parsed = new ArrayList<>(text.lines.length);
+    long bytes = 0;
+    // Only a block's last record can be long.
+    int count = text.lines.length - (text.length() > 2 * BLOCK_BYTES ? 1 : 0);
+    while (parsed.size() < count && bytes < VALUE_BYTES) {
+      @Nullable Object[] row = text.parse(parsed.size(), own);
+      parsed.add(row);
+      for (Object value : row) {
+        bytes += Integer.BYTES + ValueSizes.of(value);
+      }
     }
     return parsed;
   }

@@ -15,6 +15,7 @@ import turntable.proxy.transaction.Place;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.WorkMemory;
 
 /** A statement with its parameters, made by Bind or by DECLARE. */
 public final class Portal {
@@ -49,7 +50,8 @@ public final class Portal {
     for (Object parameter : parameters) {
       bytes += ValueSizes.of(parameter);
     }
-    return COPIES * bytes;
+    return COPIES * bytes
+        + (cursor == null ? WorkMemory.LARGE_BYTES : cursor.answer().rows().uncountedBytes());
   }
 
   public Prepared statement() {

@@ -44,6 +44,8 @@ public final class Portals implements OpenCursors {
   public void put(String name, Portal portal) {
     if (name.isEmpty()) {
       close(name);
+    } else {
+      recount();
     }
     requireFree(name);
     // The unnamed one has only the message that made it, and is replaced by the next.
@@ -51,6 +53,14 @@ public final class Portals implements OpenCursors {
     byName.put(name, added);
     bytes += added.bytes();
     memory.require(bytes);
+  }
+
+  /** Most turn out smaller once their rows have been seen. */
+  private void recount() {
+    byName.replaceAll((name, each) ->
+        name.isEmpty() ? each : new Numbered(each.number(), each.portal(), each.portal().bytes()));
+    bytes = byName.values().stream().mapToLong(Numbered::bytes).sum();
+    memory.shrinkTo(bytes);
   }
 
   public @Nullable Portal find(String name) {

@@ -27,6 +27,11 @@ import turntable.sql.memory.MemoryAccount;
 
 /** Accepts clients, and gives each a virtual thread. */
 public final class Listener implements AutoCloseable {
+  /** A load balancer drops its clients unheard while the proxy is cut off. They may hold locks. */
+  private static final int PROBE_SECONDS = 4;
+
+  private static final int SILENCE_SECONDS = 60;
+
   /** A whole fleet of clients may connect at once. The kernel caps this at net.core.somaxconn. */
   private static final int BACKLOG = 65_535;
 
@@ -82,6 +87,11 @@ public final class Listener implements AutoCloseable {
         .config()
         .setWriteBufferWaterMark(WRITE_BUFFER_BYTES)
         .setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    if (client instanceof EpollSocketChannel) {
+      client.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS);
+      client.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS);
+      client.config().setOption(EpollChannelOption.TCP_KEEPCNT, SILENCE_SECONDS / PROBE_SECONDS);
+    }
     clients.add(client);
   }
 

@@ -245,6 +245,18 @@ class MigrationTest {
   }
 
   @Test
+  void losingEveryNodeOfBHaltsIt() throws Exception {
+    startAndHoldAfterTheFirstWaves();
+    String moved = sql.run(ON_B);
+    cluster.stop("engine-b-1");
+    cluster.stop("engine-b-2");
+    sql.await("SELECT count(*) FROM turntable.nodes WHERE role = 'engine-b'", "0", "SELECT 1");
+    warming.release(1_000);
+    sql.await(STATE, "halted", "SELECT 1");
+    assertThat(sql.run(ON_B)).isEqualTo(moved);
+  }
+
+  @Test
   void driftHaltsItAndMovesTheTableBackWithNoWriteLost() throws Exception {
     startAndHoldAfterTheFirstWaves();
     sql.run("UPDATE payments SET big = 42 WHERE id = 1");

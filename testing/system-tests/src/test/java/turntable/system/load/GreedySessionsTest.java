@@ -72,6 +72,15 @@ class GreedySessionsTest {
   }
 
   @Test
+  void smallAnswersOfCursors() {
+    client.must("CREATE TABLE t AS SELECT repeat('x', 140) FROM generate_series(1, 390)");
+    for (int i = 0; i < 200; i++) {
+      client.must("DECLARE c%1$d NO SCROLL CURSOR FOR TABLE t; MOVE 300 IN c%1$d".formatted(i));
+    }
+    assertHeldUntilRollback(9 * MB);
+  }
+
+  @Test
   void definitionsThatRowsWereWrittenUnder() {
     client.must("CREATE TABLE t (id int, note text DEFAULT '" + "x".repeat(50_000) + "')");
     for (int i = 0; i < 200; i++) {

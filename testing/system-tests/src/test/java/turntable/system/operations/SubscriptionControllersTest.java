@@ -49,6 +49,9 @@ class SubscriptionControllersTest {
       }
       assertThat(cutOver()).succeedsWithin(PATIENCE);
       assertThat(ask(cluster, "SELECT v FROM t")).isEqualTo("1");
+      awaitRow(
+          source,
+          "(SELECT FROM pg_replication_slots WHERE temporary HAVING count(*) = 0) none_left");
     } finally {
       cluster.signal("CONT", "controller-1");
     }

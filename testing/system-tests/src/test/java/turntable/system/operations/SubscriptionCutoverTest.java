@@ -118,6 +118,22 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
   }
 
   @Test
+  void aJobInAnotherDatabaseDoesNotProlongThePause() throws Exception {
+    onBoth(TABLE);
+    run(source, "CREATE DATABASE busy");
+    follow("ALL TABLES");
+    try (Connection setting = holdTheFreeze();
+        Running running = new Running(CUT_OVER)) {
+      awaitHeldFreeze();
+      try (Connection _ = begin(inDatabase(source, "busy"), "SELECT txid_current()")) {
+        setting.rollback();
+        running.assertFails("55P03");
+      }
+    }
+    assertStillFollowed();
+  }
+
+  @Test
   void rowsThatChangeSilentlyAfterTheComparisonFailTheCutover() throws Exception {
     onBoth(TABLE);
     run(source, "INSERT INTO t DEFAULT VALUES");
