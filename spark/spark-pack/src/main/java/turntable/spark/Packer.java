@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.pack.TypeLabel;
+import turntable.sql.type.CharCodec;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
 import turntable.sql.type.Json;
@@ -82,6 +83,8 @@ final class Packer {
         text(text);
         detail(((String) value).length() - text.length(), Integer.SIZE);
       }
+      // Outside ASCII it is held as an escape, which sorts elsewhere than its byte.
+      case CHAR -> integer(Byte.toUnsignedInt(CharCodec.code((String) value)));
       case INTERVAL -> interval((Interval) value);
       case JSONB -> json(Json.parse((String) value, TypeKind.JSONB), true);
       case RECORD -> {

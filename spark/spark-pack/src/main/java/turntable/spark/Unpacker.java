@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.pack.TypeLabel;
 import turntable.sql.type.BitCodec;
+import turntable.sql.type.CharCodec;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
 import turntable.sql.type.Json;
@@ -81,6 +82,7 @@ final class Unpacker {
         int days = detail(Integer.SIZE);
         yield new Interval(months, days, (wholeDays - 30L * months - days) * DateTimes.DAY + time);
       }
+      case CHAR -> CharCodec.of((byte) integer());
       case JSONB -> json().text();
       case RECORD -> row();
       default ->

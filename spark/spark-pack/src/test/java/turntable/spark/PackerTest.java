@@ -22,6 +22,7 @@ class PackerTest {
           numeric   : -Infinity;-1e50;-10.5;-10;-10.0;-9.99;-0.001;0;0.000;1e-50;0.1;0.10;0.11;1;10;1e50;Infinity;NaN
           interval  : ~-1 mon;-30 days;-00:00:01;0;1 day -24:00;23:59;1 day;24:00;1 mon -1 day~
           bpchar    : ~;a;a  ;A;a b;é;😀;ｱ~
+          char      : ~;A;z;\\200;\\377~
           float8[]  : {};{-Infinity};{-1.5};{-0};{0};{0,1};{{0},{1}};{{0,1}};{NaN};{NULL}
           numeric[] : {1.0,2};{1,2.00};{1};{1,NULL};{NULL,1}
           jsonb     : ~[];null;"a";"b";-1;1.0;1;false;true;[1];[[]];[1,2];{};{"a":1};{"b":0};{"aa":1.50,"b":[]}~

@@ -6,10 +6,16 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.batch.SpooledAnswer;
 import turntable.engine.run.PlannedQuery;
+import turntable.engineapi.witness.Answer;
 import turntable.kernel.DataSource;
+import turntable.kernel.Resources;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.spill.Spool;
+import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
-import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Environment;
@@ -20,26 +26,57 @@ import turntable.sql.type.SequenceRef;
  * skips. So a data error of Spark's reaches the client only if the stand-in, which plans as engine
  * A does, fails on the same text and rows.
  */
-record ErrorCheck(Supplier<PlannedQuery> standIn) {
+record ErrorCheck(Supplier<PlannedQuery> standIn, Resources resources) {
   /**
-   * The stand-in's error, or else one that makes the statement a blocker.
+   * The stand-in's rows and then its error, since stored code can use the rows from before a bad
+   * one. If it meets none, this throws an error that makes the statement a blocker.
    *
    * @param drawn by sequence, the first steps that Spark took
    */
-  SqlException verdict(
+  Failing verdict(
       SqlException ofSpark,
       IntFunction<DataSource> slots,
       List<@Nullable Object> parameters,
       Environment environment,
       Map<SequenceRef, SequenceRef.Drawn> drawn) {
+    Run scratch = new Run(new Run.Inputs(slots, List.of(), environment, resources), 0);
+    Spool before = new Spool(scratch);
+    boolean handedOn = false;
     try (BatchStream rows = standIn.get().open(slots, parameters, new Again(environment, drawn))) {
-      Batches.drain(rows);
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        before.add(Rows.of(batch));
+      }
     } catch (SqlException own) {
-      return own;
+      // After draws, these rows would all have the same value.
+      if (Answer.isFault(own) || !drawn.isEmpty()) {
+        throw own;
+      }
+      handedOn = true;
+      return new Failing(new SpooledAnswer(List.of(before), scratch), own);
+    } finally {
+      if (!handedOn) {
+        scratch.close();
+      }
     }
-    return new SqlException(
+    throw new SqlException(
         SqlState.BEYOND_ENGINE,
         "Spark fails on a value that the statement does not need: " + ofSpark.getMessage());
+  }
+
+  record Failing(BatchStream rows, SqlException error) implements BatchStream {
+    @Override
+    public Batch next() {
+      Batch batch = rows.next();
+      if (batch == null) {
+        throw error;
+      }
+      return batch;
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+    }
   }
 
   /** A second run does not sleep, or advance a sequence, for the same statement again. */

@@ -94,7 +94,9 @@ public final class SparkEngine implements QueryEngine {
                   statement.parameters(),
                   statement.outputs().get(place),
                   BatchLimits.mayCopyVaryingRows(plans.get(place), ties),
-                  new ErrorCheck(() -> standIn.compile(hash, text).program().queries().get(place)));
+                  new ErrorCheck(
+                      () -> standIn.compile(hash, text).program().queries().get(place),
+                      driver.resources()));
             }),
         statement.sources());
   }

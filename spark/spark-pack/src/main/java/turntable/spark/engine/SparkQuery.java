@@ -139,14 +139,14 @@ public final class SparkQuery implements PlannedQuery {
       SparkRun run = new SparkRun(sources, types, environment, driver.resources(), tasks);
       try {
         slotsRead.forEach(slot -> run.fill(slot, slots.apply(slot)));
-        compute(
+        return compute(
             run,
             parameters,
             context -> {
               labels.forEach(context::setLocalProperty);
               Shortcut.forgo(unfit, context);
             });
-        return run.answer();
+
       } catch (Shortcut.UnfitException e) {
         run.close();
         // Only a broadcast can be needed all the same.
@@ -161,7 +161,7 @@ public final class SparkQuery implements PlannedQuery {
     }
   }
 
-  private void compute(
+  private BatchStream compute(
       SparkRun run, List<@Nullable Object> parameters, Consumer<SparkContext> setUp) {
     Environment environment = run.environment();
     try {
@@ -183,10 +183,19 @@ public final class SparkQuery implements PlannedQuery {
       }
       if (failure instanceof SqlException error
           && (!Answer.isFault(error) || PutOffError.textOf(error) != null)) {
-        throw errors.verdict(error, run::rowsIn, parameters, environment, run.drawn());
+        ErrorCheck.Failing rows =
+            errors.verdict(error, run::rowsIn, parameters, environment, run.drawn());
+        run.close();
+        if (run.tasks() instanceof LocalTasks) {
+          return rows;
+        }
+        // A cluster's job that writes files never reads its rows.
+        rows.close();
+        throw rows.error();
       }
       throw failure;
     }
+    return run.answer();
   }
 
   private SparkRun execute(SparkSession session, SparkRun run, List<@Nullable Object> parameters) {

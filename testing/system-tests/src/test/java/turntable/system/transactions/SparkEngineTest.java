@@ -24,6 +24,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request;
 import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
@@ -246,5 +247,35 @@ class SparkEngineTest {
                     + "' AND table_name = 'n'"))
         .isEqualTo("a");
     assertThat(one.must("SELECT count(*) FROM turntable.drift")).isEqualTo("0");
+  }
+
+  @Test
+  void storedCodeGetsTheRowsFromBeforeABadOne() {
+    String rows = "SELECT 12 / (4 - id)";
+    one.must(
+        "CREATE FUNCTION first() RETURNS int LANGUAGE plpgsql AS 'DECLARE x int; BEGIN "
+            + rows
+            + " INTO x FROM t; RETURN x; END'",
+        "CREATE FUNCTION until_error() RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY "
+            + rows
+            + " FROM t; EXCEPTION WHEN OTHERS THEN END'");
+    assertThat(one.run("SELECT until_error()")).isEqualTo("4, 6, 12");
+    assertThat(one.run("SELECT first()")).isEqualTo("4");
+    assertThat(one.run(rows + " FROM t")).isEqualTo("error 22012");
+    assertThat(one.run("UPDATE t SET v = 12 / (4 - id)")).isEqualTo("error 22012");
+    assertThat(one.must("SELECT sum(v) FROM t")).isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail(value = "spark-draws-more", withExceptions = AssertionError.class)
+  void aConditionDrawsOnlyForTheRowsThatALimitReaches() {
+    one.must("CREATE SEQUENCE s", "SELECT id FROM t WHERE nextval('s') > 0 ORDER BY id LIMIT 1");
+    assertThat(one.must("SELECT nextval('s')")).isEqualTo("2");
+  }
+
+  @Test
+  void singleBytesCompareAsOnEngineA() {
+    one.must("CREATE TABLE c AS SELECT id, (id * 40 - 130)::\"char\" c FROM t");
+    assertThat(one.run("SELECT id FROM c WHERE c > 'z' ORDER BY 1")).isEqualTo("1, 2, 3");
   }
 }
