@@ -185,10 +185,19 @@ final class Resolution {
             labels(
                 stored ? columns.subList(0, alias == null ? 0 : alias.columns().size()) : columns),
             List.of(),
-            requireNonNull(written.outline()).wholeRecords()
+            (requireNonNull(written.outline()).wholeRecords() || spreadsNothing(written, columns))
                 && columns.stream()
                     .anyMatch(column -> CompositeBinder.isRecord(column.value().type())));
     changes.put(written, copy -> ((FromItem) copy).with(alias, outline));
+  }
+
+  /**
+   * The last release would spread a row among a function's outputs, unless the outline forbids it.
+   */
+  private static boolean spreadsNothing(FromItem item, List<Field> columns) {
+    return item instanceof FromItem.FunctionRows
+        && columns.size() > 1
+        && labels(columns).stream().allMatch(label -> label.relation() == 0);
   }
 
   /** {@code pairs} has the two sides of each of the first columns. A natural join gets its list. */
