@@ -14,7 +14,7 @@ Another 13 met it only in PostgreSQL, whose plan can compute a value that the an
 
 **Second fix.** Where no probe can tell, the lock is put off (`LateLocks`). Its reader then runs in the proxy, and takes the lock when it first asks for the rows (`LateRows`). That covers `MERGE`, `DO UPDATE`, settings, volatile values and a row that is tested again. All the reader's rows pass through the proxy.
 
-**Open (`subquery-locks`).** A locking step would see the statement's own changes. So it is still taken before the statement, or a routine in it, writes one of its tables or sets a savepoint.
+**Open (`subquery-locks`).** A locking step would see the statement's own changes. So it is still taken before the statement, or a routine in it, writes one of its tables or sets a savepoint. Only a plain write's last lot is spared that, if nothing can ask afterwards.
 
 **Failed try.** Skipping those too, and running the whole statement again if a changed row got to the lock. It drew its sequences twice.
 

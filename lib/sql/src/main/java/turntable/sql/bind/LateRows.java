@@ -36,15 +36,26 @@ public final class LateRows extends AbstractList<Object> {
           ASK);
 
   private final Supplier<?> rows;
+  private final Runnable beforeChange;
 
-  public LateRows(Supplier<?> rows) {
+  public LateRows(Supplier<?> rows, Runnable beforeChange) {
     this.rows = rows;
+    this.beforeChange = beforeChange;
   }
 
-  /** The parameters from which a step reads such rows. */
-  public static Set<Integer> readBy(BoundStatement step) {
+  /** For a write with these parameters that changes rows, and may yet ask for such ones. */
+  public static void beforeChange(List<?> parameters) {
+    for (Object each : parameters) {
+      if (each instanceof LateRows late) {
+        late.beforeChange.run();
+      }
+    }
+  }
+
+  /** The parameters from which these queries read such rows. */
+  public static Set<Integer> readBy(List<Plan> queries) {
     Set<Integer> parameters = new TreeSet<>();
-    for (Plan query : step.program().queries()) {
+    for (Plan query : queries) {
       Plans.forEach(
           query,
           node -> {

@@ -28,6 +28,7 @@ import turntable.proxy.planning.Planning.Confirmed;
 import turntable.proxy.rows.RowFormat;
 import turntable.proxy.session.Session;
 import turntable.proxy.session.StatementContext;
+import turntable.sql.bind.LateRows;
 import turntable.sql.bind.Pieces;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
@@ -128,6 +129,10 @@ final class PieceRun implements AutoCloseable {
   /** Stable functions read the statement's snapshot there. */
   Environment onSnapshot(Environment base) {
     return new CallerSnapshot.Around(base, own);
+  }
+
+  void beforeChange() {
+    LateRows.beforeChange(arguments);
   }
 
   QueryView view() {

@@ -124,6 +124,7 @@ final class PiecedWrite {
 
   private KeyShifts shifts = KeyShifts.NONE;
   private boolean sentAny;
+  private boolean computedAll;
   private boolean mayCheck;
 
   /** How many other writes of the target have begun inside this statement. */
@@ -276,7 +277,9 @@ final class PiecedWrite {
           try {
             work.run();
             lock.run();
+            computedAll = true;
           } catch (SqlException error) {
+            computedAll = true;
             if (error.code().matches("(22|23|P0).*")
                 || (early != null && error.origin() == SqlException.Origin.POSTGRES)) {
               // An earlier row's error goes first.
@@ -612,6 +615,9 @@ final class PiecedWrite {
    * written first, as far as anyone could tell.
    */
   <T extends Unsent> void write(List<T> lot, BiConsumer<List<T>, Result> written) {
+    if (!computedAll) {
+      run.beforeChange();
+    }
     Function<List<T>, Result> attempt =
         part ->
             send(pieces.write(), part.stream().<@Nullable Object[]>map(Unsent::asSent).toList());

@@ -34,6 +34,7 @@ import turntable.sql.bind.WriteSteps;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.RowsInStep;
 import turntable.sql.schema.Relation;
@@ -126,8 +127,9 @@ public final class StepRunner {
         late.putOff(step, work);
         continue;
       }
-      if (step.plan().bound().program() instanceof Program.Write<?> write
-          && !write.command().locksOnly()) {
+      if (step.plan().bound().program() instanceof Program.Write<Plan> write
+          && !write.command().locksOnly()
+          && mayAskAfterChanges(write, steps.subList(i + 1, steps.size()))) {
         late.takeAllOn(requireNonNull(step.plan().statement().target()).id());
       }
       if (step.plan().callsRoutines()) {
@@ -137,6 +139,13 @@ public final class StepRunner {
       }
     }
     return requireNonNull(answer);
+  }
+
+  private static boolean mayAskAfterChanges(
+      Program.Write<Plan> write, List<CachedPlan.Step> later) {
+    return write.onConflict() != null
+        || !LateRows.readBy(Stream.ofNullable(write.returning()).toList()).isEmpty()
+        || later.stream().anyMatch(step -> !step.plan().lateParameters().isEmpty());
   }
 
   private boolean isLate(CachedPlan.Step step) {
@@ -282,7 +291,12 @@ public final class StepRunner {
                 .withSessionValues(parameters, plan.sessionValues(), drawnBetweenRowsOf(plan));
     if (plan.isInProxy()) {
       plan.lateParameters()
-          .forEach(index -> arguments.set(index, new LateRows(() -> lateRows(index))));
+          .forEach(index ->
+              arguments.set(
+                  index,
+                  new LateRows(
+                      () -> lateRows(index),
+                      () -> late.takeAllOn(requireNonNull(plan.statement().target()).id()))));
     }
     Invocation invocation =
         binary == null

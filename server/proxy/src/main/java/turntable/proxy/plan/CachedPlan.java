@@ -260,7 +260,7 @@ public final class CachedPlan {
   public Set<Integer> lateParameters() {
     Set<Integer> found = lateParameters;
     if (found == null) {
-      lateParameters = found = LateRows.readBy(written());
+      lateParameters = found = LateRows.readBy(written().program().queries());
     }
     return found;
   }
