@@ -61,12 +61,19 @@ final class LateLocks {
 
   /** Runs a step whose routines may write those tables. */
   void around(Runnable step) {
+    long calls = session.nesting().calls();
     Runnable watched = step;
     for (long id :
         byParameter.values().stream().flatMapToLong(LateLocks::tablesOf).distinct().toArray()) {
       Runnable inner = watched;
       Runnable take = () -> takeAllOn(id);
-      watched = () -> session.nesting().whileWriting(id, () -> {}, take, take, inner);
+      Runnable onChange =
+          () -> {
+            if (session.nesting().calls() > calls) {
+              take.run();
+            }
+          };
+      watched = () -> session.nesting().whileWriting(id, () -> {}, take, onChange, inner);
     }
     watched.run();
   }
