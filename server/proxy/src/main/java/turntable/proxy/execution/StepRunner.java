@@ -143,8 +143,9 @@ public final class StepRunner {
 
   private static boolean mayAskAfterChanges(
       Program.Write<Plan> write, List<CachedPlan.Step> later) {
+    Plan returning = write.returning();
     return write.onConflict() != null
-        || !LateRows.readBy(Stream.ofNullable(write.returning()).toList()).isEmpty()
+        || (returning != null && !LateRows.readBy(List.of(returning)).isEmpty())
         || later.stream().anyMatch(step -> !step.plan().lateParameters().isEmpty());
   }
 
