@@ -14,7 +14,6 @@ Found by a model tester of subscriptions. It is open in part, as `source-draws`.
 | --- | --- |
 | A trigger | PostgreSQL refuses one on a sequence. |
 | Revoking all rights, and a new name | A superuser still draws, through `pg_get_serial_sequence`. |
-| A guarded overload `nextval(text)` | It refuses a literal and `pg_get_serial_sequence`, but a `regclass` still draws. After going back, new defaults call the overload, and the documented `DROP SCHEMA` then drops them. |
 | A maximum at the present value | An unused sequence still gives its first value. A used one refuses, but also fails every insert until it is altered again. |
 
 A lasting lock needs a prepared transaction, which is off by default and would hold up vacuum and new slots. Moving the source's sequences far ahead would break the rule that none here is behind.

@@ -22,10 +22,6 @@ public record Room(long entryWeight, long checkpointBytes) {
     return new Room(Math.min(memberMb * 2 / 5, mirrorMb / 2) << 20, (memberMb / 8) << 20);
   }
 
-  public long memberBytes() {
-    return checkpointBytes * 8;
-  }
-
   public static long bytesOf(Entry entry) {
     return (long) entry.definition().length + entry.name().name().length();
   }

@@ -90,7 +90,7 @@ public final class CatalogState {
         case StateChunk.TickRun run -> past.restore(run);
         case StateChunk.FormerEntryRun run -> run.entries().forEach(past.restoring()::add);
         case StateChunk.FormerTableRun run -> run.tables().forEach(past.restoring()::add);
-        case StateChunk.Bounds bounds -> setRoom(bounds.room());
+        case StateChunk.Bounds bounds -> room = bounds.room();
         case StateChunk.InForce inForce -> {
           edition = inForce.edition();
           zoneRules = inForce.zoneRules();
@@ -163,7 +163,7 @@ public final class CatalogState {
                   ? use(request, true)
                   : new SequenceReply.Moved());
       case Command.SetRoom set -> {
-        setRoom(set.room());
+        room = set.room();
         yield new Result.Value(position);
       }
       case Command.RaiseVersion(int version) -> {
@@ -193,11 +193,6 @@ public final class CatalogState {
         yield new Result.Value(horizon);
       }
     };
-  }
-
-  private void setRoom(Room bounds) {
-    room = bounds;
-    past.fitTo(bounds);
   }
 
   private void lengthenMemory(StateChunk.LongMemory memory) {

@@ -47,11 +47,6 @@ public final class Past {
   /** Of either bound, or a full past would lose even the last moment to one temporary table. */
   private static final long TEMPORARY_SHARE_BYTES = 8 << 20;
 
-  /**
-   * Both bounds are for each GB of heap. Beyond this, a reply could come near the largest frame.
-   */
-  private static final int MAX_SCALE = 4;
-
   private final Timeline timeline = new Timeline();
   private final Replaced lasting = new Replaced();
 
@@ -60,13 +55,6 @@ public final class Past {
 
   /** The time of the newest position, or zero if it has none. */
   private long newestMillis;
-
-  private int scale = 1;
-
-  /** The bounds grow with the members' heaps. */
-  void fitTo(Room room) {
-    scale = Math.clamp(room.memberBytes() >> 30, 1, MAX_SCALE);
-  }
 
   /** Called before the command at {@code position} is applied. */
   void advance(long position, long millis) {
@@ -99,14 +87,14 @@ public final class Past {
     }
     among.knownFrom = Math.max(among.knownFrom, lasting.knownFrom);
     among.add(entry, table, position);
-    while (lasting.entryBytes + temporary.entryBytes > scale * MAX_ENTRY_BYTES) {
+    while (lasting.entryBytes + temporary.entryBytes > MAX_ENTRY_BYTES) {
       if (temporary.entryBytes > TEMPORARY_SHARE_BYTES) {
         temporary.forgetBefore(temporary.entries.first().until());
       } else {
         forgetBefore(lasting.entries.first().until());
       }
     }
-    while (lasting.tableBytes + temporary.tableBytes > scale * MAX_TABLE_BYTES) {
+    while (lasting.tableBytes + temporary.tableBytes > MAX_TABLE_BYTES) {
       (temporary.tableBytes > TEMPORARY_SHARE_BYTES ? temporary : lasting).forgetOldestTable();
     }
   }

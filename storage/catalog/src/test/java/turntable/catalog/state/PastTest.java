@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.api.Earlier;
 import turntable.catalog.api.Entry;
-import turntable.catalog.api.Room;
 
 class PastTest {
   private final Past past = new Past();
@@ -62,16 +61,6 @@ class PastTest {
   @Test
   @ExpectedToFail(value = "past-forgotten", withExceptions = AssertionError.class)
   void manyShortLivedTablesLeaveTheEarlierPastReadable() {
-    requireReadableAfterManyTables();
-  }
-
-  @Test
-  void theyDoOnMembersWithMoreMemory() {
-    past.fitTo(Room.forHeaps(2_048, 1_024));
-    requireReadableAfterManyTables();
-  }
-
-  private void requireReadableAfterManyTables() {
     past.advance(1, 1);
     for (int position = 3; position < 80_000; position++) {
       past.advance(position, position);
