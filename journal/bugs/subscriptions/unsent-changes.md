@@ -12,6 +12,7 @@ B197, found by a model tester of subscriptions, and by a model tester who retold
 
 **Open,** as `excused-gaps`. A comparison cannot tell missing rows from those that a trigger sent elsewhere, or that the publication leaves out. A new copy would fire the trigger twice.
 At first any replica trigger was an excuse. With only other triggers, such as those of an audit, a difference now stops the subscription. That also stops one whose `AFTER` trigger empties its own table.
+A model tester showed that any table's trigger counted for a partitioned one. Only those of its own partitions do now.
 A running count of the rows sent was considered, and not built. It would add a write for each table to every commit, and be stale after a step back to the last release.
 
 **Test.** `SubscriptionGapsTest` and `RandomSubscriptionTest`.

@@ -208,13 +208,20 @@ record Table(
 
   private static boolean anyHasTrigger(Sql target, List<Table> tables, int type)
       throws SQLException {
+    String owners =
+        "SELECT tgrelid::int8 FROM pg_trigger WHERE tgenabled IN ('R', 'A') AND tgtype & %1$d = %1$d"
+            .formatted(type);
+    // A partition's trigger fires for the rows of the tables above it.
     return target
         .query(
             row -> row.getLong(1),
-            "SELECT tgrelid::int8 FROM pg_trigger WHERE tgenabled IN ('R', 'A') AND tgtype & %1$d = %1$d"
-                .formatted(type))
+            tables.stream().anyMatch(Table::partitioned)
+                ? "WITH RECURSIVE up (id) AS ("
+                    + owners
+                    + " UNION SELECT inhparent::int8 FROM up JOIN pg_inherits ON inhrelid::int8 = id) SELECT id FROM up"
+                : owners)
         .stream()
-        .anyMatch(id -> tables.stream().anyMatch(table -> table.id == id || table.partitioned));
+        .anyMatch(id -> tables.stream().anyMatch(table -> table.id == id));
   }
 
   static boolean firesTriggers(Sql target, String name) throws SQLException {

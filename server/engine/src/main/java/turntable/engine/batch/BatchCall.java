@@ -70,6 +70,9 @@ public final class BatchCall {
   private final Job job;
   private Deadline patience = Deadline.after(WAIT_FOR_ANY);
 
+  /** The end of the patience with the batch node's last silence. */
+  private Deadline awaitedUntil = Deadline.after(Duration.ZERO);
+
   public BatchCall(Execution execution, PlannedQuery query) {
     this.execution = execution;
     this.query = query;
@@ -121,6 +124,8 @@ public final class BatchCall {
           case BatchProtocol.Refused(String why) -> {
             return instead(refused(why));
           }
+          // A batch node that has just come back has no executor yet.
+          case BatchProtocol.Unavailable _ when insists() && !awaitedUntil.passed() -> {}
           case BatchProtocol.Unavailable(String why) -> {
             return instead(
                 new SqlException(
@@ -260,6 +265,7 @@ public final class BatchCall {
         }
         succeeds(
             new CompletableFuture<>().orTimeout(RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS));
+        awaitedUntil = patience;
         callWait = patience.remainingNanos() < CALL_WAIT.toNanos() ? LAST_CALL_WAIT : CALL_WAIT;
       } while (!patience.passed() || (insists() && services.batchStart().isUnderWay()));
       return null;

@@ -149,6 +149,27 @@ class SubscriptionGapsTest extends SubscriptionFixture {
   }
 
   @Test
+  void anotherTablesTriggerExcusesNoPartitionedTable() throws Exception {
+    onBoth(TABLE + " PARTITION BY LIST (id); CREATE TABLE t1 (LIKE t); CREATE TABLE o (id int)");
+    logChangesTo();
+    String attach = "ALTER TABLE t ATTACH PARTITION t1 FOR VALUES IN (1)";
+    run(
+        cluster,
+        attach,
+        "CREATE TRIGGER away BEFORE INSERT ON o FOR EACH ROW EXECUTE FUNCTION note()",
+        "ALTER TABLE o ENABLE REPLICA TRIGGER away");
+    follow("TABLE t WITH (publish_via_partition_root)");
+    run(source, "INSERT INTO t1 VALUES (1)", attach);
+    await("SELECT count(*) FROM t", "1");
+    run(
+        cluster,
+        "CREATE TRIGGER r AFTER UPDATE ON t1 FOR EACH ROW EXECUTE FUNCTION note()",
+        "ALTER TABLE t1 ENABLE REPLICA TRIGGER r");
+    run(source, "UPDATE t SET v = 1; UPDATE t SET v = 2");
+    await("SELECT count(*) FROM log", "2");
+  }
+
+  @Test
   void soTheyAreBesideATruncation() throws Exception {
     onBoth(TABLE);
     logChangesTo("t");
