@@ -12,6 +12,8 @@ It is no leak in a real node, whose account ends with it. In ten runs that went 
 **Fix.** A simulated cluster closes the charges at its end. And a charge that holds nothing is no longer listed.
 
 **A second cause** is inside the JVM, as a dump shows no path from any field. It kept 15 of the first 23 clusters, mostly those in which classes were loaded, so probably it keeps state for the threads on which the agent ran.
-With `-XX:-DoJVMTIVirtualThreadTransitions` it keeps 7.
+That remains, and takes about 450 MB in either series.
+
+**Failed try.** With `-XX:-DoJVMTIVirtualThreadTransitions` it kept 7. But the first five seeds of `PaymentSeeds` then left the JVM idle for good, three times in three.
 
 **Test.** Both series run in one JVM again. `WorkMemoryTest.anEmptyChargeDoesNotKeepItsStatementAlive` has the second part.

@@ -504,8 +504,6 @@ class ClusterSimulationTest {
                 "-XX:ActiveProcessorCount=1",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:hashCode=2",
-                // With an agent, the JVM otherwise keeps many threads alive, and their clusters.
-                "-XX:-DoJVMTIVirtualThreadTransitions",
                 "-Djdk.trackAllThreads=false",
                 "-Dsimulation.only=" + drills,
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
