@@ -14,6 +14,9 @@ record NumericCodec(SqlType type) implements TypeCodec {
   private static final int POSITIVE_INFINITY = 0xd000;
   private static final int NEGATIVE_INFINITY = 0xf000;
 
+  /** It means nothing, but PostgreSQL sends it. */
+  private static final int SCALE_OF_INFINITY = 32;
+
   @Override
   public int compare(Object left, Object right) {
     return Numerics.compare(left, right);
@@ -47,7 +50,7 @@ record NumericCodec(SqlType type) implements TypeCodec {
             case POSITIVE_INFINITY -> POSITIVE_INFINITY;
             case NEGATIVE_INFINITY -> NEGATIVE_INFINITY;
           };
-      return write(0, sign, 0);
+      return write(0, sign, sign == NAN ? 0 : SCALE_OF_INFINITY);
     }
     if (number.signum() == 0) {
       return write(0, 0, number.scale());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,13 @@ public final class Feed {
   private synchronized List<Mailbox> listening() {
     running = !mailboxes.isEmpty();
     return List.copyOf(mailboxes);
+  }
+
+  /** A newly confirmed position, or the greatest of all if none can be had. */
+  CompletableFuture<Long> position() {
+    return catalog
+        .readPoint(new long[0], Deadline.after(TimeLimits.STATEMENT))
+        .handle((point, failure) -> failure == null ? point.position() : Long.MAX_VALUE);
   }
 
   private void run() {

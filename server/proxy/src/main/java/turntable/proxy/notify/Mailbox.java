@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
+import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;
@@ -20,6 +22,9 @@ import turntable.sql.memory.MemoryAccount;
 public final class Mailbox {
   /** Twice what one transaction may send. */
   private static final long MAX_BYTES = 16 << 20;
+
+  private static final CompletableFuture<Long> NOT_LISTENING =
+      CompletableFuture.completedFuture(0L);
 
   /** The client whose mailbox it is. */
   public interface Reader {
@@ -56,6 +61,9 @@ public final class Mailbox {
   private long through;
 
   private boolean missedSome;
+
+  /** Where the log was when the session ceased to be idle. Null while it is idle. */
+  private @Nullable CompletableFuture<Long> busySince;
 
   public Mailbox(Feed feed, Reader reader, long databaseId, int processId, MemoryAccount account) {
     this.feed = feed;
@@ -106,8 +114,40 @@ public final class Mailbox {
     keepOnly(Set.of());
   }
 
+  synchronized void noteBusy() {
+    if (busySince == null) {
+      busySince = since.isEmpty() ? NOT_LISTENING : feed.position();
+    }
+  }
+
+  /**
+   * For a session that is about to leave channels. What was committed while it was idle is its due,
+   * though the feed may not have brought it yet. Returns the position up to which that is so.
+   */
+  long fetchDue(long now) {
+    long due;
+    synchronized (this) {
+      due = busySince == null ? now : Math.min(now, busySince.getNow(now));
+    }
+    fetchThrough(due);
+    if (through() < due) {
+      throw RetryBudget.refusal("the session's last notifications could not be read");
+    }
+    return due;
+  }
+
   /** As in PostgreSQL, a session's own notifications come with the answer to its commit. */
-  void fetchThrough(long position) {
+  void fetchOwn(long position) {
+    synchronized (this) {
+      if (busySince != null) {
+        // The commit may have overtaken that question.
+        busySince = busySince.thenApply(answer -> Math.min(answer, position - 1));
+      }
+    }
+    fetchThrough(position);
+  }
+
+  private void fetchThrough(long position) {
     Deadline patience = Deadline.after(TimeLimits.SILENCE);
     while (through() < position && !patience.passed()) {
       feed.fetch(List.of(this), patience);
@@ -167,7 +207,13 @@ public final class Mailbox {
    * On the session's thread, between transactions. What comes meanwhile waits for the next call.
    */
   public void deliver() {
-    long end = through();
+    synchronized (this) {
+      busySince = null;
+    }
+    deliverThrough(through());
+  }
+
+  void deliverThrough(long end) {
     for (Letter letter = take(end); letter != null; letter = take(end)) {
       reader.hear(letter.processId(), letter.notifications());
     }

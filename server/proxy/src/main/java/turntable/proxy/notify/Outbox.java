@@ -38,6 +38,11 @@ public final class Outbox {
     this.memory = account.open("the transaction's notifications");
   }
 
+  /** For the start of each transaction. */
+  public void begin() {
+    mailbox.noteBusy();
+  }
+
   public boolean isEmpty() {
     return notifications.isEmpty() && changes.isEmpty();
   }
@@ -114,6 +119,7 @@ public final class Outbox {
         after.remove(change.channel());
       }
     }
+    long due = after.containsAll(before) ? 0 : mailbox.fetchDue(now.getAsLong());
     long position;
     try {
       mailbox.open(after, now);
@@ -122,9 +128,10 @@ public final class Outbox {
       mailbox.keepOnly(Set.copyOf(before));
       throw failure;
     }
+    mailbox.deliverThrough(due);
     mailbox.keepOnly(after);
     if (notifications.stream().anyMatch(each -> after.contains(each.channel()))) {
-      mailbox.fetchThrough(position);
+      mailbox.fetchOwn(position);
     }
   }
 }

@@ -316,6 +316,7 @@ public final class TransactionState {
     if (startTime == 0) {
       startTime = now;
       modes.begin(settings.values());
+      outbox.begin();
     }
   }
 
@@ -465,7 +466,7 @@ public final class TransactionState {
     checks = changed;
   }
 
-  /** After an error. As in PostgreSQL, the failed work's locks are freed at once. */
+  /** After an error. As in PostgreSQL, the failed work's locks and settings go at once. */
   public void fail() {
     if (block == Block.NONE) {
       rollback();
@@ -474,6 +475,7 @@ public final class TransactionState {
     block = Block.FAILED;
     if (savepoints.isEmpty()) {
       discardWork();
+      settings.endTransaction(false);
     } else {
       savepoints.undoToLast();
     }

@@ -66,6 +66,23 @@ final class MessagesTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> details() {
+    return Stream.of(
+        same(
+            "an error undoes a transaction's settings at once",
+            query("SET TIME ZONE 'Europe/Paris'; SET application_name = 'before'"),
+            query("BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'"),
+            query("SELECT nothing"),
+            query("ROLLBACK AND CHAIN; SET application_name = 'undone'"),
+            query("SELECT nothing")),
+        same(
+            "numerics that are not finite, in binary",
+            parse("", "SELECT 'inf'::numeric, '-inf'::numeric + id, 'nan'::numeric FROM t"),
+            bind("", "", 1),
+            execute("", 0)));
+  }
+
+  @TestFactory
   Stream<DynamicTest> implicitCommits() {
     String hold =
         "DECLARE k CURSOR WITH HOLD FOR SELECT 1 / (g - 50000) FROM generate_series(1, 60000) g";

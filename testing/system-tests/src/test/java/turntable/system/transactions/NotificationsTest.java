@@ -92,6 +92,7 @@ class NotificationsTest {
         BEGIN; NOTIFY a; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT pg_notify('a', 's'); COMMIT
         DO $$BEGIN NOTIFY a, 'do'; BEGIN PERFORM pg_notify('a', 'caught'); RAISE 'x'; EXCEPTION WHEN OTHERS THEN EXECUTE 'NOTIFY a'; END; END$$
         DO $$BEGIN LISTEN e; NOTIFY e, '1'; COMMIT; NOTIFY e, '2'; ROLLBACK; NOTIFY e, '1'; END$$
+        DO $$BEGIN NOTIFY e, 'never idle'; COMMIT; UNLISTEN e; END$$
         CREATE TEMP VIEW bell AS SELECT pg_notify('a', 'view')::text
         TABLE bell
         DISCARD ALL
@@ -131,6 +132,24 @@ class NotificationsTest {
           .isEqualTo(sender.must("SELECT 'own', pg_backend_pid()"));
       assertThat(busy.run("SELECT 1")).isEqualTo("1 []");
       assertThat(busy.run("ROLLBACK")).isEqualTo("0 rows [news:own]");
+    }
+  }
+
+  @Test
+  void aSessionThatStopsListeningHearsWhatWasCommittedWhileItWasIdle() throws SQLException {
+    try (Hearer listener = new Hearer(to("proxy-1"));
+        Client sender = new Client(to("proxy-2"))) {
+      for (int round = 0; round < 5; round++) {
+        for (String stop : List.of("UNLISTEN last", "UNLISTEN *", "DISCARD ALL")) {
+          listener.run("LISTEN last; LISTEN other");
+          sender.must("NOTIFY last, 'due'");
+          assertThat(listener.run(stop)).as(stop).endsWith("[last:due]");
+        }
+        listener.run("LISTEN last");
+        sender.must("NOTIFY last, 'due'");
+        assertThat(listener.run("BEGIN") + listener.run("UNLISTEN last; COMMIT"))
+            .containsOnlyOnce("last:due");
+      }
     }
   }
 
