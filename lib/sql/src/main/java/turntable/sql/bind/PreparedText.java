@@ -84,6 +84,16 @@ public final class PreparedText {
     return prepared.values.isEmpty() ? null : prepared;
   }
 
+  /** Whether a later reading gives each time and label the same type as this one does. */
+  public boolean hasTypesOf(@Nullable PreparedText later) {
+    return values.entrySet().stream()
+        .allMatch(kept -> {
+          SqlType type = kept.getValue().type();
+          Value other = later == null ? null : later.values.get(kept.getKey());
+          return isName(type) || (other != null && Types.oid(other.type()) == Types.oid(type));
+        });
+  }
+
   private static boolean isName(SqlType type) {
     return !type.array() && SessionValues.NAMES.contains(type.kind());
   }

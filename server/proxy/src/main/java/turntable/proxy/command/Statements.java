@@ -262,6 +262,17 @@ public final class Statements {
         || tree instanceof Statement.Unlisten);
   }
 
+  /**
+   * Whether it is refused, or locks more, unless it is known to be alone. None of these frees
+   * anything that another session may wait for.
+   */
+  public static boolean needsItsPlace(Statement tree) {
+    return tree instanceof SchemaChange
+        || tree instanceof AccessChange
+        || tree instanceof Statement.SubscriptionChange
+        || (tree instanceof Statement.CallProcedure call && !RoutineCommands.isStored(call));
+  }
+
   /** Only then may the last statement of an implicit transaction commit by itself. */
   public boolean nothingAwaitsCommit() {
     return transaction.inBlock() || context.portals().toHold().isEmpty();

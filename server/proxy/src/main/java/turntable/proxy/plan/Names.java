@@ -224,14 +224,20 @@ public final class Names implements Namespace {
 
   /** Makes the plan depend on a table that the binder is given directly, and adds its triggers. */
   public Relation dependOn(Relation table) {
-    Item item = scope.find(entries, table.schema(), table.name());
-    if (item == null
-        || item.id() != table.id()
-        || !item.rel().definition().equals(table.definition())) {
+    Item item = entries.byId(table.id());
+    if (item == null || !takesSameRows(table.definition(), item.rel().definition())) {
       throw new StalePlanException();
     }
-    lookups.add(new Lookup(table.schema(), table.name(), item));
-    return table.triggeredBy(scope.triggered(item));
+    Relation current = entries.asRelation(item);
+    lookups.add(new Lookup(current.schema(), current.name(), item));
+    return current.triggeredBy(scope.triggered(item));
+  }
+
+  /** A load's lock lets names and indexes change, which makes no difference to its rows. */
+  private static boolean takesSameRows(Definition older, Definition newer) {
+    return older instanceof Definition.Table before && newer instanceof Definition.Table after
+        ? before.columns().equals(after.columns())
+        : older.equals(newer);
   }
 
   public List<Lookup> lookups() {

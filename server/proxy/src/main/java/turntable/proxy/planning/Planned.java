@@ -2,6 +2,7 @@ package turntable.proxy.planning;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.StatementText;
@@ -150,6 +151,22 @@ public final class Planned implements Prepared {
 
   void keep(PreparedText literalsAsRead) {
     prepared = literalsAsRead;
+  }
+
+  /** As in PostgreSQL, the written text counts again once a literal's place has another type. */
+  void readAgainIfRetyped(Supplier<@Nullable PreparedText> reading) {
+    if (prepared == null) {
+      return;
+    }
+    try {
+      PreparedText fresh = reading.get();
+      if (!prepared.hasTypesOf(fresh)) {
+        prepared = fresh;
+        recipe = Recipe.of(fresh == null ? text : fresh.text(type -> type), recipe.declared());
+      }
+    } catch (SqlException _) {
+      // A label may have been renamed. Any other error comes from the kept text too.
+    }
   }
 
   /** Spells the labels that it keeps as their enums now do. */

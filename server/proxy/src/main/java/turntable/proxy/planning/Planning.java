@@ -221,13 +221,7 @@ public final class Planning {
     }
     EagerThreads.giveWay();
     Entries entries = transaction.view().confirmedEntries();
-    PreparedText prepared =
-        PreparedText.of(
-            text,
-            declared,
-            session.names(entries, List.of()),
-            new StatementContext(session),
-            names);
+    PreparedText prepared = literalsOf(text, declared, entries, names);
     if (prepared == null) {
       statement.noteLiteralsFixedUnder(entries);
       return statement;
@@ -236,6 +230,12 @@ public final class Planning {
     Planned kept = new Planned(text, recipe, List.of(), bind(recipe, null));
     kept.keep(prepared);
     return kept;
+  }
+
+  private @Nullable PreparedText literalsOf(
+      String text, List<SqlType> declared, Entries entries, boolean names) {
+    return PreparedText.of(
+        text, declared, session.names(entries, List.of()), new StatementContext(session), names);
   }
 
   /** Confirms a statement whose types the client is about to learn. */
@@ -457,6 +457,9 @@ public final class Planning {
       CachedPlan cached = cached(statement.recipe(), transaction.entries());
       try {
         if (cached == null || !statement.adopt(cached)) {
+          statement.readAgainIfRetyped(() ->
+              literalsOf(
+                  statement.text(), statement.recipe().declared(), transaction.entries(), false));
           rebind(statement);
         }
       } catch (SqlException error) {

@@ -1,5 +1,6 @@
 package turntable.proxy.protocol;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,9 @@ import turntable.sql.type.Types;
 
 /** The messages of the extended protocol. */
 final class ExtendedQuery {
+  /** A Sync may come in a later packet than its Execute, which can then still commit by itself. */
+  private static final Duration WAIT_FOR_SYNC = Duration.ofMillis(20);
+
   private final Session session;
   private final Connection connection;
   private final Inbox inbox;
@@ -295,16 +299,10 @@ final class ExtendedQuery {
     }
     inbox.arrive(portal.statement().text());
     statements.requireRunnable(portal.statement());
-    // No answer is owed before a Sync or a Flush, so there is always another message to wait for.
-    // A COPY ignores the Sync that comes before its data.
     Place place =
         session
             .transaction()
-            .placeOfNext(
-                inbox.peek().isSync()
-                    && statements.nothingAwaitsCommit()
-                    && !(portal.statement() instanceof Prepared.Utility utility
-                        && utility.tree() instanceof Statement.CopyFrom));
+            .placeOfNext(endsRequest(portal.statement()) && statements.nothingAwaitsCommit());
     session.startRunning(portal.cancellation());
     try {
       long max = limit > 0 ? limit : Long.MAX_VALUE;
@@ -342,6 +340,20 @@ final class ExtendedQuery {
     } finally {
       session.stopRunning();
     }
+  }
+
+  /** A client may hold back its next message, and others may be waiting for the statement. */
+  private boolean endsRequest(Prepared statement) {
+    Statement tree = statement instanceof Prepared.Utility utility ? utility.tree() : null;
+    if (tree instanceof Statement.CopyFrom) {
+      return false; // It ignores the Sync that comes before its data.
+    }
+    if (session.transaction().inBlock()) {
+      return inbox.syncFollows(Duration.ZERO);
+    }
+    return tree != null && Statements.needsItsPlace(tree)
+        ? inbox.peek().isSync()
+        : inbox.syncFollows(WAIT_FOR_SYNC);
   }
 
   private static boolean returnsWrittenRows(Prepared statement) {

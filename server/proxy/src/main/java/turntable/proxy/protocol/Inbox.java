@@ -1,6 +1,8 @@
 package turntable.proxy.protocol;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import turntable.net.Deadline;
 import turntable.proxy.dispatch.retry.Cancellation;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.session.Session;
@@ -36,6 +38,20 @@ final class Inbox {
     session.clock().forgetCancel();
     session.clock().resume(session.settings().values());
     return next;
+  }
+
+  /** Whether the next message arrives in time, and is a Sync. The wait is no statement's either. */
+  boolean syncFollows(Duration patience) {
+    if (!connection.hasNext()) {
+      session.clock().pause();
+      boolean arrived = connection.await(Deadline.after(patience));
+      session.clock().resume(session.settings().values());
+      session.clock().throwIfCancelWasMissed();
+      if (!arrived) {
+        return false;
+      }
+    }
+    return connection.peek().isSync();
   }
 
   /**
