@@ -15,13 +15,15 @@ import turntable.sql.schema.PartitionBounds;
  * @param partlyNull whether such a key also comes with each update of its row
  * @param deferred whether the checks will wait beyond the statement
  * @param partitions for those that will, if the table is divided
+ * @param copyStamp that of rows which the transaction has only copied, and not changed; or zero
  */
 public record KeyWatch(
     List<Integer> columns,
     boolean referenced,
     boolean partlyNull,
     boolean deferred,
-    @Nullable PartitionBounds partitions) {
+    @Nullable PartitionBounds partitions,
+    long copyStamp) {
   /** For one statement, and for all that a transaction leaves to its commit. */
   public static final int MAX_BYTES = 32 << 20;
 

@@ -576,6 +576,11 @@ public final class SessionWorkspace implements Workspace {
   }
 
   @Override
+  public void noteMereCopy(Item table) {
+    transaction.work().noteMereCopy(table.id());
+  }
+
+  @Override
   public void checkBody(Item routine) {
     new BodyReader(session, planning).check(routine);
   }

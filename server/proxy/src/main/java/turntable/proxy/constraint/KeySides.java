@@ -55,7 +55,13 @@ public final class KeySides {
           sides.add(
               new Side(
                   key.id(),
-                  new KeyWatch(columns, referenced, mayBePartlyNull(key), deferred, partitions)));
+                  new KeyWatch(
+                      columns,
+                      referenced,
+                      mayBePartlyNull(key),
+                      deferred,
+                      partitions,
+                      transaction.hasWork() ? transaction.work().copyStamp(target.id()) : 0)));
         }
       }
     }

@@ -468,6 +468,20 @@ public final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public void noteMereCopy(long tableId) {
+    StagedTable staged = work.table(tableId);
+    if (staged != null) {
+      staged.noteMereCopy();
+    }
+  }
+
+  @Override
+  public long copyStamp(long tableId) {
+    StagedTable staged = work.table(tableId);
+    return staged == null ? 0 : staged.copyStamp();
+  }
+
+  @Override
   public void relyOnEpoch(long tableId, long epoch) {
     StagedTable staged = work.table(tableId);
     if (staged != null) {

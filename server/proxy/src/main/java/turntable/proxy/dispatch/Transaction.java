@@ -99,6 +99,14 @@ public interface Transaction extends Runner, RerunException.TableWasLocked.Holde
    */
   boolean holdsRow(long tableId, List<Integer> columnIds, List<@Nullable Object> values);
 
+  /**
+   * Says that the table's last rewrite has kept its rows, where PostgreSQL would have made none.
+   */
+  void noteMereCopy(long tableId);
+
+  /** The stamp of the rows that the transaction has done nothing else to, or zero. */
+  long copyStamp(long tableId);
+
   /** Makes the commit fail if a table that it holds has been moved by force since this epoch. */
   void relyOnEpoch(long tableId, long epoch);
 

@@ -76,7 +76,7 @@ final class KeyChecks {
         List<Integer> columns =
             each.columnIds().stream().map(id -> watch.columns().get(ids.indexOf(id))).toList();
         return new Piece.KeyCheck(
-            new KeyWatch(columns, false, false, false, null),
+            new KeyWatch(columns, false, false, false, null, 0),
             parent.id(),
             constraint,
             watch.deferred());

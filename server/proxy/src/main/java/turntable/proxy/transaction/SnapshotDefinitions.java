@@ -22,7 +22,7 @@ import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.TypeChange;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeKind;
+import turntable.sql.type.Widening;
 
 /**
  * The definitions at a REPEATABLE READ transaction's snapshot. Statements are bound to the newest
@@ -177,17 +177,10 @@ record SnapshotDefinitions(long position, Entries entries) {
     return now.columns().stream()
         .filter(column -> column.id() == then.id())
         .map(TableColumn::type)
-        .filter(type -> isPlainText(old) && isPlainText(type))
-        .filter(type -> !type.hasModifier() || (old.hasModifier() && type.typmod() >= old.typmod()))
+        .filter(type -> Widening.lengthens(old, type))
         .findAny()
         .map(type -> then.withType(type, then.missingValue()))
         .orElse(then);
-  }
-
-  private static boolean isPlainText(SqlType type) {
-    return (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR)
-        && !type.array()
-        && !type.isDomain();
   }
 
   /** Whether older rows have a value for an added column, which its definition tells. */

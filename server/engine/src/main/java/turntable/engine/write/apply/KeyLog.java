@@ -100,7 +100,9 @@ public final class KeyLog implements AutoCloseable {
 
     /** As in PostgreSQL, a row keeps its key unchecked only at the transaction's first change. */
     void noteChild(WriteRun run, @Nullable Row before, @Nullable Row after) {
-      BooleanSupplier own = () -> before != null && run.hasWritten(run.layout().primaryKey(before));
+      BooleanSupplier own =
+          () ->
+              before != null && !isCopy(before) && run.hasWritten(run.layout().primaryKey(before));
       List<@Nullable Object> now = key(after);
       boolean hasKey = now.stream().anyMatch(Objects::nonNull);
       if (!hasKey && before != null && own.getAsBoolean()) {
@@ -123,6 +125,10 @@ public final class KeyLog implements AutoCloseable {
       } else if (arrives) {
         partitions.add(partition);
       }
+    }
+
+    private boolean isCopy(Row row) {
+      return watch.copyStamp() != 0 && row.stamp() == watch.copyStamp();
     }
 
     private long partitionOf(WriteRun run, Row row) {

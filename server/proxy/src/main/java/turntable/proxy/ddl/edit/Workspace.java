@@ -126,6 +126,9 @@ public interface Workspace {
     return rewrite(table, query, before);
   }
 
+  /** Says that the table's last rewrite is one that PostgreSQL does without. */
+  default void noteMereCopy(Item table) {}
+
   /** Inserts the rows of a query over locked tables. */
   void copy(List<Item> from, Item table, String query);
 

@@ -36,9 +36,11 @@ import turntable.sql.schema.StoredTree;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.Spelling;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
+import turntable.sql.type.Widening;
 
 /** The forms of ALTER TABLE that concern one column. */
 public final class Columns {
@@ -253,6 +255,7 @@ public final class Columns {
     Set<Definition.Check> checks = new LinkedHashSet<>();
     Set<Part.Check> fieldChecks = new LinkedHashSet<>();
     Map<Integer, String> computed = new HashMap<>();
+    boolean keepsRows = true;
     for (SetType set : changes) {
       TableColumn column = column(set.column());
       if (!seen.add(column.id())) {
@@ -263,7 +266,9 @@ public final class Columns {
       constraints.checksOn(table(), column).stream()
           .filter(Definition.Check::isConstraint)
           .forEach(checks::add);
-      draft.put(retyped(column, set));
+      TableColumn retyped = retyped(column, set);
+      draft.put(retyped);
+      keepsRows &= Widening.keepsRows(column.type(), retyped.type()) && onlyCasts(set);
       fieldChecks.addAll(FieldReaders.checksToRetest(table(), column, editor));
       if (set.using() != null) {
         computed.put(column.id(), "(" + set.using().text() + "\n)");
@@ -294,8 +299,24 @@ public final class Columns {
             .filter(Definition.Check::valid)
             .map(Definition.Check::name)
             .collect(Collectors.toSet()));
+    if (keepsRows) {
+      editor.workspace().noteMereCopy(before);
+    }
     fieldChecks.forEach(check -> constraints.retest(editor.get(check.item().id()), check.name()));
     new ForeignKeys(editor).recheck(tableId, seen);
+  }
+
+  /** Whether it has no USING, or one that says what would be done without. */
+  private static boolean onlyCasts(SetType set) {
+    if (set.using() == null) {
+      return true;
+    }
+    Expression value = set.using().tree();
+    if (value instanceof Expression.Cast cast && Spelling.same(cast.type(), set.type())) {
+      value = cast.operand();
+    }
+    return value instanceof Expression.ColumnName name
+        && name.parts().getLast().equals(set.column());
   }
 
   private TableColumn retyped(TableColumn column, SetType set) {

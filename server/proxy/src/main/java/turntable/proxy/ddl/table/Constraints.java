@@ -92,7 +92,7 @@ public final class Constraints {
     TableDraft draft = TableDraft.of(editor, table);
     Definition.Key key = draft.addKey(name, kind, shape);
     if (kind == IndexKind.PRIMARY_KEY) {
-      rewrite(table, draft, Map.of());
+      resort(table, draft);
       return;
     }
     if (check) {
@@ -283,7 +283,7 @@ public final class Constraints {
     if (Objects.equals(draft.definition().primaryKey(), table.table().primaryKey())) {
       draft.save();
     } else {
-      rewrite(table, draft, Map.of());
+      resort(table, draft);
     }
   }
 
@@ -309,10 +309,13 @@ public final class Constraints {
     draft.save();
   }
 
-  /**
-   * Saves the draft and writes every row anew, as files are sorted by the primary key. {@code
-   * computed} gives expressions by column id.
-   */
+  /** Saves a draft with another primary key, by which the files are sorted. */
+  void resort(Item table, TableDraft draft) {
+    rewrite(table, draft, Map.of());
+    workspace.noteMereCopy(table);
+  }
+
+  /** Saves the draft and writes every row anew. {@code computed} gives expressions by column id. */
   void rewrite(Item table, TableDraft draft, Map<Integer, String> computed) {
     rewrite(table, draft, computed, Set.of());
   }

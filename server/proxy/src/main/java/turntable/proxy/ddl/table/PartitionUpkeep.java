@@ -3,7 +3,6 @@ package turntable.proxy.ddl.table;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -140,7 +139,7 @@ public final class PartitionUpkeep {
     Item saved = draft.save();
     if (draft.takeUpPrimaryKey()) {
       editor.workspace().lock(saved, LockMode.ACCESS_EXCLUSIVE, false);
-      new Constraints(editor).rewrite(saved, draft, Map.of());
+      new Constraints(editor).resort(saved, draft);
     }
   }
 

@@ -62,6 +62,9 @@ public final class StagedTable {
   /** For each node, how many of the parts it was last known to have. */
   private final Map<Member, Integer> cached = new HashMap<>(0);
 
+  /** The ids of the parts that wrote the committed rows anew, and changed none. */
+  private final List<Long> copies = new ArrayList<>(0);
+
   private Request.Target target;
   private int firstVisible;
   private boolean emptied;
@@ -246,6 +249,21 @@ public final class StagedTable {
   void resumeLocks(LockTrace trace, long version) {
     relyOnEpoch(trace.epoch());
     locks = new HeldLocks(trace, version);
+  }
+
+  /** For the part that last emptied the table. In it, rows changed before look like the others. */
+  public void noteMereCopy() {
+    if (emptied
+        && parts.subList(0, firstVisible).stream()
+            .allMatch(part -> part.kind() == StagedPart.Kind.LOCKS || copies.contains(part.id()))) {
+      copies.add(parts.get(firstVisible).id());
+    }
+  }
+
+  /** A part's id is the stamp of its rows. */
+  public long copyStamp() {
+    long id = emptied ? parts.get(firstVisible).id() : 0;
+    return copies.contains(id) ? id : 0;
   }
 
   public boolean changesRows() {
