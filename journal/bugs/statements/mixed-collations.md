@@ -7,8 +7,10 @@ both, an index on such an expression, and `IN` over a subquery. Both collations 
 
 **Fix.** Each text's collation is [derived](collate-clause-lost.md) as in PostgreSQL. A group's key or a subquery's value that has none fails at its first row, and such an index is refused.
 Failing on the grouping had been tried and undone, since the check of a unique index's keys groups too. That check now states its collation.
+`min`, `max`, `least` and `greatest` count their values, and fail only on several. A recursive query that starts in a named collation must keep it.
 
-**Open (`mixed-collations`).** `max` or `greatest` of such texts fails even on one value, which PostgreSQL never compares. A recursive query is answered where it gives `42P21`.
+**Open (`mixed-collations`).** A recursive query that starts in the default collation may gain another, where PostgreSQL gives `42P21`. The catalogs' texts have the default here and `C` there,
+so that check would refuse good queries on them. In a statement with volatile or session calls, `max` and the like may still fail on one value, as counting would repeat the calls.
 
 **Test.** `cases/collations.txt`.
 

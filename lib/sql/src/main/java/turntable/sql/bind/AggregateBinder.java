@@ -3,6 +3,7 @@ package turntable.sql.bind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -181,16 +182,16 @@ final class AggregateBinder {
     }
     List<Expr> arguments = scope.bind(form.arguments());
     Block block = owner(arguments, scope, "grouping operations");
-    if (block.groupingUses.stream().noneMatch(use -> use.arguments().equals(arguments))) {
-      block.groupingUses.add(
-          new Block.GroupingUse(scope.binding().column("grouping", SqlType.INT4), arguments));
+    UnaryOperator<Expr> formOf = scope.binding().forms()::of;
+    for (Block.GroupingUse use : block.groupingUses) {
+      if (use.arguments().equals(arguments)
+          && Exprs.map(use.arguments(), formOf).equals(Exprs.map(arguments, formOf))) {
+        return new Expr.Reference(use.result());
+      }
     }
-    return new Expr.Reference(
-        block.groupingUses.stream()
-            .filter(use -> use.arguments().equals(arguments))
-            .findFirst()
-            .orElseThrow()
-            .result());
+    block.groupingUses.add(
+        new Block.GroupingUse(scope.binding().column("grouping", SqlType.INT4), arguments));
+    return new Expr.Reference(block.groupingUses.getLast().result());
   }
 
   /** An aggregate belongs to the innermost query level whose columns or aggregates it reads. */

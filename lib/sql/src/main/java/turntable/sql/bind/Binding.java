@@ -46,6 +46,7 @@ final class Binding {
   private final Slots slots;
   private final Parameters parameters;
   private final Collations collations = new Collations();
+  private final KeyForms forms = new KeyForms(this);
   private final Map<Integer, Origin> origins = new HashMap<>();
 
   /** By identity, the values that clients are told come from a view; and by id, such columns. */
@@ -162,6 +163,10 @@ final class Binding {
 
   Collations collations() {
     return collations;
+  }
+
+  KeyForms forms() {
+    return forms;
   }
 
   @Nullable LockingSubquery lockingSubquery() {

@@ -44,6 +44,9 @@ final class Block {
 
   final List<Plan.FunctionScan> setFunctions = new ArrayList<>();
 
+  /** Those of them that hold subqueries, as written and as bound. */
+  final List<Map.Entry<Expression, Plan.FunctionScan>> writtenSetFunctions = new ArrayList<>(0);
+
   /** Each subquery with what was written for it, in the order of binding. */
   private final List<Map.Entry<Expr, Query>> subqueries = new ArrayList<>();
 

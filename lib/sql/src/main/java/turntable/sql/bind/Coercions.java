@@ -166,10 +166,17 @@ final class Coercions {
     if (cast == null) {
       return null;
     }
-    Expr folded = source instanceof Expr.Constant constant ? fold(cast, constant.value()) : null;
-    return folded != null
-        ? binding.collations().like(source, folded)
-        : binding.call(cast, List.of(source));
+    Expr folded =
+        source instanceof Expr.Constant(var constant, _) && constant == null
+            ? nullOf(cast.result())
+            : fold(cast, List.of(source));
+    if (folded != null) {
+      return binding.collations().like(source, folded);
+    }
+    Expr call = binding.call(cast, List.of(source));
+    boolean onlyDropsModifier =
+        !source.type().isDomain() && source.type().unmodified().equals(type);
+    return context == Context.IMPLICIT && onlyDropsModifier ? binding.forms().own(call) : call;
   }
 
   /**
@@ -184,17 +191,24 @@ final class Coercions {
         : text;
   }
 
-  private static @Nullable Expr fold(ScalarFunction cast, @Nullable Object value) {
-    if (value == null) {
-      return nullOf(cast.result());
+  /**
+   * Null unless the arguments are constants other than NULL, and PostgreSQL's planner would call.
+   */
+  static @Nullable Expr fold(ScalarFunction function, List<Expr> arguments) {
+    Object[] values = new Object[arguments.size()];
+    for (int i = 0; i < values.length; i++) {
+      if (!(arguments.get(i) instanceof Expr.Constant(var value, _)) || value == null) {
+        return null;
+      }
+      values[i] = value;
     }
-    if (!PlanningTime.computes(cast)) {
+    if (!PlanningTime.computes(function)) {
       return null;
     }
     try {
-      return new Expr.Constant(cast.body().apply(new Object[] {value}, NO_SESSION), cast.result());
+      return new Expr.Constant(function.body().apply(values, NO_SESSION), function.result());
     } catch (SqlException _) {
-      // The cast may sit in a branch that no row takes, so it fails only if it is run.
+      // The call may sit in a branch that no row takes, so it fails only if it is run.
       return null;
     }
   }

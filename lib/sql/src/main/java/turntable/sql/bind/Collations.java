@@ -18,6 +18,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -175,7 +176,7 @@ public final class Collations {
    * @param older whether it is in a view from before columns had collations, which must go on
    *     working
    */
-  Expr note(Expression written, Expr value, BooleanSupplier older) {
+  Expr note(Expression written, Expr value, BooleanSupplier older, Scope scope) {
     noteClauses(written, value.type());
     String stated = named.get(written);
     String ofDomain = written instanceof Expression.Cast ? value.type().collation() : null;
@@ -201,7 +202,43 @@ public final class Collations {
     bound.put(
         written,
         result.type().equals(SqlType.TEXT) ? of(result) : of(result).meet(Derivation.DEFAULT));
-    return input.isKnown() || !needsOne(written) ? result : failing(result);
+    if (input.isKnown() || !needsOne(written)) {
+      return result;
+    }
+    // Counting computes the values again, which a call could tell.
+    Expression count = scope.binding().mayReadSession() ? null : countOfValues(written);
+    return count == null
+        ? failing(result)
+        : like(result, failingIfSeveral(scope.bind(count), result));
+  }
+
+  /** For what picks the greatest or least of its values, which compares nothing if it has one. */
+  private static @Nullable Expression countOfValues(Expression written) {
+    return switch (written) {
+      case Expression.SpecialForm form when form.form() != Expression.Form.NULLIF ->
+          Expression.FunctionCall.of("num_nonnulls", form.arguments(), form.position());
+      case Expression.FunctionCall call when call.name().name().matches("min|max") ->
+          new Expression.FunctionCall(
+              new QualifiedName("pg_catalog", "count", call.position()),
+              call.arguments(),
+              false,
+              false,
+              List.of(),
+              false,
+              call.filter(),
+              call.over());
+      default -> null;
+    };
+  }
+
+  private static Expr failingIfSeveral(Expr count, Expr value) {
+    Expr several =
+        new Expr.Compare(Expr.Comparison.GREATER, count, new Expr.Constant(1L, count.type()));
+    Expr trueOrNull = new Expr.Or(List.of(several, Coercions.nullOf(SqlType.BOOL)));
+    return new Expr.Case(
+        List.of(new Expr.When(failing(trueOrNull), Coercions.nullOf(value.type()))),
+        value,
+        value.type());
   }
 
   /** A value that is compared under this collation. Without one, it fails for each row. */

@@ -237,6 +237,7 @@ final class CommonTables {
                     + " overall")
             .with('H', "Cast the output of the non-recursive term to the correct type.");
       }
+      requireOneCollation(table, i, seed, step, binding.collations());
     }
     return new Plan.Recursive(
         table.roundId,
@@ -244,6 +245,25 @@ final class CommonTables {
         seed,
         SetOperations.converted(step, types, binding),
         binding.copies(seed.output()));
+  }
+
+  /** The default is let off, as it is what the catalogs' texts have in place of PostgreSQL's C. */
+  private static void requireOneCollation(
+      Table table, int column, Plan seed, Plan step, Collations collations) {
+    Derivation first = collations.of(seed.output().get(column));
+    Derivation overall = first.meet(collations.of(step.output().get(column)));
+    if (first.name() != null && !first.name().equals(overall.name())) {
+      ClientText.reject(
+          table.written,
+          () ->
+              new SqlException(
+                      SqlState.COLLATION_MISMATCH,
+                      "recursive query \"%s\" column %d has collation \"%s\" in non-recursive term but another overall"
+                          .formatted(table.written.name(), column + 1, first.name()))
+                  .with(
+                      'H',
+                      "Use the COLLATE clause to set the collation of the non-recursive term."));
+    }
   }
 
   /**

@@ -43,8 +43,7 @@ import turntable.sql.type.TypeKind;
 
 /** Comparisons of values and of rows, and the predicates that are built from them. */
 final class ComparisonBinder {
-  private static final Set<TypeKind> INTEGERS =
-      EnumSet.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8);
+  static final Set<TypeKind> INTEGERS = EnumSet.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8);
   private static final Set<TypeKind> TEXTS =
       EnumSet.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.NAME);
 
@@ -117,9 +116,11 @@ final class ComparisonBinder {
     boolean alike =
         (INTEGERS.contains(kind) && INTEGERS.contains(type.kind()))
             || (TEXTS.contains(kind) && TEXTS.contains(type.kind()));
-    return alike && !type.array() && !(value instanceof Expr.Constant)
-        ? value
-        : Coercions.argument(binding, value, type);
+    if (alike && !type.array() && !(value instanceof Expr.Constant)) {
+      return value;
+    }
+    Expr converted = Coercions.argument(binding, value, type);
+    return kind == TypeKind.FLOAT4 ? binding.forms().ownCast(value, converted) : converted;
   }
 
   static Expr infix(Infix infix, Scope scope) {
@@ -186,7 +187,7 @@ final class ComparisonBinder {
                 ? Comparison.LESS
                 : Comparison.GREATER;
         binding.requireRoomFor(left.size());
-        Expr rest = same.apply(left.size() - 1);
+        Expr rest = binding.forms().own(same.apply(left.size() - 1));
         for (int i = left.size() - 2; i >= 0; i--) {
           rest = unlessEqual(strict, left.get(i), right.get(i), rest, binding);
         }
@@ -211,6 +212,7 @@ final class ComparisonBinder {
                 Once.isStandIn(one) ? one : left.get(),
                 Once.isStandIn(other) ? other : right.get()),
             SqlType.BOOL);
+    Exprs.children(binding.forms().own(order)).forEach(binding.forms()::own);
     order = Once.isStandIn(other) ? Once.of(second, 1, order) : order;
     return Once.isStandIn(one) ? Once.of(first, 0, order) : order;
   }
@@ -230,13 +232,15 @@ final class ComparisonBinder {
     Expr operand =
         scope.argument(
             test.operand(), SqlType.BOOL, (test.negated() ? "IS NOT " : "IS ") + test.tested());
+    KeyForms forms = scope.binding().forms();
     if (test.tested() == Tested.UNKNOWN) {
-      return negatedIf(test.negated(), new Expr.IsNull(operand));
+      return negatedIf(test.negated(), forms.own(new Expr.IsNull(operand)));
     }
-    return new Expr.Compare(
-        test.negated() ? Comparison.DISTINCT : Comparison.NOT_DISTINCT,
-        operand,
-        test.tested() == Tested.TRUE ? Exprs.TRUE : Exprs.FALSE);
+    return forms.own(
+        new Expr.Compare(
+            test.negated() ? Comparison.DISTINCT : Comparison.NOT_DISTINCT,
+            operand,
+            test.tested() == Tested.TRUE ? Exprs.TRUE : Exprs.FALSE));
   }
 
   /** A row IS NULL when all of its fields are, and IS NOT NULL when none is. */
@@ -339,7 +343,7 @@ final class ComparisonBinder {
                 ? rowList(row, in.candidates(), scope)
                 : valueList(in, scope);
     if (list != null) {
-      return negatedIf(in.negated(), list);
+      return negatedIf(in.negated(), scope.binding().forms().writtenAsList(list));
     }
     return negatedIf(
         in.negated(),

@@ -36,9 +36,8 @@ final class ConditionalBinder {
       conditions.add(
           operand == null
               ? scope.argument(branch.when(), SqlType.BOOL, "CASE/WHEN")
-              : ComparisonBinder.compare(
+              : matches(
                   binding,
-                  Expr.Comparison.EQUAL,
                   shared != null
                       ? Once.standIn(shared, 0)
                       : conditions.isEmpty() ? requireNonNull(written) : scope.typed(operand),
@@ -68,6 +67,13 @@ final class ConditionalBinder {
             otherwise,
             otherwise.type());
     return shared == null ? chosen : Once.of(shared, 0, chosen);
+  }
+
+  private static Expr matches(Binding binding, Expr operand, Expr candidate) {
+    return binding
+        .forms()
+        .caseTest(
+            operand, ComparisonBinder.compare(binding, Expr.Comparison.EQUAL, operand, candidate));
   }
 
   /**
@@ -110,9 +116,12 @@ final class ConditionalBinder {
               || !FoldedModifiers.asWritten(own).type().equals(own.type()))) {
         unified.set(
             i,
-            binding.call(
-                requireNonNull(Casts.find(own.type(), common, Casts.Context.IMPLICIT)),
-                List.of(own)));
+            binding
+                .forms()
+                .own(
+                    binding.call(
+                        requireNonNull(Casts.find(own.type(), common, Casts.Context.IMPLICIT)),
+                        List.of(own))));
       }
     }
     return unified;
@@ -160,6 +169,8 @@ final class ConditionalBinder {
     Expr chosen =
         new Expr.Case(
             List.of(new Expr.When(equal, Coercions.nullOf(value.type()))), value, value.type());
+    scope.binding().forms().own(equal);
+    scope.binding().forms().own(chosen);
     return shared ? Once.of(written, 0, chosen) : chosen;
   }
 

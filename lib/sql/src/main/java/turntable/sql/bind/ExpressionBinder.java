@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -61,6 +62,9 @@ final class ExpressionBinder {
    */
   private static final int LONG_CONCATENATION = 64;
 
+  /** PostgreSQL has these operators for each pair of integer types, and casts neither operand. */
+  private static final Set<String> ACROSS_WIDTHS = Set.of("+", "-", "*", "/");
+
   private ExpressionBinder() {}
 
   static Expr bind(Expression expression, Scope scope) {
@@ -71,7 +75,7 @@ final class ExpressionBinder {
       return scope
           .binding()
           .collations()
-          .note(expression, value, scope.binding().slots()::inOlderView);
+          .note(expression, value, scope.binding().slots()::inOlderView, scope);
     } catch (SqlException e) {
       throw e.at(expression.position());
     } finally {
@@ -212,8 +216,16 @@ final class ExpressionBinder {
       return ComparisonBinder.compare(binding, comparison, operands.getFirst(), operands.getLast());
     }
     ExtensionOperators.refuse(symbol, operands, binding.slots().namespace());
-    return CallBinder.apply(
-        binding, Functions.operator(symbol, Coercions.types(operands)), operands);
+    Expr call =
+        CallBinder.apply(binding, Functions.operator(symbol, Coercions.types(operands)), operands);
+    if (ACROSS_WIDTHS.contains(symbol)
+        && operands.stream()
+            .allMatch(each -> ComparisonBinder.INTEGERS.contains(each.type().kind()))) {
+      for (int i = 0; i < operands.size(); i++) {
+        binding.forms().ownCast(operands.get(i), Exprs.children(call).get(i));
+      }
+    }
+    return call;
   }
 
   /** PostgreSQL dumps a whole row as {@code name.*::relation}. */

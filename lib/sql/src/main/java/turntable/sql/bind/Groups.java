@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,9 @@ final class Groups {
 
   /** By their {@linkplain Block#comparable comparable} forms. */
   private final Map<Expr, Expr> keysWithSubqueries = new HashMap<>();
+
+  /** In grouping sets, the keys that have each {@linkplain KeyForms form}. */
+  private final Map<Expr, List<Integer>> keysOfForms = new HashMap<>();
 
   private final boolean hasSets;
   private final List<Set<Integer>> sets;
@@ -148,15 +154,43 @@ final class Groups {
     }
 
     boolean byItem = hasSets || scope.binding().isVolatile(value);
-    int listed = item >= 0 || !byItem ? item : Field.values(list.items()).indexOf(value);
+    int listed = item >= 0 || !byItem ? item : itemLike(value);
     return listed < 0 || !byItem
         ? key(value)
         : keysOfItems.computeIfAbsent(
             listed, _ -> keyIndexes.containsKey(value) ? addKey(value) : key(value));
   }
 
+  private int itemLike(Expr value) {
+    List<Expr> items = Field.values(list.items());
+    return IntStream.range(0, items.size())
+        .filter(
+            i -> items.get(i).equals(value) && (!hasSets || form(items.get(i)).equals(form(value))))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private Expr form(Expr value) {
+    return scope.binding().forms().of(value);
+  }
+
   private int key(Expr value) {
-    return keyIndexes.computeIfAbsent(value, this::addKey);
+    if (!hasSets || !keyIndexes.containsKey(value)) {
+      return keyIndexes.computeIfAbsent(value, this::addKey);
+    }
+    Integer known = keyWrittenAs(value);
+    return known != null ? known : addKey(value);
+  }
+
+  /** The first key that has both this value and its form. */
+  private @Nullable Integer keyWrittenAs(Expr value) {
+    if (!hasSets) {
+      return null;
+    }
+    return keysOfForms.getOrDefault(form(value), List.of()).stream()
+        .filter(key -> key.equals(keyIndexes.get(value)) || keys.get(key).value().equals(value))
+        .findFirst()
+        .orElse(null);
   }
 
   private int addKey(Expr value) {
@@ -167,6 +201,9 @@ final class Groups {
     }
     if (Exprs.any(value, node -> Exprs.subquery(node) != null)) {
       keysWithSubqueries.putIfAbsent(scope.block().comparable(value), value);
+    }
+    if (hasSets) {
+      keysOfForms.computeIfAbsent(form(value), _ -> new ArrayList<>()).add(keys.size());
     }
     keys.add(
         scope
@@ -182,7 +219,10 @@ final class Groups {
     for (int i = 0; i < list.items().size(); i++) {
       Field item = list.items().get(i);
       Integer own = keysOfItems.get(i);
-      Expr value = own == null ? item(item.value()) : new Expr.Reference(keys.get(own).column());
+      Expr value =
+          own == null
+              ? byForm(item.value(), item(item.value()))
+              : new Expr.Reference(keys.get(own).column());
       list.items()
           .set(i, new Field(item.name(), scope.binding().collations().like(item.value(), value)));
     }
@@ -200,10 +240,59 @@ final class Groups {
             .filter(key -> keys.get(key).value().equals(value))
             .findFirst()
             .orElse(keyIndexes.get(value));
-    return index != null ? new Expr.Reference(keys.get(index).column()) : over(value);
+    return index != null ? new Expr.Reference(keys.get(index).column()) : asBound(value);
   }
 
   Expr over(Expr value) {
+    return byForm(value, asBound(value));
+  }
+
+  /**
+   * Restates a value's form, if that reads other keys than the value does as it was bound. A form
+   * may need a column that is not grouped, and then only the bound value has a meaning.
+   */
+  private Expr byForm(Expr value, Expr asBound) {
+    if (groupingId == null
+        || keysOfForms.keySet().stream().allMatch(Expr.Reference.class::isInstance)) {
+      return asBound;
+    }
+    try {
+      Expr restated = overForm(form(value));
+      return reads(restated).equals(reads(asBound))
+              || value instanceof Expr.Constant
+              || value instanceof Expr.Parameter
+          ? asBound
+          : restated;
+    } catch (SqlException error) {
+      if (error.state() != SqlState.GROUPING_ERROR) {
+        throw error;
+      }
+      return asBound;
+    }
+  }
+
+  private static List<Column> reads(Expr value) {
+    List<Column> columns = new ArrayList<>();
+    Exprs.forEachFreeColumn(value, columns::add);
+    return columns;
+  }
+
+  private Expr overForm(Expr part) {
+    if (part instanceof Expr.Constant
+        || part instanceof Expr.Parameter
+        || part instanceof Expr.Reference) {
+      return asBound(part);
+    }
+    List<Integer> alike = keysOfForms.get(part);
+    if (alike == null) {
+      return overParts(KeyForms.unwrapped(part), this::overForm);
+    }
+    int key =
+        keysOfItems.values().stream().filter(alike::contains).findFirst().orElse(alike.getFirst());
+    return new Expr.Reference(keys.get(key).column());
+  }
+
+  private Expr asBound(Expr value) {
     if (value instanceof Expr.Constant || value instanceof Expr.Parameter) {
       return value;
     }
@@ -211,12 +300,12 @@ final class Groups {
       return over(column);
     }
     Expr alike = asKey(value);
-    if (keyIndexes.containsKey(alike)) {
-      return item(alike);
-    }
-    Expr outside = Exprs.mapChildren(value, this::over);
+    return keyIndexes.containsKey(alike) ? item(alike) : overParts(value, this::asBound);
+  }
+
+  private Expr overParts(Expr value, UnaryOperator<Expr> restate) {
     return Exprs.mapSubquery(
-        outside,
+        Exprs.mapChildren(value, restate),
         query ->
             Plans.rewriteExpressions(
                 query, node -> node instanceof Expr.Reference(var column) ? over(column) : node));
@@ -285,7 +374,10 @@ final class Groups {
           SqlState.GROUPING_ERROR,
           "arguments to GROUPING must be grouping expressions of the associated query level");
     }
-    List<Integer> asked = arguments.stream().map(this::key).toList();
+    List<Integer> asked =
+        arguments.stream()
+            .map(value -> requireNonNullElse(keyWrittenAs(value), keyIndexes.get(value)))
+            .toList();
     List<Integer> all = IntStream.range(0, keys.size()).boxed().toList();
     List<Expr.When> branches = new ArrayList<>();
     for (Set<Integer> set : new LinkedHashSet<>(sets)) {

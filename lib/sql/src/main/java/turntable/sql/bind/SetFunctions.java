@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -27,6 +28,7 @@ import turntable.sql.syntax.Expression.ColumnId;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Outline;
+import turntable.sql.syntax.Spelling;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -41,7 +43,29 @@ final class SetFunctions {
    */
   static Expr inSelectList(FunctionCall call, Scope scope) {
     return inSelectList(
-        () -> scan(CallBinder.name(call), arguments(call, scope), scope.binding()), scope);
+        () ->
+            firstLike(
+                call, scan(CallBinder.name(call), arguments(call, scope), scope.binding()), scope),
+        scope);
+  }
+
+  /** Two bindings of a subquery are never equal, so calls that hold one go by their spelling. */
+  private static Plan.FunctionScan firstLike(
+      FunctionCall call, Plan.FunctionScan made, Scope scope) {
+    if (!Plans.anyExpression(made, node -> Exprs.subquery(node) != null)) {
+      return made;
+    }
+    Block block = scope.block();
+    if (scope.clause() == Clause.GROUP_BY
+        || made.arguments().stream().noneMatch(Repeated::wouldShow)) {
+      for (Map.Entry<Expression, Plan.FunctionScan> known : block.writtenSetFunctions) {
+        if (Spelling.same(known.getKey(), call)) {
+          return known.getValue();
+        }
+      }
+    }
+    block.writtenSetFunctions.add(Map.entry(call, made));
+    return made;
   }
 
   static Expr inSelectList(Supplier<Plan.FunctionScan> call, Scope scope) {

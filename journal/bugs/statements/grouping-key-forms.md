@@ -1,0 +1,17 @@
+# Under grouping sets, an expression matched a key that it did not name
+
+Found by a model tester of clients.
+
+**Showed.** With `GROUPING SETS (state, state = 'paid')`, `CASE state WHEN 'paid'` took the wrong branch. So did `NULLIF`, `id + 3000000000` beside the key `id::bigint`, and `a IS NOT NULL` beside `a IS NULL`.
+
+**Cause.** A part that equals a key is NULL in the sets without that key. The binder compared its own expansions, and PostgreSQL compares the trees that its planner has simplified.
+
+**Fix.** The binder marks the nodes that PostgreSQL lacks. `KeyForms` pushes negations down, flattens junctions, adds the casts of inlined functions and folds arithmetic, and `Groups` matches those forms.
+Of about 3,000 pairs of a key and an expression over one column, 94 differed before and 2 do now, on either engine.
+
+**Open (`key-synonyms`).** PostgreSQL also takes `round(n)` for `round(n, 0)`, `interval + date` for `date + interval`, and `b = true` for `b`. Here such a part is computed from its columns.
+Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a > 1)`, PostgreSQL reads some leftover row. Here the key is read.
+
+**Cost.** A query with grouping sets over expressions is restated twice as it is bound.
+
+**Test.** `cases/grouping-keys.txt`.

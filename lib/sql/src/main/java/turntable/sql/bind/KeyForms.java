@@ -1,0 +1,261 @@
+package turntable.sql.bind;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import turntable.sql.function.Casts;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.RoutineCall;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
+/**
+ * Under grouping sets, a part of an expression that equals a key is NULL in the sets without that
+ * key. PostgreSQL compares the trees that its planner has simplified, and those have other parts
+ * than the binder's. A value's form has the same meaning, and PostgreSQL's parts.
+ */
+final class KeyForms {
+  private static final ScalarFunction.Body OWN = (arguments, _) -> arguments[0];
+  private static final Pattern MATCHING = Pattern.compile("!?~~?\\*?");
+
+  /** A cast to one of these applies the modifier in a second step. */
+  private static final Set<TypeKind> FITTED_LATER =
+      EnumSet.of(
+          TypeKind.NUMERIC,
+          TypeKind.VARCHAR,
+          TypeKind.BPCHAR,
+          TypeKind.TIME,
+          TypeKind.TIMESTAMP,
+          TypeKind.TIMESTAMPTZ);
+
+  private enum Mark {
+    OWN,
+    CASE_TEST,
+    LIST
+  }
+
+  private final Binding binding;
+  private final IdentityHashMap<Expr, Mark> marks = new IdentityHashMap<>(0);
+
+  KeyForms(Binding binding) {
+    this.binding = binding;
+  }
+
+  /** Notes that PostgreSQL has no such node in this place, though it has the operands. */
+  Expr own(Expr node) {
+    marks.put(node, Mark.OWN);
+    return node;
+  }
+
+  /** The same for the cast, if any, that has been put on an operand. */
+  Expr ownCast(Expr operand, Expr converted) {
+    return converted instanceof Expr.Call && !converted.type().equals(operand.type())
+        ? own(converted)
+        : converted;
+  }
+
+  /** Notes how a simple CASE compares its operand, of which PostgreSQL casts only a stand-in. */
+  Expr caseTest(Expr operand, Expr comparison) {
+    ownCast(operand, Exprs.children(comparison).getFirst());
+    marks.put(comparison, Mark.CASE_TEST);
+    return comparison;
+  }
+
+  /** Notes a list that was written with IN, and not as an array. */
+  Expr writtenAsList(Expr list) {
+    marks.put(list, Mark.LIST);
+    return list;
+  }
+
+  /** In a form, each of the binder's own nodes is wrapped, so that it equals only another such. */
+  static Expr unwrapped(Expr part) {
+    return part instanceof Expr.Call(var function, var arguments) && function.body().equals(OWN)
+        ? unwrapped(arguments.getFirst())
+        : part;
+  }
+
+  private static Expr wrapped(Expr node) {
+    return new Expr.Call(
+        new ScalarFunction(
+            "the binder's own",
+            List.of(node.type()),
+            node.type(),
+            ScalarFunction.Volatility.IMMUTABLE,
+            false,
+            ScalarFunction.Intrinsic.NONE,
+            OWN),
+        List.of(node));
+  }
+
+  Expr of(Expr value) {
+    Expr node = Exprs.mapChildren(value, this::of);
+    Mark mark = marks.get(value);
+    if (mark != Mark.CASE_TEST && (node instanceof Expr.Compare || node instanceof Expr.InList)) {
+      node = Exprs.mapChildren(node, this::asCompared);
+    }
+    if (mark == Mark.OWN || mark == Mark.CASE_TEST) {
+      return wrapped(node);
+    }
+    return switch (node) {
+      case Expr.Not(var operand) -> negated(operand);
+      case Expr.And(var terms) -> and(terms);
+      case Expr.Or(var terms) -> or(terms);
+      case Expr.Compare(var how, var left, var right) when how == Comparison.DISTINCT ->
+          distinct(left, right);
+      case Expr.Compare(var how, var left, var right) when how == Comparison.NOT_DISTINCT ->
+          negated(distinct(left, right));
+      case Expr.InList list when mark == Mark.LIST -> oneByOne(list);
+      case Expr.Call call when !(call.function().body() instanceof RoutineCall) -> call(call);
+      default -> node;
+    };
+  }
+
+  private Expr asCompared(Expr operand) {
+    return operand.type().kind() == TypeKind.VARCHAR && !operand.type().array()
+        ? cast(operand, SqlType.TEXT)
+        : operand;
+  }
+
+  private static Expr distinct(Expr left, Expr right) {
+    return right instanceof Expr.Constant(var value, _) && value == null
+        ? opposite(new Expr.IsNull(left))
+        : new Expr.Compare(Comparison.DISTINCT, left, right);
+  }
+
+  private Expr negated(Expr form) {
+    return switch (form) {
+      case Expr.Not(var operand) -> operand;
+      case Expr.And(var terms) -> or(Exprs.map(terms, this::negated));
+      case Expr.Or(var terms) -> and(Exprs.map(terms, this::negated));
+      case Expr.Compare(var how, var left, var right) when how != Comparison.DISTINCT ->
+          new Expr.Compare(how.negated(), left, right);
+      case Expr.CompareArray(var how, var all, var value, var array) ->
+          new Expr.CompareArray(how.negated(), !all, value, array);
+      case Expr.IsNull _, Expr.InList _ -> opposite(form);
+      case Expr.Call(var function, var operands) when MATCHING.matcher(function.name()).matches() ->
+          ExpressionBinder.operator(binding, ("!" + function.name()).replace("!!", ""), operands);
+      default ->
+          switch (unwrapped(form)) {
+            case Expr.Not(var test) -> inside(inside(test));
+            case Expr.IsNull _ -> opposite(form);
+            case Expr.Compare(var how, var left, var right) when form instanceof Expr.Call ->
+                wrapped(new Expr.Compare(how.negated(), left, right));
+            default -> new Expr.Not(form);
+          };
+    };
+  }
+
+  private static Expr inside(Expr wrapper) {
+    return Exprs.children(wrapper).getFirst();
+  }
+
+  /** One node in PostgreSQL. The test is wrapped twice, since a key may be wrapped once. */
+  private static Expr opposite(Expr test) {
+    return wrapped(new Expr.Not(wrapped(wrapped(test))));
+  }
+
+  private static Expr and(List<Expr> terms) {
+    return new Expr.And(
+        flat(terms, term -> term instanceof Expr.And(var inner) ? inner : List.of(term)));
+  }
+
+  private static Expr or(List<Expr> terms) {
+    return new Expr.Or(
+        flat(terms, term -> term instanceof Expr.Or(var inner) ? inner : List.of(term)));
+  }
+
+  private static List<Expr> flat(List<Expr> terms, Function<Expr, List<Expr>> parts) {
+    return terms.stream().map(parts).flatMap(List::stream).toList();
+  }
+
+  /**
+   * Only the candidates that read no row stay a list, and only if they are several. The value is
+   * not copied if that would show, or if it may itself hold copies.
+   */
+  private static Expr oneByOne(Expr.InList list) {
+    Expr value = list.value();
+    List<Expr> fixed = list.candidates().stream().filter(KeyForms::readsNoRow).toList();
+    if (fixed.size() == list.candidates().size()
+        || Repeated.wouldShow(value)
+        || Exprs.any(
+            value,
+            node ->
+                node instanceof Expr.Or
+                    || node instanceof Expr.And
+                    || Exprs.subquery(node) != null)) {
+      return list;
+    }
+    List<Expr> tests = new ArrayList<>();
+    if (fixed.size() > 1) {
+      tests.add(new Expr.InList(value, fixed));
+    }
+    list.candidates().stream()
+        .filter(candidate -> fixed.size() <= 1 || !readsNoRow(candidate))
+        .forEach(candidate -> tests.add(new Expr.Compare(Comparison.EQUAL, value, candidate)));
+    return or(tests);
+  }
+
+  private static boolean readsNoRow(Expr value) {
+    return Exprs.freeColumns(value).isEmpty();
+  }
+
+  private Expr call(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    Expr constant =
+        call.function().intrinsic() == ScalarFunction.Intrinsic.NONE
+            ? null
+            : Coercions.fold(call.function(), arguments);
+    if (constant != null) {
+      return constant;
+    }
+    SqlType type = call.type();
+    String name = call.function().name();
+    // PostgreSQL writes these functions in SQL, over a cast, and takes their bodies in.
+    return switch (name) {
+      case "||" ->
+          type.equals(SqlType.TEXT)
+              ? ExpressionBinder.operator(binding, name, asTexts(arguments))
+              : call;
+      case "quote_literal", "quote_nullable" ->
+          CallBinder.scalar(binding, name, asTexts(arguments));
+      case "date_part" ->
+          arguments.getLast().type().kind() == TypeKind.DATE
+              ? CallBinder.scalar(
+                  binding,
+                  name,
+                  List.of(arguments.getFirst(), cast(arguments.getLast(), SqlType.TIMESTAMP)))
+              : call;
+      case "cast" ->
+          type.hasModifier()
+                  && type.named() == null
+                  && !type.array()
+                  && FITTED_LATER.contains(type.kind())
+                  && arguments.getFirst().type().kind() != type.kind()
+              ? cast(cast(arguments.getFirst(), type.unmodified()), type)
+              : call;
+      default -> call;
+    };
+  }
+
+  private List<Expr> asTexts(List<Expr> values) {
+    return Exprs.map(values, value -> cast(value, SqlType.TEXT));
+  }
+
+  private Expr cast(Expr value, SqlType type) {
+    ScalarFunction cast =
+        value.type().equals(type) ? null : Casts.find(value.type(), type, Casts.Context.EXPLICIT);
+    return cast == null
+        ? value
+        : requireNonNullElse(
+            Coercions.fold(cast, List.of(value)), binding.call(cast, List.of(value)));
+  }
+}
