@@ -43,7 +43,7 @@ class CarriedStateTest {
         Arguments.of(
             Mailbox.class,
             "since through letters",
-            "feed reader databaseId processId memory missedSome"),
+            "feed reader databaseId processId memory missedSome busySince"),
         Arguments.of(SessionRoles.class, "authenticated assumed", "settings owner confined"),
         Arguments.of(
             PastReading.class,
