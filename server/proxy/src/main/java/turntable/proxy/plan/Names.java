@@ -235,7 +235,7 @@ public final class Names implements Namespace {
 
   /** A load's lock lets names and indexes change, which makes no difference to its rows. */
   private static boolean takesSameRows(Definition older, Definition newer) {
-    return older instanceof Definition.Table before && newer instanceof Definition.Table after
+    return (older instanceof Definition.Table before && newer instanceof Definition.Table after)
         ? before.columns().equals(after.columns())
         : older.equals(newer);
   }
