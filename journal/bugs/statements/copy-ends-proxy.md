@@ -8,6 +8,6 @@ Found by a model tester of clients.
 
 **Fix.** The input buffer and the first chunk are charged. Blocks are parsed ahead only in memory that is free, and only up to 1 MB of values each. A load of over 64 kB is a heavy statement.
 
-**Cost.** On a small proxy, loads beyond some dozens wait, and may get `40001`.
+**Cost.** On a small proxy, loads beyond some dozens wait, and may get `40001`. A model tester of this fix found that of four loads with rows of 10 MB, two or more are now refused on 384 MB, where all loaded before. Eight ended the proxy, so the charge stays.
 
 **Test.** `ManyLoadsTest`. Its first draft passed without the fix, on a larger heap.

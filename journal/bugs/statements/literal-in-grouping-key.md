@@ -6,7 +6,7 @@ Found by a model tester of clients.
 
 **Cause.** The literal became one parameter in the key and another in the select list, so the two no longer matched.
 
-**Fix.** A statement that would have a literal lifted inside `GROUP BY`, `ORDER BY`, `PARTITION BY` or `DISTINCT ON` is planned as written.
+**Fix.** A statement that would have a literal lifted inside `GROUP BY`, `ORDER BY`, `PARTITION BY` or `DISTINCT ON` is planned as written. A `FILTER`'s literals stay in the text too, since a model tester of this fix found a key there.
 
 **Cost.** Such statements share no plan across literals.
 

@@ -8,4 +8,6 @@ Found by a model tester of clients.
 
 **Fix.** Each named portal counts its present chunk, or 64 kB until it has seen one.
 
+**Cost.** Such a proxy refuses cursors that were never fetched from at about 2,100.
+
 **Test.** `GreedySessionsTest.smallAnswersOfCursors`.

@@ -1,12 +1,12 @@
-# A file with no sound copy could not be put back
+# A file with no sound copy cannot be put back
 
 Found by the review that made the list of known bugs.
 
-**Showed.** With one object damaged in S3, the only ways on were to empty its table or to restore the whole cluster. Both gave up confirmed writes, though a backup had the very file.
+**Shows.** With one object damaged in S3, reads of it fail, and the ways on are the bucket's versions or a restore.
 
-**Fix.** `check --from BACKUP` puts back each file that it cannot read. Files never change, so later writes stay.
+**Why it is a limit.** No store keeps data of which every copy is destroyed, and no damaged byte is served. A file in S3 is as safe as its bucket.
+Backups that share a file share one copy, which is what `--since` asks for. `backup --since` and `restore` read every byte first, and refuse a damaged one.
 
-**What stays, as a limit.** No store keeps data of which every copy is destroyed. A file in S3 that no backup has is as safe as the bucket.
-Backups that share a file share one copy, which is what `--since` asks for. No command vouches for a damaged one: `backup --since`, `restore` and `check --from` read every byte first, and refuse.
+**Tried.** 9b7b4225 gave `check` an option to take such files from a backup. It worked, and was taken out again, as it is a new feature.
 
-**Test.** `BackupAfterLossTest`, `S3ClusterTest`, and `BackupTest.noBackupIsMadeOverADamagedSharedFile`.
+**Test.** `S3ClusterTest`, and `BackupTest.noBackupIsMadeOverADamagedSharedFile`.

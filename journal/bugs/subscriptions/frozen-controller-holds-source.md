@@ -8,4 +8,6 @@ Found by a model tester of the operator's tools.
 
 **Fix.** Sessions that hold something on the source take a shared advisory lock as their mark, and a successor ends those. Their `application_name` is the user's to choose.
 
+A model tester of this fix found that it stopped subscriptions whose source hides `pg_stat_activity` or `pg_terminate_backend`. A lack of those rights is now passed over (`HardenedSourceTest`).
+
 **Test.** `SubscriptionControllersTest.theNextControllerEndsTheSessionsOfAFrozenCutover`.

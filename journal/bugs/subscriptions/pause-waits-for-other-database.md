@@ -6,6 +6,6 @@ Found by a model tester of the operator's tools.
 
 **Cause.** A new slot waits for every writing transaction on its server.
 
-**Fix.** In the pause it waits 8 s for one. Then the cutover fails with `55P03`, and the source is writable again.
+**Fix.** In the pause it waits 8 s for one, and 9 s for all, since a model tester of this fix chained five jobs. Then the cutover fails with `55P03`, and the source is writable again.
 
 **Test.** `SubscriptionCutoverTest.aJobInAnotherDatabaseDoesNotProlongThePause`.

@@ -1,21 +1,16 @@
 package turntable.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import turntable.blob.BlobRepair;
 import turntable.blob.BlobStore;
 import turntable.blob.ClaimedStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
-import turntable.cli.backup.Backup;
-import turntable.cli.backup.MendingStore;
 import turntable.cli.cluster.Entrance;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
@@ -29,15 +24,8 @@ import turntable.table.upkeep.TableCheck;
 final class CheckCommand implements Callable<Integer> {
   @Mixin private DirectoryOption where = new DirectoryOption();
 
-  @Option(
-      names = "--from",
-      paramLabel = "BACKUP",
-      description = "Take from this backup each file that has no sound copy left.")
-  private @Nullable Path from;
-
   @Override
   public Integer call() throws IOException {
-    Backup backup = from == null ? null : new Backup(from);
     List<Member> blobs =
         where.directory().description().withRole(Member.Role.BLOB).stream()
             .map(node -> node.member(0))
@@ -48,12 +36,6 @@ final class CheckCommand implements Callable<Integer> {
           // Indexes are computed again, some of them in a zone.
           Entrance.takeZoneRules(catalog, Deadline.after(TimeLimits.STATEMENT));
           try (BlobStore store = where.directory().openStore(transport, catalog)) {
-            if (backup != null) {
-              MendingStore mending = new MendingStore(store, backup);
-              var _ = new TableCheck(catalog, mending).checkAll();
-              System.out.printf(
-                  Locale.ROOT, "Backup: %,d files taken from it.%n", mending.mended());
-            }
             boolean copiesSound =
                 blobs.isEmpty() ? checkBucket(store) : checkCopies(transport, catalog, blobs);
             boolean sound = checkTables(catalog, store) && copiesSound;

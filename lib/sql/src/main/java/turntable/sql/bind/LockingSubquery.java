@@ -175,7 +175,7 @@ final class LockingSubquery {
       throw unsupported();
     }
     target.need(Access.Privilege.SELECT);
-    target.need(Access.Privilege.UPDATE);
+    target.needOnlyRight(Access.Privilege.UPDATE);
     SelectBinder binder =
         new SelectBinder(query, select, target.scan(row, table.alias(), scope), scope);
     Plan plan = binder.bind(carried);

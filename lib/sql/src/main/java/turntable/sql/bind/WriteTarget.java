@@ -267,6 +267,11 @@ final class WriteTarget {
 
   void need(Privilege privilege) {
     needed.add(privilege);
+    needOnlyRight(privilege);
+  }
+
+  /** For a lock, which fires no trigger. */
+  void needOnlyRight(Privilege privilege) {
     if (through == null) {
       binding.slots().need(relation, privilege);
     } else {

@@ -207,7 +207,9 @@ final class LiteralLifter {
       }
       case ")" -> lifting = outside.get(--depth);
       case "-" -> passedMinus = true;
-      case "where", "limit", "offset" -> lifting = true;
+      // A window's FILTER can hold a grouping key.
+      case "where" -> lifting = !previous.equals("(");
+      case "limit", "offset" -> lifting = true;
       case "on" -> lifting = !previous.equals("distinct");
       case "values" -> lifting |= next.is("(");
       case "update" ->

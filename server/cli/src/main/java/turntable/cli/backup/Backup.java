@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -115,16 +114,6 @@ public final class Backup {
 
   public BackupInfo info() {
     return info;
-  }
-
-  /** Null if the backup has no such object. */
-  byte @Nullable [] object(String name) {
-    String file = BackupFiles.OBJECTS + name;
-    try {
-      return checksums.containsKey(file) ? Files.readAllBytes(files.root().resolve(file)) : null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /**

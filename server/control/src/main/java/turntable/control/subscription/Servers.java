@@ -109,16 +109,27 @@ final class Servers implements AutoCloseable {
         settings.containsKey("replication"),
         in -> new WatchedInput(in, source, () -> new Sql(endpoint.connect(LINK))));
     if (!tookOverSource.getAndSet(true)) {
-      source.run(
-          "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory' AND classid = %d AND objid = %d AND objsubid = 2 AND usename = session_user"
-              .formatted(MARK, ownNumber()));
+      ifAllowed(
+          source,
+          "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND classid = %d AND objid = %d AND objsubid = 2");
     }
     return source;
   }
 
+  /** A subscription needs no right to these. Without it, a frozen controller costs only time. */
+  private void ifAllowed(Sql source, String aboutMark) throws SQLException {
+    try {
+      source.run(aboutMark.formatted(MARK, ownNumber()));
+    } catch (SQLException e) {
+      if (!Sql.is(e, SqlState.INSUFFICIENT_PRIVILEGE)) {
+        throw e;
+      }
+    }
+  }
+
   /** Marks a session that keeps locks or a slot on the source, for the next controller to end. */
   Sql holding(Sql source) throws SQLException {
-    source.run("SELECT pg_try_advisory_lock_shared(%d, %d)".formatted(MARK, ownNumber()));
+    ifAllowed(source, "SELECT pg_try_advisory_lock_shared(%d, %d)");
     return source;
   }
 

@@ -1,5 +1,6 @@
 package turntable.control.subscription;
 
+import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.util.UUID;
 import org.postgresql.replication.LogSequenceNumber;
@@ -11,10 +12,14 @@ record Snapshot(Sql holder, String name, long position) implements AutoCloseable
   static Snapshot take(Servers servers) throws SQLException {
     Sql holder = servers.holding(servers.replication());
     holder.run("SET lock_timeout = " + servers.snapshotPatience.toMillis());
+    // That limit starts anew for each transaction.
+    holder.limitSilence(servers.snapshotPatience.multipliedBy(9).dividedBy(8));
     try {
       return exportedBy(holder);
     } catch (SQLException e) {
       throw Sql.is(e, SqlState.LOCK_NOT_AVAILABLE)
+              || (servers.snapshotPatience.isPositive()
+                  && e.getCause() instanceof SocketTimeoutException)
           ? Sql.refusal(
               SqlState.LOCK_NOT_AVAILABLE,
               "a writing transaction in another database of the source's server is still open; try again when it has ended")

@@ -281,10 +281,6 @@ final class S3ClusterTest {
       }
       assertThat(turntable(Map.of(), "first", "check").output())
           .contains("NoSuchKey", "The check failed");
-      assertThat(
-              turntable(Map.of(), "first", "check", "--from", root.resolve("backup").toString())
-                  .checked())
-          .contains("All is sound");
     }
     for (boolean inS3 : List.of(true, false)) {
       create(login, "restored-" + inS3, inS3, "restore", root.resolve("backup").toString())

@@ -91,6 +91,12 @@ class ManyLoadsTest {
         loaded += each.get();
       }
       assertThat(loaded).isPositive();
+      if (loaded < 100L * hundreds * clients) {
+        // One that was refused succeeds alone.
+        long again = load.call();
+        assertThat(again).isPositive();
+        loaded += again;
+      }
       assertThat(client.run("SELECT count(*) FROM t")).isEqualTo(Long.toString(loaded));
     }
   }

@@ -43,31 +43,4 @@ class BackupAfterLossTest {
       assertThat(turntable("backup", "second", "old").checked()).contains("Backed up");
     }
   }
-
-  @Test
-  void aFileWithNoSoundCopyComesBackFromABackupAndLaterWritesStay() throws IOException {
-    try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("old"))) {
-      Psql.query(cluster, "CREATE TABLE t (id int PRIMARY KEY); " + LOAD);
-      turntable("backup", "first", "old").checked();
-      Psql.query(cluster, "INSERT INTO t VALUES (0)");
-      try (Stream<Path> files = Files.walk(root.resolve("old/data"), 4)) {
-        for (Path file : files.filter(each -> each.toString().endsWith(".parquet")).toList()) {
-          byte[] bytes = Files.readAllBytes(file);
-          bytes[bytes.length / 2] ^= 1;
-          Files.write(file, bytes);
-        }
-      }
-      String directory = "--dir=" + root.resolve("old");
-      assertThat(Shell.run(Map.of(), ProcessCluster.command("check", directory)).output())
-          .contains("The check failed");
-      assertThat(
-              Shell.run(
-                      Map.of(),
-                      ProcessCluster.command("check", directory, "--from=" + root.resolve("first")))
-                  .checked())
-          .contains("All is sound");
-      assertThat(Psql.query(cluster, "SET turntable.engine = b; SELECT count(*), sum(id) FROM t"))
-          .endsWith("5001|12502500");
-    }
-  }
 }

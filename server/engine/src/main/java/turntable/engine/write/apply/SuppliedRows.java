@@ -18,6 +18,7 @@ import turntable.kernel.vector.Batches;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.sql.memory.Futures;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.SqlType;
 
 /**
@@ -32,6 +33,7 @@ final class SuppliedRows implements DataSource, BatchStream {
   private final Transport transport;
   private final Job job;
   private final List<SqlType> types;
+  private final int firstBytes;
   private @Nullable CompletableFuture<EngineProtocol.Supply> coming;
   private ByteBuffer rows = ByteBuffer.allocate(0);
   private int @Nullable [] fields;
@@ -40,6 +42,7 @@ final class SuppliedRows implements DataSource, BatchStream {
     this.transport = transport;
     this.job = job;
     this.types = types;
+    this.firstBytes = first.more() ? first.rows().length : 0;
     this.coming = CompletableFuture.completedFuture(first);
   }
 
@@ -78,6 +81,10 @@ final class SuppliedRows implements DataSource, BatchStream {
       rows = ByteBuffer.wrap(supply.rows());
     }
     Batch batch = Batches.of(types, Values.decodeRows(rows, Batches.ROWS));
+    // All this stays for as long as the client pauses. A message is also held as it came.
+    if (coming != null) {
+      WorkMemory.madeValues(this, 2L * firstBytes + Batches.bytes(batch));
+    }
     return Batches.select(batch, requireNonNull(fields));
   }
 }

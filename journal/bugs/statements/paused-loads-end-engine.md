@@ -1,0 +1,11 @@
+# Paused loads ended an engine node
+
+Found by CI.
+
+**Showed.** `ManyLoadsTest` failed on a faster machine: 35 loads whose clients paused filled an engine's heap of 288 MB.
+
+**Cause.** A load's first chunk and its last decoded batch were charged to no account, and stay while it waits.
+
+**Fix.** They are charged while more rows are to come.
+
+**Test.** `ManyLoadsTest.manyLoadsOfShortFields`.
