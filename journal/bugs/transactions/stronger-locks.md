@@ -51,7 +51,7 @@ A new name for a schema or a sequence kept writers off each table whose defaults
 A partitioned table is stored as one, with one writer and one fence. Emptying or dropping a partition is a new definition, which ends the staged rows of all partitions, so no writer can go on beside it.
 A statement that names the parent would have to lock just the partitions that it can reach, and the planner does not prune. For the unique index, the writer's keys, claims and hand-overs would all need the transaction's own definition.
 
-**Readers of other partitions are now spared.** Besides the table, a reader locks the partitions that it names, or else one lock that stands for all (`PartitionLocks`). A statement that is its whole transaction, and only makes,
+**Readers of other partitions are now spared,** though [only under `READ COMMITTED`](spared-reader-refused.md). Besides the table, a reader locks the partitions that it names, or else one lock that stands for all (`PartitionLocks`). A statement that is its whole transaction, and only makes,
 attaches, detaches, empties or drops partitions, takes those locks and then `EXCLUSIVE` on the table. A snapshot does not mind such a change to another partition. Test: `cases/partition-locks.txt`, three of whose five cases failed before.
 
 It costs a reader one more lock in its proxy, and its commit three more conditions. The change takes a round trip and a record for each of its partitions. It first asks every proxy, and locks the whole table if one is silent or of the last release.

@@ -128,10 +128,18 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
   private List<Long> withPartitions(Item item, CachedPlan plan, Entries entries) {
     return PartitionLocks.areOf(item)
         ? Stream.concat(
-                lacking(item, PartitionLocks.neededBy(plan.bound(), item, entries)).stream(),
-                Stream.of(item.id()))
+                lacking(item, partitionsFor(plan, item, entries)).stream(), Stream.of(item.id()))
             .toList()
         : List.of(item.id());
+  }
+
+  /**
+   * A transaction with one snapshot locks all: after a change to any, it could not use the table.
+   */
+  private List<Long> partitionsFor(CachedPlan plan, Item table, Entries entries) {
+    return transaction.modes().repeatable()
+        ? PartitionLocks.all(table)
+        : PartitionLocks.neededBy(plan.bound(), table, entries);
   }
 
   /** Those of a table's {@link PartitionLocks} that a reader has yet to take. */
@@ -194,7 +202,7 @@ public record RelationLocks(ClusterAccess cluster, TransactionState transaction)
     boolean outdated = plan.writes() && transaction.workIfBegun() == null;
     transaction.work();
     for (Map.Entry<Item, LockMode> each : missing.entrySet()) {
-      List<Long> partitions = PartitionLocks.neededBy(plan.bound(), each.getKey(), entries);
+      List<Long> partitions = partitionsFor(plan, each.getKey(), entries);
       outdated |=
           take(each.getKey(), partitions, entries, each.getValue(), false, point, cancellation);
     }

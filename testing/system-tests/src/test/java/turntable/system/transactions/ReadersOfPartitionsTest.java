@@ -43,6 +43,27 @@ final class ReadersOfPartitionsTest extends TwoClients {
     assertThat(changed.join()).doesNotStartWith("error");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "REPEATABLE READ, TRUNCATE t3, INSERT INTO t VALUES (1) RETURNING p",
+    "REPEATABLE READ, DROP TABLE t3, UPDATE t SET p = 1 WHERE p = 1 RETURNING p",
+    "REPEATABLE READ, ALTER TABLE t ATTACH PARTITION loose FOR VALUES IN (2), TABLE t",
+    "SERIALIZABLE, TRUNCATE t3, INSERT INTO t VALUES (1) RETURNING p"
+  })
+  void theReaderOfOnePartitionGoesOnToUseTheTable(String isolation, String change, String use) {
+    other.must("CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3)");
+    one.must("BEGIN ISOLATION LEVEL " + isolation, "TABLE t1");
+    // The change may wait or not, so long as the reader is not refused.
+    other.must("SET lock_timeout = '300ms'");
+    String tried = other.run(change);
+    assertThat(one.run(use)).isEqualTo("1");
+    one.must("COMMIT");
+    if (tried.startsWith("error")) {
+      assertThat(tried).isEqualTo("error 55P03");
+      other.must("RESET lock_timeout", change);
+    }
+  }
+
   @Test
   void aConcurrentRefreshDoesNot() {
     assertThat(one.must("BEGIN", "SELECT count(*) FROM m")).isEqualTo("1");
