@@ -11,7 +11,8 @@ The work done in a run's first seconds differed almost threefold, so the rows do
 | Before, and threads that wake interrupt the compilers | 5 | The same | 3 refusals |
 | The same, and the optimising compiler at the lowest priority | 5 | The same | 11 refusals |
 | Only the first, second and fourth causes fixed | 5 | 91104, `replace` | 77 refusals and 4 gaps |
-| Fixed | 6 | 91104, `replace` | **24 refusals** |
+| Fixed | 6 | 91104, `replace` | **24 refusals** and 1 gap |
+| Fixed | 6 | `faults --faults replace:all --count 1` | **1 refusal** at the deadline, not traced. One transfer stalled for 11 s, though no statement passed 10. |
 
 Of the last 24, all but one came in the first 45 s, while the cluster was cold and the first successors rehearsed. Twenty-two were payments, at a time when eighteen clients got about four a second through one row.
 Two were a hundred reads sent together. They were not traced one by one. So `restart` on a full machine still fails statements, and `cold-cluster` stays open.
