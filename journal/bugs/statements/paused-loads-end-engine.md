@@ -8,4 +8,6 @@ Found by CI.
 
 **Fix.** They are charged while more rows are to come.
 
+**Cost.** Such an engine now takes 12 of those loads at once, and refuses the others.
+
 **Test.** `ManyLoadsTest.manyLoadsOfShortFields`.

@@ -351,7 +351,7 @@ final class ExtendedQuery {
     if (session.transaction().inBlock()) {
       return inbox.syncFollows(Duration.ZERO);
     }
-    return tree != null && Statements.needsItsPlace(tree)
+    return (tree != null && Statements.needsItsPlace(tree))
         ? inbox.peek().isSync()
         : inbox.syncFollows(WAIT_FOR_SYNC);
   }
