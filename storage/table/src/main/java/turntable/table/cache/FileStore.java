@@ -72,7 +72,8 @@ public final class FileStore {
   private volatile long lastRequestAt = System.nanoTime();
 
   public FileStore(BlobStore blobs, SharedCache cache) {
-    this(blobs, cache, System::nanoTime);
+    // The simulation cannot replace the clock behind a method reference.
+    this(blobs, cache, () -> System.nanoTime());
   }
 
   /** {@code stopwatch} times the requests, and so decides how much each one fetches. */
