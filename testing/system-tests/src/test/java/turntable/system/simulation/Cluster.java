@@ -292,7 +292,7 @@ final class Cluster {
         new EngineNode(
             transport,
             catalog,
-            new StoredTables(catalog, store, storage),
+            new StoredTables(catalog, store, storage, () -> 0),
             queries,
             EngineNode.Settings.defaults(self)));
   }
