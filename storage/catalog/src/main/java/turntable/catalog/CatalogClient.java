@@ -307,6 +307,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
+  public CompletableFuture<Fleet> currentFleet(Deadline deadline) {
+    return heartbeats.currentFleet(deadline);
+  }
+
+  @Override
   public long roundTripNanos() {
     return heartbeats.roundTripNanos();
   }

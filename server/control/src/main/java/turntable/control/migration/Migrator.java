@@ -44,6 +44,7 @@ import turntable.controlapi.TablePattern;
 import turntable.controlapi.TrafficWindow;
 import turntable.controlapi.Wave;
 import turntable.net.Deadline;
+import turntable.net.Transport;
 
 /**
  * Runs the newest migration. What is left to move is always worked out from the catalog's routes,
@@ -205,7 +206,8 @@ public final class Migrator {
 
   private boolean haltedForNoNode(Migration migration) {
     for (Deadline limit = Deadline.after(RETURN_OF_A_NODE);
-        catalog.fleet().writer(migration.to(), 0) == null;
+        Transport.await(catalog.currentFleet(EntryCache.deadline())).writer(migration.to(), 0)
+            == null;
         LockSupport.parkNanos(Duration.ofMillis(100).toNanos())) {
       if (limit.passed()) {
         end(migration, State.HALTED, "no engine " + migration.to() + " node is running");

@@ -135,6 +135,11 @@ public interface Catalog {
   /** The newest fleet heard of. Never blocks. */
   Fleet fleet();
 
+  /** Asks for the fleet, since the one last heard of is up to a heartbeat old. */
+  default CompletableFuture<Fleet> currentFleet(Deadline deadline) {
+    return CompletableFuture.completedFuture(fleet());
+  }
+
   /**
    * Tells the leader whether this node is cut off from another, which then gives up its tables.
    * With no leader, as in one process, there is no one to tell.

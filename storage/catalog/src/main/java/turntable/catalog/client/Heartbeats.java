@@ -59,6 +59,19 @@ public final class Heartbeats {
     return fleet;
   }
 
+  public CompletableFuture<Fleet> currentFleet(Deadline deadline) {
+    Fleet known = fleet;
+    return link.ask(
+            new Request.Heartbeat(
+                null, List.of(), known.version(), forNewLeader(known, link.view())),
+            deadline)
+        .thenApply(reply -> updated(known, ((Reply.Alive) reply).update()));
+  }
+
+  private static Fleet updated(Fleet known, @Nullable FleetUpdate update) {
+    return update == null ? known : update.appliedTo(known);
+  }
+
   public long roundTripNanos() {
     return pulse.roundTripNanos();
   }
@@ -166,7 +179,7 @@ public final class Heartbeats {
                     link.witness().cached()),
             takeCarried(),
             known.version(),
-            view.relay() != null || termOf(known.version()) == view.term() ? null : known);
+            forNewLeader(known, view));
     var _ =
         link.attempt(view, heartbeat, link.scheduler().after(MAX_WAIT))
             .thenAccept(reply -> {
@@ -176,7 +189,7 @@ public final class Heartbeats {
               }
               if (reply instanceof Reply.Alive alive) {
                 FleetUpdate update = alive.update();
-                fleet = update == null ? known : update.appliedTo(known);
+                fleet = updated(known, update);
                 periodMillis = alive.nextHeartbeatMillis();
                 inTouchUntil = link.scheduler().after(IN_TOUCH);
                 if (update != null) {
@@ -191,6 +204,10 @@ public final class Heartbeats {
                 link.afterPause(this::beat);
               }
             });
+  }
+
+  private static @Nullable Fleet forNewLeader(Fleet known, LeaderLink.View view) {
+    return view.relay() != null || termOf(known.version()) == view.term() ? null : known;
   }
 
   private static long termOf(long fleetVersion) {

@@ -2,6 +2,7 @@ package turntable.system.drift;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static turntable.system.Polling.until;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.api.IdSource;
+import turntable.catalog.protocol.Reply;
+import turntable.catalog.protocol.Request;
 import turntable.cli.cluster.LocalCluster;
 import turntable.client.Endpoint;
 import turntable.client.Move;
@@ -59,6 +62,9 @@ class MigrationTest {
 
   private final BlockingQueue<CompletableFuture<?>> lateFlips = new LinkedBlockingQueue<>();
 
+  /** While set, the answers to the controller's heartbeats bring no news of the fleet. */
+  private volatile boolean fleetLags;
+
   private EmbeddedCluster cluster;
   private Sql sql;
 
@@ -81,6 +87,7 @@ class MigrationTest {
   private Transport gated(Transport network) {
     return new Transport() {
       @Override
+      @SuppressWarnings("unchecked")
       public <Q, R> CompletableFuture<R> call(
           Address to, Method<Q, R> method, Q request, Deadline deadline) {
         if (request instanceof EngineProtocol.Warm warm) {
@@ -98,7 +105,15 @@ class MigrationTest {
           lateFlips.add(reply);
           return reply;
         }
-        return network.call(to, method, request, deadline);
+        CompletableFuture<R> reply = network.call(to, method, request, deadline);
+        return fleetLags && request instanceof Request.Heartbeat beat && beat.own() != null
+            ? reply.thenApply(each ->
+                each instanceof Reply.Alive alive
+                    ? (R)
+                        new Reply.Alive(
+                            null, alive.nextHeartbeatMillis(), alive.edition(), alive.sighting())
+                    : each)
+            : reply;
       }
 
       @Override
@@ -124,6 +139,7 @@ class MigrationTest {
     warming.release(2);
     sql.run("CALL turntable.migrate('b', '*')");
     sql.await("SELECT engine FROM turntable.routes WHERE table_name = 'payments'", "b", "SELECT 1");
+    until(warming::hasQueuedThreads);
   }
 
   @Test
@@ -248,6 +264,7 @@ class MigrationTest {
   void losingEveryNodeOfBHaltsIt() throws Exception {
     startAndHoldAfterTheFirstWaves();
     String moved = sql.run(ON_B);
+    fleetLags = true;
     cluster.stop("engine-b-1");
     cluster.stop("engine-b-2");
     sql.await("SELECT count(*) FROM turntable.nodes WHERE role = 'engine-b'", "0", "SELECT 1");

@@ -5,22 +5,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
+import turntable.system.Server;
 import turntable.system.ToleratesPauses;
 
 /** Each row takes a round trip, which on a busy machine adds up to more than a case may take. */
 @ToleratesPauses
 class LongLoopTest {
-  @Test
-  void aLoopLocksEveryRowOfALargeTable() throws SQLException {
-    try (Connection connection = EmbeddedCluster.shared().connect();
-        Statement sql = connection.createStatement()) {
-      sql.execute(
-          "CREATE TABLE long_loop (id int PRIMARY KEY); INSERT INTO long_loop SELECT generate_series(1, 20000)");
-      sql.execute(
+  private static final List<String> STEPS =
+      List.of(
+          "INSERT INTO long_loop SELECT g, 0 FROM generate_series(1, 100) g",
+          "UPDATE long_loop SET n = n + 1 WHERE id % 2 = 1",
+          "DO $$DECLARE r record; BEGIN FOR r IN SELECT id FROM long_loop ORDER BY id FOR UPDATE LOOP DELETE FROM long_loop WHERE id = r.id + 1; END LOOP; END$$",
+          "INSERT INTO long_loop SELECT g, 0 FROM generate_series(101, 20000) g",
           "DO $$DECLARE r record; n int := 0; BEGIN FOR r IN SELECT id FROM long_loop FOR UPDATE LOOP n := n + 1; END LOOP; RAISE NOTICE '%', n; END$$");
-      assertThat(sql.getWarnings().getMessage()).isEqualTo("20000");
+
+  @Test
+  void aLoopLocksEveryRowOfALargeTable() throws Exception {
+    try (Postgres postgres = new Postgres()) {
+      String expected = rowsLocked(postgres, "");
+      for (String engine : List.of("a", "b")) {
+        assertThat(
+                rowsLocked(EmbeddedCluster.shared(), "ALTER TABLE long_loop SET ENGINE " + engine))
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  private static String rowsLocked(Server server, String route) throws SQLException {
+    try (Connection connection = server.connect();
+        Statement sql = connection.createStatement()) {
+      sql.execute("DROP TABLE IF EXISTS long_loop");
+      sql.execute("CREATE TABLE long_loop (id int PRIMARY KEY, n int)");
+      sql.execute(route);
+      for (String step : STEPS) {
+        sql.execute(step);
+      }
+      return sql.getWarnings().getMessage();
     }
   }
 }

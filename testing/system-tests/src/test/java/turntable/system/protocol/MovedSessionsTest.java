@@ -1,12 +1,12 @@
 package turntable.system.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static turntable.system.Polling.until;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +19,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -189,13 +188,6 @@ class MovedSessionsTest {
       assertThat(TextRows.of(client, COUNT)).containsExactly(List.of("1"));
       leaving.close();
       assertThat(TextRows.of(client, COUNT)).containsExactly(List.of("2"));
-    }
-  }
-
-  private static void until(BooleanSupplier done) {
-    for (Deadline patience = Deadline.after(Duration.ofMinutes(1)); !done.getAsBoolean(); ) {
-      assertThat(patience.passed()).isFalse();
-      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
     }
   }
 
