@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.ScratchDisk;
 import turntable.kernel.runtime.RowStream;
@@ -13,10 +14,14 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.sql.memory.WorkMemory;
 
-/** Batches appended to a scratch file, and read back by position. */
+/**
+ * Batches appended to a scratch file, each after its length and checksum, and read back by
+ * position.
+ */
 public final class SpillFile implements Run.Held {
   static final long PIECE_BYTES = 256 << 10;
   private static final long BYTES_BETWEEN_CHECKS = 16 << 20;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Run run;
   private final ScratchDisk disk;
@@ -57,9 +62,13 @@ public final class SpillFile implements Run.Held {
     }
     byte[] bytes = encode(batch);
     largestBatch = Math.max(largestBatch, bytes.length);
-    ByteBuffer frame =
-        ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).flip();
     long start = end;
+    ByteBuffer frame =
+        ByteBuffer.allocate(HEADER_BYTES + bytes.length)
+            .putInt(bytes.length)
+            .putInt(checksum(start, bytes))
+            .put(bytes)
+            .flip();
     end =
         disk.use(() -> {
           while (frame.hasRemaining()) {
@@ -79,9 +88,27 @@ public final class SpillFile implements Run.Held {
 
   public Read read(long position) {
     run.environment().checkCancelled();
-    ByteBuffer bytes =
-        disk.use(() -> read(position + Integer.BYTES, read(position, Integer.BYTES).getInt()));
-    return new Read(BatchBytes.decode(bytes), position + Integer.BYTES + bytes.capacity());
+    ByteBuffer bytes = disk.use(() -> readChecked(position));
+    return new Read(BatchBytes.decode(bytes), position + HEADER_BYTES + bytes.capacity());
+  }
+
+  private ByteBuffer readChecked(long position) throws IOException {
+    ByteBuffer header = read(position, HEADER_BYTES);
+    int length = header.getInt();
+    if (length > 0 && length <= largestBatch) {
+      ByteBuffer bytes = read(position + HEADER_BYTES, length);
+      if (header.getInt() == checksum(position, bytes.array())) {
+        return bytes;
+      }
+    }
+    throw new IOException("the file is damaged");
+  }
+
+  /** A sound batch from another place, or another file, fails it too. */
+  private int checksum(long position, byte[] bytes) {
+    CRC32C sum = new CRC32C();
+    sum.update(bytes);
+    return (int) sum.getValue() ^ Long.hashCode(position) ^ System.identityHashCode(this);
   }
 
   /** The batches between two positions. */

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import turntable.parquet.ParquetRows;
 import turntable.proxy.wire.Utf8;
@@ -40,10 +41,12 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
   private final boolean chosen;
   private final Environment environment;
   private final Charge memory;
+  private final CRC32C received = new CRC32C();
   private @Nullable FileChannel file;
   private @Nullable ParquetRows rows;
   private @Nullable Object @Nullable [] row;
   private long rowsTaken;
+  private boolean checked;
 
   /** With {@code chosen}, the statement lists its columns, and the file may have others too. */
   public ParquetCopy(
@@ -78,6 +81,10 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
                 + (rowsTaken + 1)
                 + (rows.failedColumn() == null ? "" : ", column " + rows.failedColumn()));
       }
+      if (row == null && !checked) {
+        requireAsReceived(requireNonNull(file));
+        checked = true;
+      }
     }
     return row != null;
   }
@@ -106,6 +113,7 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
               StandardOpenOption.DELETE_ON_CLOSE);
       long unchecked = 0;
       for (byte[] part = client.nextMessage(); part != null; part = client.nextMessage()) {
+        received.update(part);
         unchecked += part.length;
         if (unchecked > BYTES_PER_SPACE_CHECK) {
           unchecked = 0;
@@ -121,6 +129,26 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
     } catch (IOException e) {
       throw new SqlException(
           SqlState.DISK_FULL, "the proxy cannot hold the Parquet file: " + e.getMessage());
+    }
+  }
+
+  /** Most Parquet files have no checksums, so the disk could have changed any row unnoticed. */
+  private void requireAsReceived(FileChannel stored) {
+    CRC32C found = new CRC32C();
+    ByteBuffer part = ByteBuffer.allocate(64 << 10);
+    try {
+      for (long at = 0; stored.read(part.clear(), at) > 0; at += part.limit()) {
+        environment.checkCancelled();
+        found.update(part.flip());
+      }
+      if (found.getValue() != received.getValue()) {
+        throw new IOException("it is damaged");
+      }
+    } catch (IOException e) {
+      throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the proxy cannot read back its copy of the Parquet file: " + e.getMessage())
+          .with('H', "Nothing was changed. Send it again.");
     }
   }
 
