@@ -499,7 +499,7 @@ public final class Entries {
    * These entries with the definitions of an earlier position, given those that have since been
    * replaced.
    */
-  public Entries rewound(long position, List<Entry> former) {
+  Entries rewound(long position, List<Item> former) {
     Entries result = this;
     for (Item item : byId.values()) {
       if (item.kind().isDefinition() && item.entry().definedAt() > position) {
@@ -507,11 +507,11 @@ public final class Entries {
       }
     }
     Map<Long, Item> databases = new HashMap<>();
-    for (Entry entry : former) {
-      if (entry.describesDatabase()) {
-        databases.put(entry.id(), Item.of(entry));
+    for (Item item : former) {
+      if (item.entry().describesDatabase()) {
+        databases.put(item.id(), item);
       } else {
-        result = result.put(Item.of(entry));
+        result = result.put(item);
       }
     }
     for (Item item : byId.values()) {
@@ -525,6 +525,11 @@ public final class Entries {
   /** Those that a read of the past may see otherwise than they are today. */
   public Stream<Item> withPast() {
     return byId.values().stream().filter(item -> item.entry().hasPast());
+  }
+
+  /** Those of {@link #withPast} that are not shared with the others. */
+  public List<Item> apartFrom(Entries others) {
+    return withPast().filter(item -> !item.equals(others.byId(item.id()))).toList();
   }
 
   /** For entries that lack some temporary objects. Empty if a lasting one rests on any. */

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.catalog.api.Room;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
@@ -78,6 +79,11 @@ public final class Item {
                 table.nextColumnId(),
                 table.indexes()))
         : decoded;
+  }
+
+  /** About how much of the heap it keeps from the collector. */
+  long bytes() {
+    return Room.bytesOf(entry) * (kept == null ? 1 : 3);
   }
 
   public Entry entry() {

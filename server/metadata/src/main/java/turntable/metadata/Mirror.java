@@ -32,6 +32,7 @@ public final class Mirror {
         Interner.<List<Definition.TableColumn>>newWeakInterner()::intern;
     final AtomicReference<@Nullable CountDownLatch> pulling = new AtomicReference<>();
     final AtomicLong keptBytes = new AtomicLong();
+    final FormerItems former = new FormerItems();
     volatile Entries current = Entries.EMPTY;
 
     /** The first entries stay decoded, so a catalog of modest size is never decoded twice. */
@@ -86,6 +87,10 @@ public final class Mirror {
         .in(database);
   }
 
+  public FormerItems former() {
+    return copy.former;
+  }
+
   /** See {@link Catalog#find}. */
   public Earlier find(Instant time, Deadline deadline) {
     return Overdue.await(catalog.find(time.toEpochMilli(), deadline));
@@ -107,7 +112,7 @@ public final class Mirror {
     // These come first, so that the answer covers every change that they have.
     Entries today = confirmed(deadline);
     return Overdue.await(catalog.formerEntries(position, onlyLasting, deadline))
-        .map(former -> today.rewound(position, former));
+        .map(former -> today.rewound(position, former.stream().map(copy.former::itemOf).toList()));
   }
 
   private void pull(long position, CountDownLatch ended, Deadline deadline) {

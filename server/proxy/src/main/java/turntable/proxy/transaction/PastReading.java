@@ -2,10 +2,12 @@ package turntable.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.ref.SoftReference;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Earlier;
@@ -13,6 +15,7 @@ import turntable.controlapi.Retention;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
+import turntable.net.Deadline;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.dispatch.retry.RetryBudget;
 import turntable.proxy.plan.CachedPlan;
@@ -28,10 +31,22 @@ import turntable.sql.schema.StoredObject;
  */
 public final class PastReading {
 
-  /** {@code entries} have the roles of the committed entries whose stamp is {@code today}. */
-  private record Moment(@Nullable Instant time, long position, Entries entries, Object today) {}
+  /**
+   * @param entries have the roles of the committed entries whose stamp is {@code today}
+   * @param former those of them that had been replaced when they were fetched
+   */
+  private record Moment(
+      @Nullable Instant time, long position, Entries entries, List<Item> former, Object today) {}
 
-  private record Shown(Object basis, long roleId, Entries entries) {}
+  /** Between transactions its definitions are not counted, so the collector may take them. */
+  private record Named(Instant time, long position, SoftReference<Moment> moment) {
+    Named(Moment moment) {
+      this(requireNonNull(moment.time()), moment.position(), new SoftReference<>(moment));
+    }
+  }
+
+  /** They can be worked out again, so the collector may take them. */
+  private record Shown(Object basis, long roleId, SoftReference<Entries> entries) {}
 
   /** The position that a time stands for, which goes along to another proxy. */
   public record Carried(String time, long position) {}
@@ -42,7 +57,7 @@ public final class PastReading {
   private final Supplier<@Nullable String> temporarySchema;
 
   /** Kept between transactions, so that one setting always means the same position. */
-  private @Nullable Moment named;
+  private @Nullable Named named;
 
   /** What the setting meant at the last proxy, until it is first used here. */
   private @Nullable Carried carried;
@@ -77,9 +92,7 @@ public final class PastReading {
 
   /** Null unless a time has been given a position. */
   public @Nullable Carried carry() {
-    return named == null
-        ? carried
-        : new Carried(requireNonNull(named.time()).toString(), named.position());
+    return named == null ? carried : new Carried(named.time().toString(), named.position());
   }
 
   public void resume(@Nullable Carried from) {
@@ -121,6 +134,7 @@ public final class PastReading {
   }
 
   private void enter(Moment moment) {
+    cluster.mirror().former().hold(moment.former());
     entered = moment;
     transaction.work().readAt(moment.position());
   }
@@ -129,7 +143,8 @@ public final class PastReading {
   private Moment momentOf(Instant time) {
     if (named != null && time.equals(named.time())) {
       requireRetained(time);
-      return named;
+      Moment kept = named.moment().get();
+      return kept != null ? kept : name(time, named.position());
     }
     Earlier found = RetryBudget.waitFor(deadline -> cluster.mirror().find(time, deadline));
     boolean told = found.nowMillis() != 0;
@@ -149,9 +164,14 @@ public final class PastReading {
               "came twice, since the catalog's clocks were set back")
           .with('H', "Use the time of a commit from turntable.commits.");
     }
-    named = momentAt(time, position);
+    return name(time, position);
+  }
+
+  private Moment name(Instant time, long position) {
+    Moment moment = momentAt(time, position);
+    named = new Named(moment);
     carried = null;
-    return named;
+    return moment;
   }
 
   private void requireRetained(Instant time) {
@@ -176,9 +196,9 @@ public final class PastReading {
 
   private Moment momentAt(@Nullable Instant time, long position) {
     Entries entries =
-        RetryBudget.waitFor(deadline -> cluster.mirror().asAt(position, deadline))
+        fetch(deadline -> cluster.mirror().asAt(position, deadline))
             .or(() ->
-                RetryBudget.waitFor(deadline -> cluster.mirror().lastingAt(position, deadline))
+                fetch(deadline -> cluster.mirror().lastingAt(position, deadline))
                     .map(this::requireNoTemporary))
             .orElseThrow(() ->
                 new SqlException(
@@ -187,7 +207,13 @@ public final class PastReading {
                     .with(
                         'H',
                         "It starts when the cluster is made or restored, or its upgrade is finalized."));
-    return new Moment(time, position, entries, entries.stamp());
+    return new Moment(
+        time, position, entries, entries.apartFrom(cluster.mirror().current()), entries.stamp());
+  }
+
+  private Optional<Entries> fetch(Function<Deadline, Optional<Entries>> request) {
+    return RetryBudget.waitFor(
+        deadline -> cluster.mirror().former().fetch(deadline, () -> request.apply(deadline)));
   }
 
   /** Without its temporary tables, a session's names could mean lasting ones. */
@@ -215,15 +241,16 @@ public final class PastReading {
     Moment moment = requireNonNull(entered);
     Entries today = cluster.mirror().current();
     if (!today.stamp().equals(moment.today())) {
-      boolean isNamed = moment.equals(named);
+      boolean isNamed = named != null && named.moment().refersTo(moment);
       entered =
           moment =
               new Moment(
                   moment.time(),
                   moment.position(),
                   moment.entries().withClusterOf(today),
+                  moment.former(),
                   today.stamp());
-      named = isNamed ? moment : named;
+      named = isNamed ? new Named(moment) : named;
     }
     return moment.entries();
   }
@@ -283,14 +310,19 @@ public final class PastReading {
   /** The entries as the catalogs show them to a role. They name only roles that exist today. */
   public Entries shownTo(long roleId) {
     Entries then = entries();
-    if (shown == null || !shown.basis().equals(then.stamp()) || shown.roleId() != roleId) {
+    Entries result =
+        shown != null && shown.basis().equals(then.stamp()) && shown.roleId() == roleId
+            ? shown.entries().get()
+            : null;
+    if (result == null) {
       Entries open =
           hidesFrom(roleId)
               ? DroppedNames.removedFrom(then, new Rights(cluster.mirror().current(), roleId))
               : then;
-      shown = new Shown(then.stamp(), roleId, DroppedRoles.removedFrom(open));
+      result = DroppedRoles.removedFrom(open);
+      shown = new Shown(then.stamp(), roleId, new SoftReference<>(result));
     }
-    return shown.entries().in(transaction.entries().database());
+    return result.in(transaction.entries().database());
   }
 
   /** All of them, as under an imported snapshot. */
@@ -328,6 +360,9 @@ public final class PastReading {
   }
 
   void endTransaction() {
+    if (entered != null) {
+      cluster.mirror().former().release(entered.former());
+    }
     entered = null;
     if (settings.values().asOf() == null) {
       named = null;

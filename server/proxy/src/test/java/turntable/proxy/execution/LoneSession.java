@@ -158,6 +158,12 @@ final class LoneSession implements AutoCloseable {
             .toBytes());
   }
 
+  void drop(Item item) {
+    Transaction work = real.begin(Transaction.Isolation.READ_COMMITTED);
+    work.stage(new EntryChange.Drop(item.id(), item.entry().definedAt()));
+    work.commit();
+  }
+
   private Item create(Entry.Name name, long id, Entry.Kind kind, byte[] definition) {
     Transaction work = real.begin(Transaction.Isolation.READ_COMMITTED);
     work.stage(new EntryChange.Create(new Entry(name, id, kind, 0, definition), Engine.A));
