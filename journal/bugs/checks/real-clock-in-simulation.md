@@ -6,6 +6,9 @@ Found by CI.
 
 **Cause.** `FileStore` timed its requests by a reference to `System::nanoTime`, which the simulation does not replace. In a cold JVM the store passed for slow, and files were opened ahead. Traces of 20 runs first differed there.
 
-**Fix.** It calls the clock, and so gets the simulated one. A model reviewer saw that engines pass in such a reference too. Simulated engines now get a stopwatch that stands still, so they never open files ahead.
+**Fix.** The agent now redirects method references as it does calls, in static fields too, and knows `InstantSource.system()`. It also rewrites the JDBC driver, which reads the clock.
+So the product needs no care, and simulated engines time their store again and can open files ahead.
 
-**Test.** `ClusterSimulationTest.promisesHoldUnderFaultsAndASeedReplaysExactly`.
+**Failed tries.** A lambda in `FileStore` left five other references. A stopwatch that stood still kept simulated engines from ever opening files ahead.
+
+**Tests.** `ClusterSimulationTest.everyWayToReadAClockGivesSimulatedTime`, which fails with the former agent, and `promisesHoldUnderFaultsAndASeedReplaysExactly`.

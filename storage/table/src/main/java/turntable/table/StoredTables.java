@@ -93,7 +93,7 @@ public final class StoredTables implements Tables, AutoCloseable {
     this(catalog, blobs, settings, System::nanoTime);
   }
 
-  public StoredTables(Catalog catalog, BlobStore blobs, Settings settings, LongSupplier stopwatch) {
+  StoredTables(Catalog catalog, BlobStore blobs, Settings settings, LongSupplier stopwatch) {
     this.settings = settings;
     store = new FileStore(blobs, new SharedCache(settings.cacheBytes()), stopwatch);
     history = new TableHistory(catalog, store);

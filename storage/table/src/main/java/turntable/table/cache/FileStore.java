@@ -72,8 +72,7 @@ public final class FileStore {
   private volatile long lastRequestAt = System.nanoTime();
 
   public FileStore(BlobStore blobs, SharedCache cache) {
-    // The simulation cannot replace the clock behind a method reference.
-    this(blobs, cache, () -> System.nanoTime());
+    this(blobs, cache, System::nanoTime);
   }
 
   /** {@code stopwatch} times the requests, and so decides how much each one fetches. */

@@ -3,13 +3,21 @@ package turntable.system.simulation;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
@@ -17,10 +25,13 @@ import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.security.ProtectionDomain;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Rewrites classes as they load so that they call {@link Hooks}. The product then runs as it is,
@@ -32,6 +43,7 @@ public final class Agent implements ClassFileTransformer {
           "turntable/",
           "com/github/benmanes/caffeine/",
           "io/microraft/",
+          "org/postgresql/",
           "java/util/concurrent/",
           "java/lang/VirtualThread",
           "java/util/ImmutableCollections");
@@ -45,11 +57,13 @@ public final class Agent implements ClassFileTransformer {
 
   private final ClassDesc hooks = ClassDesc.of(Hooks.class.getName());
   private final Map<String, MethodTypeDesc> replacements = new HashMap<>();
+  private final Set<String> replacedNames = new HashSet<>();
 
   private Agent() {
     for (Method method : Hooks.class.getMethods()) {
       Hooks.Replaces replaces = method.getAnnotation(Hooks.Replaces.class);
       if (replaces != null) {
+        replacedNames.add(method.getName());
         replacements.put(
             key(replaces.value(), method.getName(), method.getParameterCount()),
             MethodType.methodType(method.getReturnType(), method.getParameterTypes())
@@ -108,11 +122,63 @@ public final class Agent implements ClassFileTransformer {
                 ClassFile.ClassHierarchyResolverOption.of(
                     ClassHierarchyResolver.ofResourceParsing(loader)));
     ClassModel model = files.parse(bytes);
+    if (loader != null && !preempted && !usesAnyReplaced(model)) {
+      return null;
+    }
     return files.transformClass(
         model,
-        ClassTransform.transformingMethodBodies(
-            method -> !method.methodName().equalsString("<clinit>"),
-            (code, element) -> rewrite(code, element, preempted)));
+        (type, part) -> {
+          if (part instanceof MethodModel method) {
+            // A class loads once in a JVM, but the references that it keeps serve every run.
+            CodeTransform change =
+                method.methodName().equalsString("<clinit>")
+                    ? this::rewriteReference
+                    : (code, element) -> rewrite(code, element, preempted);
+            type.transformMethod(method, MethodTransform.transformingCode(change));
+          } else {
+            type.with(part);
+          }
+        });
+  }
+
+  /** Few classes do, and rewriting all would take most of a short run's time. */
+  private boolean usesAnyReplaced(ClassModel model) {
+    for (PoolEntry entry : model.constantPool()) {
+      if (entry instanceof MemberRefEntry member
+          && replacedNames.contains(member.name().stringValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A method reference is called from a hidden class, which no agent sees. */
+  private void rewriteReference(CodeBuilder code, CodeElement element) {
+    if (element instanceof InvokeDynamicInstruction site) {
+      List<ConstantDesc> arguments = new ArrayList<>(site.bootstrapArgs());
+      arguments.replaceAll(this::replaced);
+      code.invokedynamic(
+          site.invokedynamic().asSymbol().withArgs(arguments.toArray(new ConstantDesc[0])));
+    } else {
+      code.with(element);
+    }
+  }
+
+  private ConstantDesc replaced(ConstantDesc argument) {
+    if (argument instanceof DirectMethodHandleDesc target) {
+      String owner = target.owner().descriptorString();
+      MethodTypeDesc replacement =
+          replacements.get(
+              key(
+                  owner.substring(1, owner.length() - 1),
+                  target.methodName(),
+                  target.invocationType().parameterCount()));
+      if (replacement != null) {
+        return MethodHandleDesc.ofMethod(
+            DirectMethodHandleDesc.Kind.STATIC, hooks, target.methodName(), replacement);
+      }
+    }
+    return argument;
   }
 
   private void rewrite(CodeBuilder code, CodeElement element, boolean preempted) {
@@ -152,7 +218,7 @@ public final class Agent implements ClassFileTransformer {
       case FieldInstruction field
           when is(field, Opcode.GETSTATIC, "java/util/ImmutableCollections", "REVERSE") ->
           code.iconst_0();
-      default -> code.with(element);
+      default -> rewriteReference(code, element);
     }
   }
 

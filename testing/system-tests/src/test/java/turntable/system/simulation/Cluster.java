@@ -292,7 +292,7 @@ final class Cluster {
         new EngineNode(
             transport,
             catalog,
-            new StoredTables(catalog, store, storage, () -> 0),
+            new StoredTables(catalog, store, storage),
             queries,
             EngineNode.Settings.defaults(self)));
   }

@@ -65,6 +65,11 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void everyWayToReadAClockGivesSimulatedTime() throws Exception {
+    assertThat(simulate(Clocks.class, 0, 1)).containsExactly("real readings: 0");
+  }
+
+  @Test
   void engineNodesThatLeaveOnPurposeLoseNoLock() throws Exception {
     long count = Long.getLong("simulation.count", 12);
     List<String> report =

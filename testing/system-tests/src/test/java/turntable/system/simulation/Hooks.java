@@ -4,6 +4,7 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -72,6 +73,11 @@ public final class Hooks {
   @Replaces("java/time/Instant")
   public static Instant now() {
     return Instant.ofEpochMilli(currentTimeMillis());
+  }
+
+  @Replaces("java/time/InstantSource")
+  public static InstantSource system() {
+    return Hooks::now;
   }
 
   @Replaces("java/util/concurrent/ThreadLocalRandom")
