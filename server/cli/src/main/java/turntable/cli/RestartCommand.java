@@ -78,8 +78,8 @@ final class RestartCommand implements Callable<Integer> {
       }
       List<NodeDescription> running = startThoseThatAreDown(cluster, nodes);
       Restart.Settings settings = new Restart.Settings(atOnce, Duration.ofSeconds(seconds), cut);
-      cluster.withCatalog((_, catalog) -> {
-        new Restart(cluster, catalog, settings, System.out::println).replace(running);
+      cluster.withCatalog((transport, catalog) -> {
+        new Restart(cluster, transport, catalog, settings, System.out::println).replace(running);
         return running;
       });
       for (NodeDescription node : nodes) {

@@ -23,9 +23,13 @@ public final class BatchProtocol {
   public static final Method<Verdict, Method.Nothing> CHECKED =
       Method.of("batch.checked", Verdict.class, Method.Nothing.class);
 
-  /** Engine nodes serve this one. A batch node sends it twice a second while it starts Spark. */
+  /** Engine nodes serve this one too. It comes twice a second during a planned start. */
   public static final Method<Method.Nothing, Method.Nothing> STARTING =
       Method.of("batch.starting", Method.Nothing.class, Method.Nothing.class);
+
+  /** Whether all the executors that are due take tasks. */
+  public static final Method<Method.Nothing, Boolean> STAFFED =
+      Method.of("batch.staffed", Method.Nothing.class, Boolean.class);
 
   public static final Method<Method.Nothing, Jobs> JOBS =
       Method.of("batch.jobs", Method.Nothing.class, Jobs.class);

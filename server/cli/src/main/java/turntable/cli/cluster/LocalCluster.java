@@ -114,6 +114,11 @@ public final class LocalCluster {
         started,
         node -> !NodeLock.isCopying(directory, node) || patience.passed(),
         Deadline.after(START_WAIT));
+    awaitExecutors(started.keySet());
+  }
+
+  private void awaitExecutors(Set<NodeDescription> started) throws IOException {
+    new SparkExecutors(directory, description).awaitAfter(started);
   }
 
   private boolean becomesReadySoon(NodeDescription node) throws IOException {
@@ -171,7 +176,11 @@ public final class LocalCluster {
     if (!NodeLock.isReady(directory, node) && canServe(node) && catalogStatus().leader() != null) {
       awaitReady(node);
     }
-    return NodeLock.isReady(directory, node);
+    boolean serves = NodeLock.isReady(directory, node);
+    if (serves) {
+      awaitExecutors(started.keySet());
+    }
+    return serves;
   }
 
   /**
@@ -237,6 +246,7 @@ public final class LocalCluster {
     }
     awaitStage(node, successor, Stage.SERVING);
     awaitReady(node);
+    awaitExecutors(Set.of(node));
   }
 
   private void awaitStage(NodeDescription node, Process process, Stage stage) throws IOException {

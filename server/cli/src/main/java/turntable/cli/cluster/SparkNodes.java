@@ -34,7 +34,7 @@ import turntable.net.Transport;
 import turntable.table.Tables;
 
 /** Wires a node's part in the Spark cluster. */
-record SparkNodes(
+public record SparkNodes(
     ClusterDirectory directory,
     ClusterDescription cluster,
     NodeDescription self,
@@ -49,7 +49,7 @@ record SparkNodes(
   /** More of the answers than this go to disk. */
   private static final long ANSWER_BYTES = 16 << 20;
 
-  static boolean isOne(NodeDescription node) {
+  public static boolean isOne(NodeDescription node) {
     return node.memberRole() == Role.BATCH || node.memberRole() == Role.SPARK_WORKER;
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -23,8 +24,11 @@ import turntable.catalog.api.Member;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.ProcessNote;
+import turntable.cli.cluster.SparkNodes;
+import turntable.engine.run.BatchStart;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.Transport;
 
 /**
  * Replaces nodes a group at a time: a zone, or without zones one node of each role. It keeps no
@@ -44,6 +48,8 @@ public final class Restart {
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
   private final LocalCluster cluster;
+  private final Transport transport;
+  private final CatalogClient catalog;
   private final Settings settings;
   private final Slack slack;
   private final Consumer<String> report;
@@ -57,8 +63,14 @@ public final class Restart {
   private final Lock switching = new ReentrantLock();
 
   public Restart(
-      LocalCluster cluster, CatalogClient catalog, Settings settings, Consumer<String> report) {
+      LocalCluster cluster,
+      Transport transport,
+      CatalogClient catalog,
+      Settings settings,
+      Consumer<String> report) {
     this.cluster = cluster;
+    this.transport = transport;
+    this.catalog = catalog;
     this.settings = settings;
     this.report = report;
     this.slack = new Slack(cluster.description(), catalog, report);
@@ -144,10 +156,14 @@ public final class Restart {
   }
 
   private void stopAndStart(NodeDescription node, @Nullable Process standingBy) throws IOException {
+    AtomicBoolean done = new AtomicBoolean();
     switching.lock();
     try {
       throwFirstFailure();
       slack.awaitFor(node);
+      if (SparkNodes.isOne(node)) {
+        BatchStart.announceRestart(transport, catalog, done::get);
+      }
       Duration patience = settings.cut() ? settings.patience() : Duration.ofDays(1);
       if (standingBy != null) {
         if (node.memberRole() == Member.Role.ENGINE_A
@@ -171,6 +187,7 @@ public final class Restart {
       failure.compareAndSet(null, e);
       throw e;
     } finally {
+      done.set(true);
       switching.unlock();
     }
   }

@@ -16,8 +16,11 @@ import turntable.net.Transport;
  * that has failed.
  */
 public final class BatchStart {
-  /** Several times what a start takes on a busy machine. */
-  private static final Duration LONGEST = Duration.ofSeconds(60);
+  /** Several times what a start usually takes. */
+  public static final Duration LONGEST = Duration.ofSeconds(60);
+
+  /** A start that takes longer has failed, however busy the machine is. */
+  public static final Duration SLOWEST = Duration.ofMinutes(3);
 
   private static final Duration REPEAT = Duration.ofMillis(500);
 
@@ -35,9 +38,15 @@ public final class BatchStart {
     announce(transport, catalog, Member.Role.BATCH, end::passed);
   }
 
+  /** For a command that replaces either node, as neither process can speak between the two. */
+  public static void announceRestart(Transport transport, Catalog catalog, BooleanSupplier done) {
+    announce(transport, catalog, Member.Role.ENGINE_B, done);
+    announce(transport, catalog, Member.Role.BATCH, done);
+  }
+
   private static void announce(
       Transport transport, Catalog catalog, Member.Role to, BooleanSupplier started) {
-    Deadline end = Deadline.after(LONGEST);
+    Deadline end = Deadline.after(SLOWEST);
     Thread.startVirtualThread(() -> {
       while (!started.getAsBoolean() && !end.passed()) {
         for (Member node : catalog.fleet().withRole(to)) {

@@ -36,15 +36,15 @@ final class BatchNode implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("batch-sweeper").factory());
 
-  BatchNode(SparkRoles.Host host, SparkRoles.Batch batch, Map<String, String> settings) {
-    BatchStart workers = new BatchStart();
-    workers.listen(batch.transport());
+  BatchNode(SparkRoles.Host host, SparkRoles.Batch batch, SparkSettings settings) {
+    BatchStart planned = new BatchStart();
+    planned.listen(batch.transport());
     cluster =
         new ClusterEngine(
-            host.scratch(),
             settings,
+            batch,
             new Door(host, batch),
-            new Attendance(batch.planned(), workers));
+            new Attendance(planned, settings.longestSilence()));
     services =
         new Services(
             Engine.B,
@@ -56,6 +56,11 @@ final class BatchNode implements AutoCloseable {
             new StagedViews(batch.tables(), CACHE_BYTES),
             null);
     serve(batch.transport());
+    batch
+        .transport()
+        .serve(
+            BatchProtocol.STAFFED,
+            _ -> CompletableFuture.completedFuture(cluster.executors() >= settings.executorsDue()));
     var _ = sweeper.scheduleWithFixedDelay(this::endForsakenJobs, 1, 1, TimeUnit.SECONDS);
   }
 

@@ -1,6 +1,5 @@
 package turntable.spark.cluster;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.dialectb.DialectB;
 import turntable.engine.batch.BatchLimits;
+import turntable.engine.batch.SparkRoles;
 import turntable.engine.run.AgainException;
+import turntable.engine.run.BatchStart;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.QueryEngine;
@@ -45,9 +46,6 @@ import turntable.sql.type.SqlType;
 final class ClusterEngine implements QueryEngine {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterEngine.class);
 
-  /** With no executor for this long, the driver registers anew. */
-  static final Duration WAIT_FOR_EXECUTORS = Duration.ofSeconds(60);
-
   /** For a job that comes when they have been gone for longer. */
   private static final Duration LEAST_WAIT = Duration.ofMillis(500);
 
@@ -72,33 +70,39 @@ final class ClusterEngine implements QueryEngine {
 
   private volatile boolean closed;
 
-  ClusterEngine(Path scratch, Map<String, String> settings, Door door, Attendance attendance) {
+  ClusterEngine(SparkSettings settings, SparkRoles.Batch batch, Door door, Attendance attendance) {
     this.door = door;
     this.attendance = attendance;
     driver =
         Driver.ofCluster(
-            scratch,
-            settings,
+            settings.host().scratch(),
+            settings.ofDriver(batch.executorMb()),
             context ->
                 List.of(events, attendance)
                     .forEach(each -> context.listenerBus().addToQueue(each, "turntable")));
     spark = new SparkEngine(driver);
-    Thread.ofPlatform().daemon().name("spark-watch").start(this::watch);
+    // Only now, as the driver's own start may have taken any time.
+    if (batch.planned()) {
+      attendance.expectWithin(BatchStart.LONGEST);
+    }
+    Thread.ofPlatform()
+        .daemon()
+        .name("spark-watch")
+        .start(() -> watch(settings.registersAgainAfter()));
   }
 
   /** A master that has lost its memory of the driver never gives it another executor. */
-  private void watch() {
-    for (Deadline patience = Deadline.after(WAIT_FOR_EXECUTORS); !closed; ) {
+  private void watch(Duration wait) {
+    for (Deadline patience = Deadline.after(wait); !closed; ) {
       try {
         SparkContext context = driver.context();
-        executors = context.isStopped() ? 0 : context.getExecutorIds().size();
-
+        executors = attendance.callRoll(context);
         if (context.isStopped() || patience.passed()) {
           LOG.warn("the Spark cluster has no executor for this node, which registers again");
           driver.restart();
         }
-        if (executors > 0 || context.isStopped()) {
-          patience = Deadline.after(WAIT_FOR_EXECUTORS);
+        if (context.isStopped() || context.getExecutorIds().nonEmpty()) {
+          patience = Deadline.after(wait);
         }
       } catch (RuntimeException e) {
         LOG.warn("could not start Spark's driver: {}", e.toString());

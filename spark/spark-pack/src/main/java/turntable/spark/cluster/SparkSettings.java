@@ -2,14 +2,17 @@ package turntable.spark.cluster;
 
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
+import org.apache.spark.network.util.JavaUtils;
 import turntable.catalog.api.Member;
 import turntable.engine.batch.SparkRoles;
+import turntable.engine.run.BatchStart;
 import turntable.engineapi.Builds;
 import turntable.net.Secrets;
 
@@ -32,6 +35,7 @@ record SparkSettings(SparkRoles.Host host) {
   /** A frozen executor holds up its tasks, and those that read from it, for this long. */
   private static final String LONGEST_SILENCE = "7s";
 
+  private static final String SILENCE = "spark.storage.blockManagerHeartbeatTimeoutMs";
   private static final String MASTER = "spark.master";
   private static final String EXECUTOR_OPTIONS = "spark.executor.extraJavaOptions";
 
@@ -46,6 +50,23 @@ record SparkSettings(SparkRoles.Host host) {
 
   boolean hasOutsideMaster() {
     return host.settings().containsKey(MASTER);
+  }
+
+  Duration longestSilence() {
+    return Duration.ofMillis(
+        JavaUtils.timeStringAsMs(host.settings().getOrDefault(SILENCE, LONGEST_SILENCE)));
+  }
+
+  /** With no executor. It ends those that are starting, and only an outside master can restart. */
+  Duration registersAgainAfter() {
+    return hasOutsideMaster() ? BatchStart.LONGEST : BatchStart.SLOWEST;
+  }
+
+  /** One for each worker that is up, unless the operator has limited them. */
+  int executorsDue() {
+    return host.settings().containsKey("spark.cores.max")
+        ? 1
+        : Math.max(1, host.catalog().fleet().withRole(Member.Role.SPARK_WORKER).size());
   }
 
   static String masterOf(Member batchNode) {
@@ -66,9 +87,7 @@ record SparkSettings(SparkRoles.Host host) {
     settings.put("spark.authenticate", "true");
     settings.put("spark.network.crypto.enabled", Boolean.toString(host.encrypted()));
     settings.put("spark.network.timeout", "30s");
-    settings.put("spark.network.timeoutInterval", "500ms");
     settings.put("spark.executor.heartbeatInterval", "1s");
-    settings.put("spark.storage.blockManagerHeartbeatTimeoutMs", LONGEST_SILENCE);
     if (!hasOutsideMaster()) {
       settings.put("spark.authenticate.secret", secret("spark"));
       settings.put("spark.network.crypto.cipher", "AES/GCM/NoPadding");
@@ -112,6 +131,8 @@ record SparkSettings(SparkRoles.Host host) {
     settings.put("spark.locality.wait", "0");
     settings.put("spark.scheduler.mode", "FAIR");
     settings.putAll(host.settings());
+    // Attendance keeps this limit in Spark's place.
+    settings.put(SILENCE, "1d");
     settings.put(
         EXECUTOR_OPTIONS, OWN_EXECUTOR_OPTIONS + settings.getOrDefault(EXECUTOR_OPTIONS, ""));
     settings.put("spark.driver.bindAddress", host.host());

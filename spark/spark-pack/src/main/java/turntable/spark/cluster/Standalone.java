@@ -20,7 +20,7 @@ public final class Standalone implements SparkRoles {
                     settings.port(SparkSettings.MASTER_PAGES_PORT),
                     settings.ofDaemon())
                 ._1();
-    BatchNode node = new BatchNode(host, batch, settings.ofDriver(batch.executorMb()));
+    BatchNode node = new BatchNode(host, batch, settings);
     return () -> {
       node.close();
       if (master != null) {

@@ -139,5 +139,7 @@ final class WorkerNode implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     stop();
+    // An executor that is still on its way out would pass for that of this node's successor.
+    ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
   }
 }

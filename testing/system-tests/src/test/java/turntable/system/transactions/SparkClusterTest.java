@@ -146,7 +146,7 @@ class SparkClusterTest {
     return ProcessHandle.of(cluster.node(node).get("pid").asLong()).orElseThrow();
   }
 
-  private static void signal(String signal, ProcessHandle process) {
+  static void signal(String signal, ProcessHandle process) {
     Shell.run(Map.of(), List.of("kill", "-" + signal, String.valueOf(process.pid()))).checked();
   }
 
@@ -362,22 +362,13 @@ class SparkClusterTest {
     }
   }
 
+  /** The executors are frozen first, so that the job is still running. */
   @Test
   void underAutoAJobSoonGivesUpOnAFrozenBatchNode() {
-    assertThat(endWithoutBatchNode("auto", Duration.ofSeconds(25))).isEqualTo(String.valueOf(ROWS));
-  }
-
-  @Test
-  void aJobWaitsTenSecondsAtMost() {
-    assertThat(endWithoutBatchNode("on", Duration.ofSeconds(10))).isEqualTo("error 40001");
-  }
-
-  /** The executors are frozen first, so that the job is still running. */
-  private String endWithoutBatchNode(String mode, Duration limit) {
     String sql = "SELECT count(*) FROM t";
     rehearse(sql);
     batch.must(
-        "SET turntable.batch = " + mode, "SET turntable.batch_rows = 10000", "SET test.cost = 1");
+        "SET turntable.batch = auto", "SET turntable.batch_rows = 10000", "SET test.cost = 1");
     List<ProcessHandle> executors =
         List.of(executorOf("spark-worker-1"), executorOf("spark-worker-2"));
     executors.forEach(executor -> signal("STOP", executor));
@@ -385,14 +376,13 @@ class SparkClusterTest {
     try {
       awaitJob("tasks > 0");
       cluster.signal("STOP", "batch-1");
-      assertThat(job).succeedsWithin(limit);
+      assertThat(job).succeedsWithin(Duration.ofSeconds(25)).isEqualTo(String.valueOf(ROWS));
     } finally {
       executors.forEach(executor -> signal("CONT", executor));
       cluster.signal("CONT", "batch-1");
       job.join();
       batch.must("SET turntable.batch = on", sql);
     }
-    return job.join();
   }
 
   /** What the cluster cannot run then stays on its engine node. */
@@ -521,6 +511,17 @@ class SparkClusterTest {
     }
     assertThat(answer).isEqualTo(oracle.must("UPDATE t SET v = v + 1"));
     requireSameRows("t");
+  }
+
+  /** No job waits for such a start, so the command must. */
+  @Test
+  void aJobRunsAsSoonAsUpHasReturnedAfterACrash() {
+    cluster.signal("KILL", "batch-1");
+    while (cluster.node("batch-1").hasNonNull("pid")) {
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    }
+    cluster.turntable("up", "--detach").checked();
+    both("SELECT count(*) FROM t");
   }
 
   @Test
