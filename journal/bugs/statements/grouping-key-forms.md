@@ -9,7 +9,10 @@ Found by a model tester of clients.
 **Fix.** The binder marks the nodes that PostgreSQL lacks. `KeyForms` pushes negations down, flattens junctions, adds the casts of inlined functions and folds arithmetic, and `Groups` matches those forms.
 Of about 3,000 pairs of a key and an expression over one column, 94 differed before and 2 do now, on either engine.
 
-**Open (`key-synonyms`).** PostgreSQL also takes `round(n)` for `round(n, 0)`, `interval + date` for `date + interval`, and `b = true` for `b`. Here such a part is computed from its columns.
+`round(n)` still missed the key `round(n, 0)`, `interval + date` missed `date + interval`, and `b = true` missed `b`. A model tester then found keys that PostgreSQL folds away.
+`BuiltInBodies` now lists the functions that PostgreSQL writes in SQL, and forms have all their constants worked out. That was checked on 1,351 further pairs, on engine A.
+
+**Open (`key-synonyms`).** PostgreSQL also takes in the body of a stored SQL function, so `following(a)` can be the key `a + 1`. Here it is called. The binder takes in no such body, and to do so would change when each is called.
 Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a > 1)`, PostgreSQL reads some leftover row. Here the key is read.
 
 **Cost.** A query with grouping sets over expressions is restated twice as it is bound.

@@ -6,8 +6,8 @@ Found by a model tester of clients.
 
 **Cause.** Calls were matched by their bound arguments, and two bindings of a subquery are never equal. The select list's call ran again after the grouping.
 
-**Fix.** Calls that hold subqueries are matched by their spelling.
+**Fix.** Calls that hold subqueries are matched by their spelling, or else by their plans and aliases (`Copies`), so `t.id` and `id` are alike. So are other keys with subqueries.
 
-**Open,** under `key-synonyms`: copies that are spelled differently, as with `t.id` and `id`, still count as two.
+**Open,** under `key-synonyms`: if such a call is only a part of an item, PostgreSQL 15 runs it again after the grouping. Here the key is read.
 
 **Test.** `cases/grouping-keys.txt`.

@@ -16,8 +16,6 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.SortKey;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.Query;
-import turntable.sql.syntax.Spelling;
 import turntable.sql.syntax.WindowSpec;
 
 /** What one level of a query reads, and what its expressions ask to have computed before them. */
@@ -45,13 +43,15 @@ final class Block {
   final List<Plan.FunctionScan> setFunctions = new ArrayList<>();
 
   /** Those of them that hold subqueries, as written and as bound. */
-  final List<Map.Entry<Expression, Plan.FunctionScan>> writtenSetFunctions = new ArrayList<>(0);
+  final List<Copies.Bound<Plan.FunctionScan>> writtenSetFunctions = new ArrayList<>(0);
 
   /** Each subquery with what was written for it, in the order of binding. */
-  private final List<Map.Entry<Expr, Query>> subqueries = new ArrayList<>();
+  private final List<Copies.Bound<Expr>> subqueries = new ArrayList<>();
 
-  Expr noteSubquery(Expr bound, Query written) {
-    subqueries.add(Map.entry(bound, written));
+  Expr noteSubquery(Expr bound, Object written) {
+    subqueries.add(
+        new Copies.Bound<>(
+            bound, List.of(bound.getClass(), written), () -> Exprs.freeColumns(bound)));
     return bound;
   }
 
@@ -60,23 +60,13 @@ final class Block {
    * its place, so that the result can be compared.
    */
   Expr comparable(Expr value) {
-    Query written =
-        Exprs.subquery(value) == null
-            ? null
-            : subqueries.stream()
-                .filter(each -> each.getKey().equals(value))
-                .map(Map.Entry::getValue)
-                .findFirst()
-                .orElse(null);
-    return written == null
-        ? Exprs.mapChildren(value, this::comparable)
-        : subqueries.stream()
-            .filter(each ->
-                each.getKey().getClass() == value.getClass()
-                    && Spelling.same(each.getValue(), written))
-            .findFirst()
-            .orElseThrow()
-            .getKey();
+    return subqueries.stream()
+        .filter(each -> each.value().equals(value))
+        .limit(1)
+        .flatMap(own -> subqueries.stream().filter(own::isCopyOf))
+        .findFirst()
+        .map(Copies.Bound::value)
+        .orElseGet(() -> Exprs.mapChildren(value, this::comparable));
   }
 
   void addInputs(String range, List<Column> columns) {

@@ -163,9 +163,14 @@ final class Groups {
 
   private int itemLike(Expr value) {
     List<Expr> items = Field.values(list.items());
+    boolean hasSubquery = Exprs.any(value, node -> Exprs.subquery(node) != null);
+    Block block = scope.block();
     return IntStream.range(0, items.size())
-        .filter(
-            i -> items.get(i).equals(value) && (!hasSets || form(items.get(i)).equals(form(value))))
+        .filter(i ->
+            hasSubquery
+                ? block.comparable(items.get(i)).equals(block.comparable(value))
+                : items.get(i).equals(value)
+                    && (!hasSets || form(items.get(i)).equals(form(value))))
         .findFirst()
         .orElse(-1);
   }
@@ -253,7 +258,7 @@ final class Groups {
    */
   private Expr byForm(Expr value, Expr asBound) {
     if (groupingId == null
-        || keysOfForms.keySet().stream().allMatch(Expr.Reference.class::isInstance)) {
+        || keyIndexes.keySet().stream().allMatch(Expr.Reference.class::isInstance)) {
       return asBound;
     }
     try {
@@ -280,7 +285,7 @@ final class Groups {
   private Expr overForm(Expr part) {
     if (part instanceof Expr.Constant
         || part instanceof Expr.Parameter
-        || part instanceof Expr.Reference) {
+        || (part instanceof Expr.Reference && !keysOfForms.containsKey(part))) {
       return asBound(part);
     }
     List<Integer> alike = keysOfForms.get(part);

@@ -1,19 +1,16 @@
 package turntable.sql.bind;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import turntable.sql.function.Casts;
+import java.util.stream.Stream;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Folding;
 import turntable.sql.plan.RoutineCall;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -27,16 +24,6 @@ final class KeyForms {
   private static final ScalarFunction.Body OWN = (arguments, _) -> arguments[0];
   private static final Pattern MATCHING = Pattern.compile("!?~~?\\*?");
 
-  /** A cast to one of these applies the modifier in a second step. */
-  private static final Set<TypeKind> FITTED_LATER =
-      EnumSet.of(
-          TypeKind.NUMERIC,
-          TypeKind.VARCHAR,
-          TypeKind.BPCHAR,
-          TypeKind.TIME,
-          TypeKind.TIMESTAMP,
-          TypeKind.TIMESTAMPTZ);
-
   private enum Mark {
     OWN,
     CASE_TEST,
@@ -44,10 +31,12 @@ final class KeyForms {
   }
 
   private final Binding binding;
+  private final BuiltInBodies inlined;
   private final IdentityHashMap<Expr, Mark> marks = new IdentityHashMap<>(0);
 
   KeyForms(Binding binding) {
     this.binding = binding;
+    this.inlined = new BuiltInBodies(binding);
   }
 
   /** Notes that PostgreSQL has no such node in this place, though it has the operands. */
@@ -102,6 +91,10 @@ final class KeyForms {
     if (mark != Mark.CASE_TEST && (node instanceof Expr.Compare || node instanceof Expr.InList)) {
       node = Exprs.mapChildren(node, this::asCompared);
     }
+    Expr constant = Folding.overConstants(node);
+    if (constant != null) {
+      return constant;
+    }
     if (mark == Mark.OWN || mark == Mark.CASE_TEST) {
       return wrapped(node);
     }
@@ -113,6 +106,21 @@ final class KeyForms {
           distinct(left, right);
       case Expr.Compare(var how, var left, var right) when how == Comparison.NOT_DISTINCT ->
           negated(distinct(left, right));
+      case Expr.Compare test -> withoutTruthValue(test);
+      case Expr.Case choice
+          when choice.branches().stream().anyMatch(it -> it.condition() instanceof Expr.Constant) ->
+          Folding.prune(node);
+      case Expr.Coalesce choice -> upToConstant(choice);
+      case Expr.CompareArray(var how, var all, var left, Expr.Constant(List<?> elements, var type))
+          when how == (all ? Comparison.NOT_EQUAL : Comparison.EQUAL) && isPlain(elements) -> {
+        Expr list =
+            new Expr.InList(
+                asCompared(left),
+                elements.stream()
+                    .<Expr>map(each -> new Expr.Constant(each, type.element()))
+                    .toList());
+        yield all ? negated(list) : list;
+      }
       case Expr.InList list when mark == Mark.LIST -> oneByOne(list);
       case Expr.Call call when !(call.function().body() instanceof RoutineCall) -> call(call);
       default -> node;
@@ -121,8 +129,41 @@ final class KeyForms {
 
   private Expr asCompared(Expr operand) {
     return operand.type().kind() == TypeKind.VARCHAR && !operand.type().array()
-        ? cast(operand, SqlType.TEXT)
+        ? inlined.cast(operand, SqlType.TEXT)
         : operand;
+  }
+
+  private static boolean isPlain(List<?> elements) {
+    return !elements.isEmpty() && !(elements.getFirst() instanceof List);
+  }
+
+  private static Expr upToConstant(Expr.Coalesce choice) {
+    List<Expr> kept = new ArrayList<>();
+    for (Expr operand : choice.operands()) {
+      if (!(operand instanceof Expr.Constant(var value, _))) {
+        kept.add(operand);
+      } else if (value != null) {
+        kept.add(operand);
+        break;
+      }
+    }
+    if (kept.isEmpty()) {
+      return choice;
+    }
+    return kept.getFirst() instanceof Expr.Constant first
+        ? first
+        : new Expr.Coalesce(kept, choice.type());
+  }
+
+  /** Of {@code b = true} only {@code b} is left. */
+  private Expr withoutTruthValue(Expr.Compare written) {
+    Expr.Compare test = written.left() instanceof Expr.Constant ? written.mirrored() : written;
+    boolean equal = test.comparison() == Comparison.EQUAL;
+    if ((equal || test.comparison() == Comparison.NOT_EQUAL)
+        && test.right() instanceof Expr.Constant(Boolean truth, _)) {
+      return truth == equal ? test.left() : negated(test.left());
+    }
+    return written;
   }
 
   private static Expr distinct(Expr left, Expr right) {
@@ -164,17 +205,22 @@ final class KeyForms {
   }
 
   private static Expr and(List<Expr> terms) {
-    return new Expr.And(
-        flat(terms, term -> term instanceof Expr.And(var inner) ? inner : List.of(term)));
+    return junction(terms, Expr.And.class, Exprs.TRUE, Expr.And::new);
   }
 
   private static Expr or(List<Expr> terms) {
-    return new Expr.Or(
-        flat(terms, term -> term instanceof Expr.Or(var inner) ? inner : List.of(term)));
+    return junction(terms, Expr.Or.class, Exprs.FALSE, Expr.Or::new);
   }
 
-  private static List<Expr> flat(List<Expr> terms, Function<Expr, List<Expr>> parts) {
-    return terms.stream().map(parts).flatMap(List::stream).toList();
+  private static Expr junction(
+      List<Expr> terms, Class<?> kind, Expr neutral, Function<List<Expr>, Expr> join) {
+    List<Expr> flat =
+        terms.stream()
+            .flatMap(
+                term -> kind.isInstance(term) ? Exprs.children(term).stream() : Stream.of(term))
+            .filter(term -> !term.equals(neutral))
+            .toList();
+    return flat.isEmpty() ? neutral : flat.size() == 1 ? flat.getFirst() : join.apply(flat);
   }
 
   /**
@@ -210,52 +256,14 @@ final class KeyForms {
 
   private Expr call(Expr.Call call) {
     List<Expr> arguments = call.arguments();
-    Expr constant =
-        call.function().intrinsic() == ScalarFunction.Intrinsic.NONE
-            ? null
-            : Coercions.fold(call.function(), arguments);
-    if (constant != null) {
-      return constant;
-    }
     SqlType type = call.type();
-    String name = call.function().name();
-    // PostgreSQL writes these functions in SQL, over a cast, and takes their bodies in.
-    return switch (name) {
-      case "||" ->
-          type.equals(SqlType.TEXT)
-              ? ExpressionBinder.operator(binding, name, asTexts(arguments))
-              : call;
-      case "quote_literal", "quote_nullable" ->
-          CallBinder.scalar(binding, name, asTexts(arguments));
-      case "date_part" ->
-          arguments.getLast().type().kind() == TypeKind.DATE
-              ? CallBinder.scalar(
-                  binding,
-                  name,
-                  List.of(arguments.getFirst(), cast(arguments.getLast(), SqlType.TIMESTAMP)))
-              : call;
-      case "cast" ->
-          type.hasModifier()
-                  && type.named() == null
-                  && !type.array()
-                  && FITTED_LATER.contains(type.kind())
-                  && arguments.getFirst().type().kind() != type.kind()
-              ? cast(cast(arguments.getFirst(), type.unmodified()), type)
-              : call;
-      default -> call;
-    };
-  }
-
-  private List<Expr> asTexts(List<Expr> values) {
-    return Exprs.map(values, value -> cast(value, SqlType.TEXT));
-  }
-
-  private Expr cast(Expr value, SqlType type) {
-    ScalarFunction cast =
-        value.type().equals(type) ? null : Casts.find(value.type(), type, Casts.Context.EXPLICIT);
-    return cast == null
-        ? value
-        : requireNonNullElse(
-            Coercions.fold(cast, List.of(value)), binding.call(cast, List.of(value)));
+    return call.function().name().equals("cast")
+            && type.hasModifier()
+            && type.named() == null
+            && !type.array()
+            && type.kind().isFittedAfterCast()
+            && arguments.getFirst().type().kind() != type.kind()
+        ? inlined.cast(inlined.cast(arguments.getFirst(), type.unmodified()), type)
+        : inlined.of(call);
   }
 }

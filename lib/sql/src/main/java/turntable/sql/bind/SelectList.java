@@ -78,6 +78,7 @@ final class SelectList {
             "target lists can have at most " + StatementLimits.MAX_COLUMNS + " entries");
       }
     }
+    SetFunctions.separateRepeats(items, single, scope);
     SelectList list = new SelectList(items, scope);
     single.forEach(list::noteSpelling);
     return list;

@@ -2,6 +2,8 @@ package turntable.sql.bind;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,6 @@ import turntable.sql.syntax.Expression.ColumnId;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Outline;
-import turntable.sql.syntax.Spelling;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -49,22 +50,26 @@ final class SetFunctions {
         scope);
   }
 
-  /** Two bindings of a subquery are never equal, so calls that hold one go by their spelling. */
+  /**
+   * Two bindings of a subquery are never equal, so a call that holds one gives way to its first
+   * copy.
+   */
   private static Plan.FunctionScan firstLike(
       FunctionCall call, Plan.FunctionScan made, Scope scope) {
     if (!Plans.anyExpression(made, node -> Exprs.subquery(node) != null)) {
       return made;
     }
     Block block = scope.block();
+    var bound = new Copies.Bound<>(made, call, () -> Plans.freeColumns(made));
     if (scope.clause() == Clause.GROUP_BY
         || made.arguments().stream().noneMatch(Repeated::wouldShow)) {
-      for (Map.Entry<Expression, Plan.FunctionScan> known : block.writtenSetFunctions) {
-        if (Spelling.same(known.getKey(), call)) {
-          return known.getValue();
+      for (Copies.Bound<Plan.FunctionScan> known : block.writtenSetFunctions) {
+        if (bound.isCopyOf(known)) {
+          return known.value();
         }
       }
     }
-    block.writtenSetFunctions.add(Map.entry(call, made));
+    block.writtenSetFunctions.add(bound);
     return made;
   }
 
@@ -85,6 +90,45 @@ final class SetFunctions {
     if (!scans.contains(scan)) {
       scans.add(scan);
     }
+    return valueOf(scan, scope);
+  }
+
+  /**
+   * If each call is a whole item, PostgreSQL makes them all, even equal ones. That shows if they
+   * are volatile, so those are bound again.
+   */
+  static void separateRepeats(List<Field> items, Map<Integer, Expression> written, Scope scope) {
+    Block block = scope.block();
+    Map<Expr, Plan.FunctionScan> calls = new HashMap<>();
+    block.setFunctions.forEach(scan -> calls.put(valueOf(scan, scope), scan));
+    if (calls.isEmpty()
+        || calls.values().stream()
+            .flatMap(scan -> scan.arguments().stream())
+            .anyMatch(block::hasSetFunction)
+        || !Field.values(items).stream()
+            .filter(block::hasSetFunction)
+            .allMatch(calls::containsKey)) {
+      return;
+    }
+    Set<Expr> seen = new HashSet<>();
+    for (int i = 0; i < items.size(); i++) {
+      Field item = items.get(i);
+      Plan.FunctionScan scan = calls.get(item.value());
+      if (scan != null
+          && !seen.add(item.value())
+          && written.get(i) instanceof FunctionCall call
+          && scope.binding().isVolatile(scan)) {
+        List<Plan.FunctionScan> earlier = List.copyOf(block.setFunctions);
+        block.setFunctions.clear();
+        items.set(i, new Field(item.name(), scope.bind(call)));
+        block.setFunctions.addAll(0, earlier);
+      }
+    }
+    List<Expr> values = Field.values(items);
+    block.setFunctions.sort(Comparator.comparingInt(scan -> values.indexOf(valueOf(scan, scope))));
+  }
+
+  private static Expr valueOf(Plan.FunctionScan scan, Scope scope) {
     return scan.output().size() == 1
         ? new Expr.Reference(scan.output().getFirst())
         : scope.binding().row(Field.of(scan.output()), SqlType.of(TypeKind.RECORD));
@@ -320,11 +364,13 @@ final class SetFunctions {
     for (Plan source : sources.subList(1, sources.size())) {
       Plan next = numbered(source, binding);
       Expr nextNumber = new Expr.Reference(next.output().getLast());
+      // A join reads its right side first, and volatile calls must start in their order.
+      boolean inOrder = binding.isVolatile(source);
       joined =
           new Plan.Join(
               Plan.JoinKind.FULL,
-              joined,
-              next,
+              inOrder ? next : joined,
+              inOrder ? joined : next,
               new Expr.Compare(Expr.Comparison.EQUAL, number, nextNumber),
               false);
       number = new Expr.Coalesce(List.of(number, nextNumber), SqlType.INT8);

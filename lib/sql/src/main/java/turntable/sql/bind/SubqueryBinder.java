@@ -79,7 +79,8 @@ final class SubqueryBinder {
     if (plan.output().getFirst().type().array()) {
       throw SqlException.unsupported("an array of several dimensions");
     }
-    Expr array = scalar(collect(plan, scope.binding()));
+    Expr array =
+        scope.block().noteSubquery(scalar(collect(plan, scope.binding())), List.of("ARRAY", query));
     return new Expr.Coalesce(
         List.of(array, new Expr.Constant(List.of(), array.type())), array.type());
   }
@@ -125,6 +126,10 @@ final class SubqueryBinder {
   }
 
   static Expr quantified(Expression.QuantifiedQuery quantified, Scope scope) {
+    return scope.block().noteSubquery(compareEach(quantified, scope), quantified);
+  }
+
+  private static Expr compareEach(Expression.QuantifiedQuery quantified, Scope scope) {
     Binding binding = scope.binding();
     List<Supplier<Expr>> values =
         quantified.value() instanceof RowOf row

@@ -1,8 +1,6 @@
 package turntable.sql.plan;
 
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.type.TypeKind;
@@ -13,21 +11,13 @@ import turntable.sql.type.TypeKind;
  * are left.
  */
 public final class FoldedModifiers {
-  private static final Set<TypeKind> MODIFIABLE =
-      EnumSet.of(
-          TypeKind.NUMERIC,
-          TypeKind.VARCHAR,
-          TypeKind.BPCHAR,
-          TypeKind.TIME,
-          TypeKind.TIMESTAMP,
-          TypeKind.TIMESTAMPTZ,
-          TypeKind.INTERVAL);
-
   private FoldedModifiers() {}
 
   public static List<Integer> of(Plan query) {
     List<Column> output = query.output();
-    if (output.stream().noneMatch(column -> MODIFIABLE.contains(column.type().kind()))
+    if (output.stream()
+            .map(column -> column.type().kind())
+            .noneMatch(kind -> kind.isFittedAfterCast() || kind == TypeKind.INTERVAL)
         || !Plans.anyExpression(
             query, expr -> expr instanceof Expr.Case || expr instanceof Expr.Coalesce)) {
       return output.stream().map(column -> column.type().typmod()).toList();

@@ -18,6 +18,7 @@ import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
@@ -65,6 +66,20 @@ public final class Folding {
   /** The query without what its constants make needless. */
   public static Plan prune(Plan query) {
     return ConstantColumns.fold(query);
+  }
+
+  /** The same for an expression, whose subqueries stay as they are. */
+  public static Expr prune(Expr expr) {
+    return new Folding(null, UnaryOperator.identity()).apply(expr);
+  }
+
+  /** The value of a node whose operands are constants, if a planner would work it out. */
+  public static @Nullable Expr overConstants(Expr node) {
+    return !(node instanceof Expr.Constant)
+            && node.type().kind() != TypeKind.RECORD
+            && Exprs.children(node).stream().allMatch(Expr.Constant.class::isInstance)
+        ? new Folding(null, UnaryOperator.identity()).constant(node, node.type()).orElse(null)
+        : null;
   }
 
   /** The value of an expression that reads only parameters. */

@@ -52,5 +52,13 @@ public enum TypeKind {
   INET,
   BIT,
   VARBIT,
-  REGPROCEDURE
+  REGPROCEDURE;
+
+  /** Whether a cast to it applies the modifier in a second step. */
+  public boolean isFittedAfterCast() {
+    return switch (this) {
+      case NUMERIC, VARCHAR, BPCHAR, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+      default -> false;
+    };
+  }
 }
