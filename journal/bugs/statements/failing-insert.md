@@ -6,9 +6,9 @@ Found by a model tester of clients.
 
 **Cause.** The writer tested all rows' checks before it looked at any key.
 
-**Fix.** Once a check has failed, it takes the rows one by one. Updates, and loads that are written as files, still test their checks first.
+**Fix.** Once a check has failed, it takes the rows one by one. An update first changes the keys of the rows that come before the bad one, both by key and as they were written. Writes that go to files still test their checks first.
 
-**Open,** as `failing-insert`: serial values are used up for the rows after the bad one, since a writer computes all rows first. No value repeats. Nothing has been tried.
+**Open,** as `failing-insert`: serial values are used up for the rows after the bad one, since a writer computes all rows first. No value repeats.
 
 **Cost.** Such a failing insert waits for the keys of its earlier rows, as in PostgreSQL.
 

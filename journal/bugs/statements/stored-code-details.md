@@ -10,7 +10,7 @@ B181. Found by model testers of stored code and of applications.
 
 Under a handler, the proxy now computes the changes of such a write (`Division.IN_PROXY`), and halves a lot that fails to find the row (`FailingRow`). A locking read halves its locks.
 
-**Open,** as `stored-code-details`: a writer that picks the rows of a locking subquery computes their values too, and gives none if one fails. A write gives none of a lot whose key it waits for in vain.
+A writer that picked the rows of a locking subquery computed their values too, and gave none if one failed. It now computes none. A lot whose key was waited for in vain is now halved too, with no further wait.
 
 **Cost.** A `RETURNING` that reads a sequence or a setting under triggers goes row by row. A write in `RETURN QUERY` under a handler takes two more round trips for each 2,000 rows.
 

@@ -29,11 +29,22 @@ public final class LateDraws {
                     || (Exprs.subquery(node) != null && Exprs.any(node, PlanCutter::isVolatile)));
   }
 
-  /** The same changes, with NULL for each value that draws. */
+  /** The same changes, with NULL for each value that is computed, and so might draw or fail. */
   static Plan without(Plan changes) {
-    return Plans.mapExpressions(
-        Plans.mapChildren(changes, LateDraws::without),
-        value ->
-            Exprs.any(value, PassedRows::isDraw) ? new Expr.Constant(null, value.type()) : value);
+    return switch (changes) {
+      case Plan.Project _ ->
+          Plans.mapExpressions(
+              Plans.mapChildren(changes, LateDraws::without),
+              value ->
+                  value instanceof Expr.Reference || value instanceof Expr.Constant
+                      ? value
+                      : Coercions.nullOf(value.type()));
+      case Plan.With(int id, Plan definition, Plan input) ->
+          new Plan.With(id, definition, without(input));
+      case Plan.SetOperation(var kind, boolean all, Plan locks, Plan writes, var output) ->
+          new Plan.SetOperation(kind, all, locks, without(writes), output);
+      case Plan.Limit _ -> Plans.mapChildren(changes, LateDraws::without);
+      default -> changes;
+    };
   }
 }

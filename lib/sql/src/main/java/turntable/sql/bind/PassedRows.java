@@ -1,7 +1,9 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import turntable.sql.function.Functions;
@@ -66,6 +68,29 @@ record PassedRows(LockingSubquery lockingSubquery, Scope outer) {
         // The second test has no limits.
         late ? new Plan.Limit(writes, NONE, null, List.of()) : writes,
         binding.copies(locks.output()));
+  }
+
+  /** The matches in the order of a subquery in FROM, if their changes draw from a sequence. */
+  Plan inOrder(Plan matches, WriteTarget.OldRow old, List<Field> changes) {
+    Query query = lockingSubquery.query();
+    if (query.order().isEmpty()
+        || changes.stream().noneMatch(each -> Exprs.any(each.value(), PassedRows::isDraw))) {
+      return matches;
+    }
+    CommonTables tables = new CommonTables(query.with(), outer);
+    List<SortKey> keys = List.of();
+    for (Plan node = bind(tables, old, List.of());
+        !(node instanceof Plan.Scan);
+        node = Plans.children(node).getFirst()) {
+      if (node instanceof Plan.Sort sort) {
+        keys = sort.keys();
+      } else if (node instanceof Plan.Project project) {
+        Map<Integer, Expr> values = new HashMap<>();
+        project.assignments().forEach(each -> values.put(each.column().id(), each.value()));
+        keys = Plans.mapKeys(keys, key -> Exprs.substitute(key, values));
+      }
+    }
+    return keys.isEmpty() ? matches : tables.around(new Plan.Sort(matches, keys));
   }
 
   /** These columns of the rows, and NULL for the further ones of {@code shape}. */

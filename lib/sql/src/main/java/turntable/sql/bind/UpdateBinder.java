@@ -32,6 +32,7 @@ final class UpdateBinder {
   private final ChangedRows changed;
   private final List<Field> extras;
   private final @Nullable PassedRows passed;
+  private final boolean joins;
 
   private UpdateBinder(
       Modification statement,
@@ -49,7 +50,8 @@ final class UpdateBinder {
     old = target.newOldRow();
     Rows rows = target.scan(old, level);
     List<Range> others = List.of();
-    if (!from.isEmpty()) {
+    joins = !from.isEmpty();
+    if (joins) {
       Rows joined = new FromBinder(level).list(from, rows.ranges());
       if (!Collections.disjoint(Plans.freeColumns(joined.plan()), old.columns())) {
         throw new SqlException(
@@ -98,7 +100,12 @@ final class UpdateBinder {
     List<Field> changes = target.changes(WriteTarget.action(action), old, newRow);
     changes.addAll(target.forTriggers(old));
     changes.addAll(extras);
-    Plan rows = scope.binding().project(matches, changes);
+    Plan rows =
+        scope
+            .binding()
+            .project(
+                passed == null || !joins ? matches : passed.inOrder(matches, old, changes),
+                changes);
     return target.finish(
         command, tables.around(passed == null ? rows : passed.before(rows)), null, changed);
   }

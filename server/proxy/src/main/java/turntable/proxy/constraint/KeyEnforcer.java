@@ -151,7 +151,7 @@ final class KeyEnforcer implements AfterWrites.Queue {
         checkAmongTriggers(key, change);
         continue;
       }
-      new KeyOrder(transaction.entries(), this::anyChildren, this::act, rowsInTurn)
+      new KeyOrder(transaction.entries(), events, this::anyChildren, this::act, rowsInTurn)
           .actOn(withSiblings(key, change));
     }
   }

@@ -17,6 +17,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.proxy.transaction.KeyChange;
+import turntable.proxy.trigger.EventQueue;
 import turntable.sql.schema.KeyRules.Action;
 import turntable.sql.schema.Trigger;
 
@@ -29,13 +30,17 @@ import turntable.sql.schema.Trigger;
  */
 record KeyOrder(
     Entries entries,
+    EventQueue events,
     Predicate<KeyChange> hasChildren,
     Consumer<KeyChange> act,
     AtomicInteger rowsInTurn) {
   /** For so many, looking for children first would cost more than it can save. */
   private static final int FEW_ROWS = 16;
 
-  /** Each parent costs a statement, so more would take minutes. Their triggers fire key by key. */
+  /**
+   * Each parent costs a statement, so more would take minutes. Only their AFTER triggers are then
+   * put in turn.
+   */
   private static final int MOST_ROWS_IN_TURN = 1_000;
 
   /** The changes are those of one write, as a parent. */
@@ -46,7 +51,11 @@ record KeyOrder(
             .mapToInt(change -> change.rows().size())
             .max()
             .orElse(0);
-    actOn(changes, rows > 1 && rowsInTurn.addAndGet(rows) <= MOST_ROWS_IN_TURN);
+    if (rows < 2 || rowsInTurn.addAndGet(rows) <= MOST_ROWS_IN_TURN) {
+      actOn(changes, rows > 1);
+    } else {
+      events.sortAddedBy(() -> actOn(changes, false), new ParentTurns(entries, changes)::of);
+    }
   }
 
   private void actOn(List<KeyChange> changes, boolean fires) {

@@ -50,7 +50,7 @@ final class KeysByRow {
         .toList();
   }
 
-  private static ByteBuffer bytesOf(List<@Nullable Object> key) {
+  static ByteBuffer bytesOf(List<@Nullable Object> key) {
     return ByteBuffer.wrap(Values.encode(key));
   }
 }

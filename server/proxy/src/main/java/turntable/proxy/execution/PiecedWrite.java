@@ -627,15 +627,18 @@ final class PiecedWrite {
     } catch (SqlException error) {
       if (lot.isEmpty()
           || !FailingRow.mayCause(error)
-          // Each half would wait as long again.
-          || error.state() == SqlState.LOCK_NOT_AVAILABLE
           || (early == null && lot.getFirst().notices() == session.notices().mark())) {
         throw error;
       }
       FailingRow<T> first =
           lot.size() == 1
               ? new FailingRow<>(lot.getFirst(), error)
-              : FailingRow.among(lot, attempt, written);
+              : FailingRow.among(
+                  lot,
+                  error.state() == SqlState.LOCK_NOT_AVAILABLE
+                      ? part -> session.cancellation().outOfPatience(() -> attempt.apply(part))
+                      : attempt,
+                  written);
       if (first == null) {
         throw error;
       }

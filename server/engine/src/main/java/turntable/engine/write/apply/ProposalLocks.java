@@ -250,7 +250,7 @@ final class ProposalLocks {
   }
 
   /** As in PostgreSQL, the row as it was read decides, so no weaker lock is held during a wait. */
-  private boolean keepsKeys(Proposal update) {
+  boolean keepsKeys(Proposal update) {
     Row read = layout.hasPlainUniqueKey() ? update.oldKey().findIn(run.view().own()) : null;
     return update.keepsKey(layout)
         && (read == null || layout.haveSameKeyColumns(read, update.toRow(read.id(), 0, layout)));

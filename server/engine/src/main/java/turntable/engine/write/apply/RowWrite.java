@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.PlannedQuery;
@@ -84,14 +85,32 @@ public final class RowWrite {
     try {
       Constraints.check(run, proposals);
     } catch (SqlException error) {
-      if (error.code().startsWith("23")
-          && run.program().command() == Program.Command.INSERT
-          && proposals.size() > 1) {
+      Program.Command command = run.program().command();
+      if (error.code().startsWith("23") && proposals.size() > 1) {
         for (int i = 0; i < proposals.size(); i++) {
-          Constraints.check(run, proposals.subList(i, i + 1), i);
-          apply(proposals.subList(i, i + 1));
+          if (command == Program.Command.INSERT) {
+            Constraints.check(run, proposals.subList(i, i + 1), i);
+            apply(proposals.subList(i, i + 1));
+          } else if (command == Program.Command.UPDATE) {
+            checkAfter(proposals.subList(0, i), proposals.get(i));
+          }
         }
       }
+      throw error;
+    }
+  }
+
+  /** Only rows that were also written earlier come first whichever way PostgreSQL scans. */
+  private void checkAfter(List<Proposal> earlier, Proposal update) {
+    try {
+      Constraints.check(run, List.of(update), earlier.size());
+    } catch (SqlException error) {
+      apply(
+          earlier.stream()
+              .filter(each -> Proposal.AS_WRITTEN.compare(each, update) < 0)
+              .filter(
+                  Predicate.not(new ProposalLocks(run, rows, Program.Command.UPDATE)::keepsKeys))
+              .toList());
       throw error;
     }
   }

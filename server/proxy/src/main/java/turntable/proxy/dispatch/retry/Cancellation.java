@@ -48,6 +48,11 @@ public final class Cancellation {
     return under(terms.withLockTimeout(lockTimeoutMillis).withCompanion(companion), inner);
   }
 
+  /** Runs work that has already waited for a lock as long as it may. */
+  public <T> T outOfPatience(Supplier<T> inner) {
+    return under(terms.withLockTimeoutAtMost(1), inner);
+  }
+
   private <T extends @Nullable Object> T under(Terms other, Supplier<T> inner) {
     Terms outer = terms;
     terms = other;
