@@ -12,6 +12,8 @@ Of about 3,000 pairs of a key and an expression over one column, 94 differed bef
 `round(n)` still missed the key `round(n, 0)`, `interval + date` missed `date + interval`, and `b = true` missed `b`. A model tester then found keys that PostgreSQL folds away.
 `BuiltInBodies` now lists the functions that PostgreSQL writes in SQL, and forms have all their constants worked out. That was checked on 1,351 further pairs, on engine A.
 
+Another model tester found that the first fix had broken windows: a whole `PARTITION BY` or `ORDER BY` key with a subquery was computed anew. `Groups.windowOver` now reads the grouping key.
+
 **Open (`key-synonyms`).** PostgreSQL also takes in the body of a stored SQL function, so `following(a)` can be the key `a + 1`. Here it is called. The binder takes in no such body, and to do so would change when each is called.
 Where a form needs a column that is not grouped, as `NOT a > 1` under `ROLLUP (a > 1)`, PostgreSQL reads some leftover row. Here the key is read.
 

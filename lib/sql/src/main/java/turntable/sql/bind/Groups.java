@@ -22,6 +22,8 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.SortKey;
+import turntable.sql.plan.WindowCall;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
@@ -250,6 +252,35 @@ final class Groups {
 
   Expr over(Expr value) {
     return byForm(value, asBound(value));
+  }
+
+  /** A whole key of a window is a grouping key even if it holds a subquery, unlike a mere part. */
+  Plan.Window windowOver(Plan.Window window) {
+    boolean byDistance =
+        window.calls().stream()
+            .map(WindowCall::frame)
+            .anyMatch(frame -> frame.start().limit() != null || frame.end().limit() != null);
+    List<Expr> whole = new ArrayList<>(window.partition());
+    for (SortKey key : window.order()) {
+      whole.add(key.value());
+      // The binder may have widened it.
+      if (byDistance
+          && key.value() instanceof Expr.Call call
+          && call.function().name().equals("cast")) {
+        whole.addAll(call.arguments());
+      }
+    }
+    whole.removeIf(value -> !keysWithSubqueries.containsValue(asKey(value)));
+    return (Plan.Window) Plans.mapExpressions(window, value -> over(withKeysFor(whole, value)));
+  }
+
+  private Expr withKeysFor(List<Expr> whole, Expr value) {
+    if (whole.contains(value)) {
+      return item(asKey(value));
+    }
+    return Exprs.any(value, whole::contains)
+        ? Exprs.mapChildren(value, part -> withKeysFor(whole, part))
+        : value;
   }
 
   /**

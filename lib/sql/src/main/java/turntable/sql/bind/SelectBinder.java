@@ -57,11 +57,11 @@ final class SelectBinder {
     }
     Expr groupFilter = having == null ? null : regroup.apply(having);
     List<Plan.Window> windows = new ArrayList<>();
-    block.windows.forEach((key, calls) ->
-        windows.add(
-            (Plan.Window)
-                Plans.mapExpressions(
-                    new Plan.Window(from, key.partition(), key.order(), calls), regroup)));
+    block.windows.forEach(
+        (key, calls) -> windows.add(new Plan.Window(from, key.partition(), key.order(), calls)));
+    if (groups != null) {
+      windows.replaceAll(groups::windowOver);
+    }
     List<Plan> late =
         block.setFunctions.stream()
             .filter(scan -> !early.contains(scan))
