@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
@@ -19,13 +20,30 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
  * The names, ids and columns of the system relations. PostgreSQL's own are listed in relations.txt.
  */
 final class Layouts {
+  /**
+   * The texts that views pass on from a catalog. Those that they compute have the default
+   * collation.
+   */
+  private static final Set<String> STORED_TEXTS =
+      Set.of(
+          "pg_roles.rolconfig",
+          "pg_user.useconfig",
+          "pg_policies.qual",
+          "pg_policies.with_check",
+          "pg_seclabels.objname",
+          "pg_seclabels.provider",
+          "pg_seclabels.label",
+          "pg_user_mappings.umoptions");
+
   private final Map<String, NavigableMap<String, RelationInfo>> bySchema =
       new ConcurrentHashMap<>();
   private final NavigableMap<Long, RelationInfo> byId = new ConcurrentSkipListMap<>();
@@ -52,15 +70,24 @@ final class Layouts {
     List<TableColumn> columns = new ArrayList<>();
     for (String column : columnList.split(",", -1)) {
       String[] words = column.strip().split("[ !]", -1);
+      SqlType type = Types.named(words[1], List.of());
+      boolean collated =
+          !schema.equals("turntable")
+              && Types.category(type.element()) == 'S'
+              && (kind == 'r'
+                  || schema.equals("information_schema")
+                  || type.kind() == TypeKind.NAME
+                  || STORED_TEXTS.contains(name + "." + words[0]));
       columns.add(
           new TableColumn(
               columns.size() + 1,
               words[0],
-              Types.named(words[1], List.of()),
+              type,
               words.length > 2,
               null,
               Identity.NONE,
-              null));
+              null,
+              collated ? "C" : null));
     }
     RelationInfo relation =
         new RelationInfo(

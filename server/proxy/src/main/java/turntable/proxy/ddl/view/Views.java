@@ -187,7 +187,11 @@ public final class Views {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change name or data type of a view column");
     }
-    if (was.hasSureCollations() && !after.equals(before)) {
+    // Release fd38b102 gave the texts of the catalogs the default collation.
+    boolean readsCatalog =
+        query.relations().stream()
+            .anyMatch(read -> read.definition() instanceof Definition.SystemView);
+    if (was.hasSureCollations() && !readsCatalog && !after.equals(before)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change collation of a view column");
     }
