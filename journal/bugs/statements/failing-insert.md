@@ -10,6 +10,9 @@ Found by a model tester of clients.
 
 **Open,** as `failing-insert`: serial values are used up for the rows after the bad one, since a writer computes all rows first. No value repeats.
 
+**Failed try.** A writer can already take rows singly, which draws none too many, but needs a commit in the catalog for each. 2,000 rows took 2.5 to 2.9 s that way, against 0.03 to 0.08 s, so loads would not end in time.
+Giving the values back would need a new kind of log entry, and could repeat one if it went wrong.
+
 **Cost.** Such a failing insert waits for the keys of its earlier rows, as in PostgreSQL.
 
 **Test.** `cases/failing-writes.txt` and `cases/other-paths.txt`.
