@@ -18,6 +18,7 @@ Found by a model tester of subscriptions. It is open in part, as `source-draws`.
 
 A lasting lock needs a prepared transaction, which is off by default and would hold up vacuum and new slots. Moving the source's sequences far ahead would break the rule that none here is behind.
 `nextval` runs no user's code, so nothing can make it depend on the database's default, as the triggers do.
+The triggers could raise the maximums again at the first write after the default is reset. That was not built: a client that calls `nextval` before it inserts would never reach them.
 
 **Cost.** The pause reads each sequence twice more.
 

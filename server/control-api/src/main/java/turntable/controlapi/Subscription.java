@@ -60,6 +60,12 @@ public record Subscription(
   public static final Method<Long, Nothing> GIVE_UP =
       Method.of("subscription.giveUp", Long.class, Nothing.class);
 
+  /**
+   * Whether a controller has an errand for the subscription with this id, and has not given it up.
+   */
+  public static final Method<Long, Boolean> BUSY =
+      Method.of("subscription.busy", Long.class, Boolean.class);
+
   /** How long an errand that has failed tries to undo its work. */
   public static final Duration LONGEST_UNDO = Duration.ofSeconds(30);
 

@@ -29,6 +29,7 @@ import turntable.control.shapes.ShapeChecks;
 import turntable.control.shapes.SlowShapes;
 import turntable.control.storage.IndexChore;
 import turntable.control.storage.StorageChores;
+import turntable.control.subscription.OtherControllers;
 import turntable.control.subscription.Subscriptions;
 import turntable.control.traffic.TrafficHistory;
 import turntable.controlapi.ControlProtocol;
@@ -127,7 +128,9 @@ public final class ControllerNode implements AutoCloseable {
     every(IndexChore.PAUSE, "building indexes", new IndexChore(transport, catalog, entries)::run);
     every(Duration.ofSeconds(1), "collecting needs", shapes::collectNotes);
     every(Duration.ofSeconds(30), "saving shapes", shapes::save);
-    subscriptions = new Subscriptions(transport, entries, records, proxies);
+    subscriptions =
+        new Subscriptions(
+            transport, entries, records, proxies, new OtherControllers(transport, catalog, self));
     repeat(Duration.ofMillis(250), "subscriptions", () -> subscriptions.tend(isActive()));
     storage = new StorageChores(transport, catalog, store);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);

@@ -3,6 +3,7 @@ package turntable.control.subscription;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Subscription;
 import turntable.net.Deadline;
@@ -18,16 +19,16 @@ final class Command implements AutoCloseable {
   }
 
   final Servers servers;
-  private final Subscriptions.Cluster cluster;
+  private final Function<Subscription, Servers> opener;
 
   /** Null for a proxy of an earlier release, which never says that it waits. */
   private @Nullable Deadline lease;
 
   private boolean finishes;
 
-  Command(Subscription subscription, Subscriptions.Cluster cluster) {
-    this.cluster = cluster;
-    servers = new Servers(subscription, cluster);
+  Command(Subscription subscription, Function<Subscription, Servers> opener) {
+    this.opener = opener;
+    servers = opener.apply(subscription);
   }
 
   synchronized void renew() {
@@ -53,6 +54,11 @@ final class Command implements AutoCloseable {
     finishes = true;
   }
 
+  boolean isWanted() {
+    abandonIfUnwanted();
+    return servers.isOpen();
+  }
+
   void requireWanted() throws SQLException {
     abandonIfUnwanted();
     servers.requireOpen();
@@ -64,7 +70,7 @@ final class Command implements AutoCloseable {
    */
   void insist(String leftBehind, Step step) throws SQLException {
     for (Deadline end = Deadline.after(Subscription.LONGEST_UNDO); ; ) {
-      try (Servers fresh = new Servers(servers.subscription, cluster)) {
+      try (Servers fresh = opener.apply(servers.subscription)) {
         step.run(fresh);
         return;
       } catch (SQLException e) {

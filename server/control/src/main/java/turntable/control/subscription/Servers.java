@@ -51,6 +51,7 @@ final class Servers implements AutoCloseable {
 
   final Subscription subscription;
   private final Subscriptions.Cluster cluster;
+  private final OtherControllers others;
   private final Set<Connection> opened = Collections.newSetFromMap(new WeakHashMap<>());
   private volatile boolean tookOver;
   private final AtomicBoolean tookOverSource = new AtomicBoolean();
@@ -59,14 +60,15 @@ final class Servers implements AutoCloseable {
   /** How long a snapshot may wait for one of the source's transactions. Zero is for ever. */
   volatile Duration snapshotPatience = Duration.ZERO;
 
-  Servers(Subscription subscription, Subscriptions.Cluster cluster) {
+  Servers(Subscription subscription, Subscriptions.Cluster cluster, OtherControllers others) {
+    this.others = others;
     this.subscription = subscription;
     this.cluster = cluster;
   }
 
   /** The first one ends the subscription's earlier sessions. */
   Sql target() throws SQLException {
-    requireOpen();
+    requireFree();
     Sql target = adopt(cluster.connect(subscription.owner(), subscription.database()));
     String application = Subscription.APPLICATION + " " + subscription.id();
     target.run(
@@ -100,7 +102,7 @@ final class Servers implements AutoCloseable {
   private Sql source(Map<String, String> settings) throws SQLException {
     Map<String, String> all = new HashMap<>(settings);
     all.putAll(LINK);
-    requireOpen();
+    requireFree();
     Endpoint endpoint = ConnectionString.parse(subscription.connection());
     Sql source = adopt(endpoint.connect(all));
     source.run(PLAIN_SOURCE);
@@ -135,6 +137,18 @@ final class Servers implements AutoCloseable {
 
   private int ownNumber() {
     return Objects.hash(subscription.id(), subscription.slot()) & Integer.MAX_VALUE;
+  }
+
+  /** A first connection ends earlier sessions, which must not be those of a live command. */
+  private void requireFree() throws SQLException {
+    if (!tookOver && !tookOverSource.get()) {
+      others.requireNoCommand(subscription);
+    }
+    requireOpen();
+  }
+
+  boolean isOpen() {
+    return !closed;
   }
 
   void requireOpen() throws SQLException {

@@ -11,9 +11,9 @@ record Snapshot(Sql holder, String name, long position) implements AutoCloseable
   /** Only a new slot says which position a snapshot has. It goes with its connection. */
   static Snapshot take(Servers servers) throws SQLException {
     Sql holder = servers.holding(servers.replication());
-    holder.run("SET lock_timeout = " + servers.snapshotPatience.toMillis());
-    // That limit starts anew for each transaction.
+    // The lock time-out starts anew for each transaction.
     holder.limitSilence(servers.snapshotPatience.multipliedBy(9).dividedBy(8));
+    holder.run("SET lock_timeout = " + servers.snapshotPatience.toMillis());
     try {
       return exportedBy(holder);
     } catch (SQLException e) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import turntable.catalog.api.Entry;
 import turntable.client.Endpoint;
 import turntable.control.entries.EntryCache;
@@ -36,7 +37,7 @@ public final class Subscriptions implements AutoCloseable {
   }
 
   private final EntryCache entries;
-  private final Cluster cluster;
+  private final Function<Subscription, Servers> opener;
   private final LeftSlots leftSlots;
   private final Map<Long, Worker> workers = new ConcurrentHashMap<>();
 
@@ -56,10 +57,14 @@ public final class Subscriptions implements AutoCloseable {
   private boolean closed;
 
   public Subscriptions(
-      Transport transport, EntryCache entries, RecordWriter records, Cluster cluster) {
+      Transport transport,
+      EntryCache entries,
+      RecordWriter records,
+      Cluster cluster,
+      OtherControllers others) {
     leftSlots = new LeftSlots(entries, records);
     this.entries = entries;
-    this.cluster = cluster;
+    opener = subscription -> new Servers(subscription, cluster, others);
     Map<Method<Subscription, Answer>, Errand> errands =
         Map.of(
             Subscription.CREATE_SLOT,
@@ -83,6 +88,12 @@ public final class Subscriptions implements AutoCloseable {
         id -> {
           justWanted.put(id, true);
           return tell(id, Command::renew);
+        });
+    transport.serveBlocking(
+        Subscription.BUSY,
+        id -> {
+          Command command = commands.get(id);
+          return command != null && command.isWanted();
         });
     transport.serveBlocking(Subscription.GIVE_UP, id -> tell(id, Command::abandon));
     transport.serveBlocking(
@@ -125,7 +136,7 @@ public final class Subscriptions implements AutoCloseable {
     versions.clear();
     wanted.forEach((id, entry) -> {
       versions.put(id, entry.definedAt());
-      workers.computeIfAbsent(id, _ -> new Worker(Subscription.TYPE.read(entry), cluster));
+      workers.computeIfAbsent(id, _ -> new Worker(Subscription.TYPE.read(entry), opener));
     });
   }
 
@@ -137,7 +148,7 @@ public final class Subscriptions implements AutoCloseable {
   }
 
   private Answer run(Subscription subscription, Errand errand) {
-    Command command = new Command(subscription, cluster);
+    Command command = new Command(subscription, opener);
     if (commands.putIfAbsent(subscription.id(), command) != null) {
       return new Answer(
           List.of(), SqlState.OBJECT_IN_USE.code(), "another command is using the subscription");

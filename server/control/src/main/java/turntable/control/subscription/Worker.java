@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.controlapi.Subscription;
@@ -18,24 +19,24 @@ final class Worker implements AutoCloseable {
 
   final Subscription subscription;
   final Follower follower;
-  private final Subscriptions.Cluster cluster;
+  private final Function<Subscription, Servers> opener;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final Thread thread;
   private volatile Servers servers;
   private volatile boolean closed;
 
-  Worker(Subscription subscription, Subscriptions.Cluster cluster) {
+  Worker(Subscription subscription, Function<Subscription, Servers> opener) {
     this.subscription = subscription;
-    this.cluster = cluster;
+    this.opener = opener;
     follower = new Follower(subscription);
-    servers = new Servers(subscription, cluster);
+    servers = opener.apply(subscription);
     thread = Thread.ofPlatform().daemon().name("subscription").start(this::run);
   }
 
   private void run() {
     String lastState = "";
     try {
-      for (; !closed; servers = new Servers(subscription, cluster)) {
+      for (; !closed; servers = opener.apply(subscription)) {
         try (Servers attempt = servers) {
           follower.attempt(attempt, Follower.FOR_EVER);
         } catch (StartOver _) {

@@ -126,8 +126,10 @@ class SubscriptionCutoverTest extends SubscriptionFixture {
         Running running = new Running(CUT_OVER)) {
       awaitHeldFreeze();
       try (Connection _ = begin(inDatabase(source, "busy"), "SELECT txid_current()")) {
+        Deadline patience = Deadline.after(Duration.ofSeconds(7));
         setting.rollback();
         running.assertFails("55P03");
+        assertThat(patience.passed()).as("the job is given eight seconds").isTrue();
       }
     }
     assertStillFollowed();
