@@ -13,6 +13,8 @@ Either way the node lists itself as unreachable, which a leader of the last rele
 
 **Cost.** A disk that stands still for four seconds makes a long query start again. A proxy of the last release gives a stuck request up only at its deadline, and not if it is long work.
 
-**Not covered.** A statement that hangs while it spills in a proxy, or in real Spark, still waits for its disk.
+**In a proxy** nobody else can give a statement up, so there the calls do run on other threads. Only queries that the proxy runs itself, as on the system catalogs, pay for it.
+
+**Not covered.** A Parquet upload, or a statement that spills in real Spark, still waits for its disk.
 
 **Test.** `ScratchDiskTest` and `LimpingNodeTest.anEngineNodeThatCannotSpillLosesItsTables`. In the tester's script, each fault now cost one `40001`, after 4.5 s at most.

@@ -78,6 +78,13 @@ public final class Resources implements AutoCloseable {
     return new Resources(MemoryAccount.ofHeap(), Path.of(System.getProperty("java.io.tmpdir")), 0);
   }
 
+  /** As {@link #serial}, but a statement stops waiting for a disk that hangs. */
+  public static Resources ofProxy() {
+    Resources resources = serial();
+    resources.disk.callApart();
+    return resources;
+  }
+
   public ScratchDisk disk() {
     return disk;
   }

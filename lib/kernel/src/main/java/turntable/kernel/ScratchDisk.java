@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.InterruptedByTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -13,7 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -46,8 +50,13 @@ public final class ScratchDisk {
 
   private static final Duration TRY_EVERY = Duration.ofSeconds(1);
 
+  private static final Executor CALLERS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("scratch-call-", 0).factory());
+
   private static final class Call {
     final @Nullable WorkMemory statement = WorkMemory.current();
+    final CompletableFuture<Boolean> overdue = new CompletableFuture<>();
     int slices;
   }
 
@@ -56,6 +65,7 @@ public final class ScratchDisk {
   private final AtomicBoolean watched = new AtomicBoolean();
   private volatile boolean hangs;
   private volatile boolean retired;
+  private volatile boolean callsApart;
 
   // Guarded by this.
   private Consumer<Boolean> listener = _ -> {};
@@ -69,6 +79,14 @@ public final class ScratchDisk {
   /** The listener is told true when the disk fails or hangs, and false once it works again. */
   public synchronized void reportTo(Consumer<Boolean> failingListener) {
     listener = failingListener;
+  }
+
+  /**
+   * For a node whose stuck statements nobody else gives up. Other threads then make the calls,
+   * which is slower, and a statement stops waiting by itself.
+   */
+  void callApart() {
+    callsApart = true;
   }
 
   /** A failed disk is then tried no more. */
@@ -131,6 +149,8 @@ public final class ScratchDisk {
     }
     try {
       return watch(step);
+    } catch (InterruptedByTimeoutException _) {
+      throw refusal("it does not answer");
     } catch (ClosedChannelException _) {
       // Another thread has ended the query, which says nothing of the disk.
       throw refusal("the file was closed");
@@ -151,8 +171,36 @@ public final class ScratchDisk {
   private <T> T watch(Step<T> step) throws IOException {
     Call call = new Call();
     calls.add(call);
+    lookSoon();
+    if (!callsApart) {
+      return make(call, step);
+    }
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return make(call, step);
+              } catch (IOException e) {
+                throw new CompletionException(e);
+              }
+            },
+            CALLERS);
     try {
-      lookSoon();
+      CompletableFuture.anyOf(result, call.overdue).join();
+      if (!result.isDone()) {
+        throw new InterruptedByTimeoutException();
+      }
+      return result.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      throw e;
+    }
+  }
+
+  private <T> T make(Call call, Step<T> step) throws IOException {
+    try {
       return step.run();
     } finally {
       calls.remove(call);
@@ -179,6 +227,7 @@ public final class ScratchDisk {
     hangs = overdue;
     if (overdue) {
       noteFailing();
+      calls.forEach(call -> call.overdue.complete(true));
     }
     watched.set(false);
     if (overdue || !calls.isEmpty()) {

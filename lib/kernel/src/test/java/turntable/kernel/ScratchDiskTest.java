@@ -13,6 +13,15 @@ import turntable.sql.memory.WorkMemory;
 
 class ScratchDiskTest {
   @Test
+  void inAProxyTheStatementStopsWaiting() {
+    ScratchDisk disk = Resources.ofProxy().disk();
+    disk.close(disk.open());
+    CompletableFuture<Boolean> thawed = new CompletableFuture<>();
+    assertThatThrownBy(() -> disk.use(thawed::join)).hasMessageEndingWith("does not answer");
+    thawed.complete(true);
+  }
+
+  @Test
   void aCallThatHangsIsGivenUpAndReportedUntilItEnds(@TempDir Path directory) throws Exception {
     ScratchDisk disk = new ScratchDisk(directory);
     BlockingQueue<Boolean> failing = new LinkedBlockingQueue<>();

@@ -133,7 +133,7 @@ public final class ProxyNode implements AutoCloseable {
             new PlanCache(Runtime.getRuntime().maxMemory() / 3),
             new ResultCache(Runtime.getRuntime().maxMemory() / 16),
             system,
-            Resources.serial(),
+            Resources.ofProxy(),
             MemoryAccount.ofHeap(),
             sessions,
             new Statistics(transport, sessions::askPeers),
