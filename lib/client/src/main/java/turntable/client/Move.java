@@ -24,7 +24,7 @@ public final class Move {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** Only a frozen proxy neither answers nor refuses a short query in this time. */
-  private static final Map<String, String> FOR_SHORT_QUERIES = Map.of("socketTimeout", "15");
+  public static final Map<String, String> FOR_SHORT_QUERIES = Map.of("socketTimeout", "15");
 
   /** One row of turntable.migrations. */
   public record Status(

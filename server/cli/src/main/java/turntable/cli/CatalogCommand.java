@@ -13,6 +13,7 @@ import picocli.CommandLine.Parameters;
 import turntable.catalog.api.Member;
 import turntable.catalog.client.Administration;
 import turntable.cli.cluster.ClusterDescription;
+import turntable.cli.cluster.NodeDescription;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -37,7 +38,7 @@ final class CatalogCommand {
           "Make a running catalog node, already in cluster.json and with an empty directory, a member.")
   int add(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
       throws IOException {
-    Address member = where.directory().description().node(name).address();
+    Address member = addressOf(name, where.directory().description());
     return administer(where, catalog -> catalog.addMember(member, Deadline.after(MAX_WAIT)));
   }
 
@@ -46,7 +47,7 @@ final class CatalogCommand {
       description = "Take a member out of the catalog. Then delete it from cluster.json.")
   int remove(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
       throws IOException {
-    Address member = where.directory().description().node(name).address();
+    Address member = addressOf(name, where.directory().description());
     return administer(where, catalog -> catalog.removeMember(member, Deadline.after(MAX_WAIT)));
   }
 
@@ -76,8 +77,16 @@ final class CatalogCommand {
     List<Address> members =
         absent == null
             ? List.of()
-            : absent.stream().map(name -> description.node(name).address()).toList();
+            : absent.stream().map(name -> addressOf(name, description)).toList();
     return administer(where, catalog -> catalog.recoverWithout(members, Deadline.after(MAX_WAIT)));
+  }
+
+  private static Address addressOf(String name, ClusterDescription description) {
+    NodeDescription node = description.node(name);
+    if (node.memberRole() != Member.Role.CATALOG) {
+      throw new IllegalArgumentException(name + " is not a catalog node");
+    }
+    return node.address();
   }
 
   private static int administer(

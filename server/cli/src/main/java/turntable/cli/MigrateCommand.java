@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import turntable.catalog.api.Engine;
+import turntable.cli.cluster.SessionWatch;
 import turntable.cli.migrate.DryRun;
 import turntable.client.Endpoint;
 import turntable.client.Move;
@@ -66,7 +67,7 @@ final class MigrateCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--tables and --dry-run go with --to");
     }
     Endpoint endpoint = Endpoint.fromEnvironment(where.directory().environment());
-    try (Connection connection = endpoint.connect()) {
+    try (Connection connection = SessionWatch.connect(endpoint, endpoint.database())) {
       Progress progress = new Progress();
       Consumer<Move.Status> show =
           status -> {
@@ -118,7 +119,7 @@ final class MigrateCommand implements Callable<Integer> {
   }
 
   private static long count(Endpoint endpoint, String query) throws SQLException {
-    try (Connection connection = endpoint.connect();
+    try (Connection connection = SessionWatch.connect(endpoint, endpoint.database());
         Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery(query)) {
       row.next();

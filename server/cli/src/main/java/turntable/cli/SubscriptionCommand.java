@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import turntable.cli.cluster.SessionWatch;
 import turntable.client.Endpoint;
 
 @Command(
@@ -71,6 +72,7 @@ final class SubscriptionCommand {
   }
 
   private static Connection connect(DirectoryOption where) throws IOException, SQLException {
-    return Endpoint.fromEnvironment(where.directory().environment()).connect();
+    Endpoint endpoint = Endpoint.fromEnvironment(where.directory().environment());
+    return SessionWatch.connect(endpoint, endpoint.database());
   }
 }

@@ -91,7 +91,15 @@ final class UpCommand implements Callable<Integer> {
     if (!detach) {
       AtExit.run(() -> cluster.down(System.out::println));
     }
-    cluster.up();
+    try {
+      cluster.up();
+    } catch (LocalCluster.PartlyUp failure) {
+      if (detach) {
+        throw failure;
+      }
+      // An exit would stop the rest.
+      System.err.println("turntable: " + failure.getMessage());
+    }
     if (directory.machine().isPresent()) {
       System.out.println(
           "This machine's nodes are up. Connect with the env file that deploy wrote.");

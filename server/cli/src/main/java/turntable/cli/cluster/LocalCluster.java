@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -52,6 +53,13 @@ public final class LocalCluster {
           Set.of(Role.ENGINE_A, Role.ENGINE_B, Role.BATCH, Role.SPARK_WORKER),
           Set.of(Role.BLOB, Role.RELAY, Role.CATALOG));
 
+  /** A node that had run before did not start, and others of its role serve. */
+  public static final class PartlyUp extends IllegalStateException {
+    private PartlyUp(String message) {
+      super(message);
+    }
+  }
+
   private final ClusterDirectory directory;
   private final ClusterDescription description;
 
@@ -78,7 +86,7 @@ public final class LocalCluster {
 
   /**
    * Starts whatever is not running, and waits until all of it serves. If a node fails, those
-   * started here are stopped again.
+   * started here are stopped again, unless they can {@linkplain PartlyUp serve without it}.
    */
   public void up() throws IOException {
     up(nodes());
@@ -86,25 +94,38 @@ public final class LocalCluster {
 
   public void up(List<NodeDescription> nodes) throws IOException {
     Map<NodeDescription, Process> started = new LinkedHashMap<>();
+    Set<NodeDescription> ranBefore = new HashSet<>();
     for (NodeDescription node : nodes) {
+      if (Files.exists(directory.lockFile(node))) {
+        ranBefore.add(node);
+      }
       if (process(node).isEmpty()) {
         started.put(node, launch(node));
       }
     }
+    Predicate<NodeDescription> stopped =
+        node -> started.containsKey(node) && !started.get(node).isAlive();
+    Predicate<NodeDescription> leftOut =
+        node ->
+            stopped.test(node)
+                && ranBefore.contains(node)
+                && node.memberRole() != Role.CATALOG
+                && !description.withRole(node.memberRole()).stream().allMatch(stopped);
     try {
       Deadline deadline = Deadline.after(START_WAIT);
       await(
           started,
+          leftOut,
           node -> node.memberRole() == Role.CATALOG || NodeLock.isReady(directory, node),
           deadline);
-      await(started, node -> becomesReadySoon(node) || waitsToBeAdded(node), deadline);
+      await(started, leftOut, node -> becomesReadySoon(node) || waitsToBeAdded(node), deadline);
     } catch (IllegalStateException e) {
       started.values().forEach(Process::destroyForcibly);
       throw e;
     }
     for (NodeDescription node : nodes) {
       // It may have been left waiting for the catalog. A new member waits until it is added.
-      if (node.memberRole() != Role.CATALOG) {
+      if (node.memberRole() != Role.CATALOG && !leftOut.test(node)) {
         awaitReady(node);
       }
     }
@@ -112,8 +133,16 @@ public final class LocalCluster {
     Deadline patience = Deadline.after(SHORT_REFILL);
     await(
         started,
+        leftOut,
         node -> !NodeLock.isCopying(directory, node) || patience.passed(),
         Deadline.after(START_WAIT));
+    StringJoiner failures = new StringJoiner("\n");
+    for (NodeDescription node : nodes.stream().filter(leftOut).toList()) {
+      failures.add(failure(node, "stopped").getMessage());
+    }
+    if (failures.length() > 0) {
+      throw new PartlyUp(failures + "\nThe other nodes are running.");
+    }
     awaitExecutors(started.keySet());
   }
 
@@ -303,10 +332,19 @@ public final class LocalCluster {
 
   private void await(Map<NodeDescription, Process> started, NodeTest test, Deadline deadline)
       throws IOException {
+    await(started, _ -> false, test, deadline);
+  }
+
+  private void await(
+      Map<NodeDescription, Process> started,
+      Predicate<NodeDescription> leftOut,
+      NodeTest test,
+      Deadline deadline)
+      throws IOException {
     for (NodeDescription awaited : started.keySet()) {
-      while (!test.holdsFor(awaited)) {
+      while (!leftOut.test(awaited) && !test.holdsFor(awaited)) {
         for (Map.Entry<NodeDescription, Process> each : started.entrySet()) {
-          if (!each.getValue().isAlive()) {
+          if (!each.getValue().isAlive() && !leftOut.test(each.getKey())) {
             throw failure(each.getKey(), "stopped");
           }
         }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
+import turntable.cli.cluster.SessionWatch;
 import turntable.client.Endpoint;
 import turntable.client.Progress;
 
@@ -92,7 +93,7 @@ final class LogCheck {
       String logged = group.getKey();
       String database =
           renamed.getOrDefault(logged, logged.isEmpty() ? endpoint.database() : logged);
-      try (Connection connection = endpoint.connect(Map.of("PGDBNAME", database))) {
+      try (Connection connection = SessionWatch.connect(endpoint, database)) {
         for (QueryLog.Logged statement : group.getValue()) {
           check(connection, statement).forEach(verdict -> verdicts.merge(verdict, 1, Integer::sum));
           progress.show("Checking the log", ++done, statements.size(), "");

@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import turntable.cli.cluster.SessionWatch;
 import turntable.client.Endpoint;
 
 /** Checks the bodies of the functions and procedures in every database. */
@@ -24,7 +25,7 @@ record RoutineCheck(Endpoint endpoint, String searchPath) {
                 "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate ORDER BY 1")) {
       while (databases.next()) {
         String database = databases.getString(1);
-        try (Connection there = endpoint.connect(Map.of("PGDBNAME", database))) {
+        try (Connection there = SessionWatch.connect(endpoint, database)) {
           check(there, database.equals(connection.getCatalog()) ? "" : database + ".", verdicts);
         }
       }

@@ -7,8 +7,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.cli.cluster.SessionWatch;
 import turntable.client.Endpoint;
 import turntable.client.Move;
 import turntable.system.ProcessCluster;
@@ -33,14 +36,28 @@ class FrozenNodesTest {
           .asString()
           .contains("no controller");
 
+      Connection watched =
+          SessionWatch.connect(endpoint, endpoint.database(), Duration.ofSeconds(2));
+      FutureTask<Boolean> longCommand =
+          new FutureTask<>(() -> watched.createStatement().execute("SELECT 1"));
       CompletableFuture<String> cutOff =
-          failureOfFollowing(endpoint, () -> cluster.signal("STOP", "proxy-1"));
+          failureOfFollowing(
+              endpoint,
+              () -> {
+                cluster.signal("STOP", "proxy-1");
+                Thread.startVirtualThread(longCommand);
+              });
       assertThat(
               CompletableFuture.supplyAsync(
                   () -> cluster.turntable("restart", "controller-1").checked(),
                   Thread::startVirtualThread))
           .succeedsWithin(NOT_FOR_EVER);
       assertThat(cutOff).succeedsWithin(NOT_FOR_EVER).asString().startsWith("08");
+      assertThat(longCommand)
+          .failsWithin(NOT_FOR_EVER)
+          .withThrowableOfType(ExecutionException.class)
+          .havingCause()
+          .hasFieldOrPropertyWithValue("SQLState", "08006");
       cluster.signal("CONT", "proxy-1");
     }
   }

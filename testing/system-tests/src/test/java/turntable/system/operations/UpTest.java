@@ -1,7 +1,9 @@
 package turntable.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,25 @@ import turntable.system.Shell;
 final class UpTest {
   private static void signal(String signal, long pid) {
     Shell.run(Map.of(), List.of("sh", "-c", "kill -s " + signal + " " + pid)).checked();
+  }
+
+  @Test
+  void oneFailedDiskLeavesTheOtherNodesRunning(@TempDir Path root) throws Exception {
+    String size = "--proxies 1 --engines-a 1 --engines-b 0 --blobs 3 --catalogs 1";
+    try (ProcessCluster cluster = new ProcessCluster(root, size.split(" "))) {
+      ClusterDirectory directory = new ClusterDirectory(root);
+      LocalCluster local = new LocalCluster(directory);
+      var blob = local.description().node("blob-2");
+      local.stop(List.of(blob, local.description().node("proxy-1")));
+      Files.move(directory.dataDirectory(blob), root.resolve("failed"));
+      Files.createFile(directory.dataDirectory(blob));
+
+      assertThatThrownBy(() -> cluster.turntable("up", "--detach").checked())
+          .hasMessageContaining("blob-2 stopped");
+      cluster.connect().close();
+      assertThatThrownBy(() -> cluster.turntable("catalog", "remove", "blob-2").checked())
+          .hasMessageContaining("blob-2 is not a catalog node");
+    }
   }
 
   @Test
