@@ -18,5 +18,5 @@ Registering the channel anew once was not enough, since it is removed again when
 ## Left as they are
 
 - A client that shuts its sending side with no Terminate looks like one that died, so its statement is cancelled.
-- A stale plan fails at Execute, after BindComplete. Finding it at Bind would add a call to the catalog to every prepared statement.
+- A stale plan can fail after BindComplete, [if the Execute comes later](stale-plan-after-bind.md). Finding it at Bind would add a call to the catalog to every prepared statement.
 - PostgreSQL compares 63 bytes of a message's name even if that splits a character. Here it is cut between characters, as in SQL.

@@ -72,6 +72,9 @@ public final class Planned implements Prepared {
   /** Whether its result may still change, as the client has yet to learn of it. */
   private boolean resultOpen;
 
+  /** Whether the last try to bind it again after a schema change failed. */
+  private boolean invalid;
+
   /**
    * {@code literals} are constants of the text that the recipe has as parameters; then the text has
    * none of its own.
@@ -274,6 +277,14 @@ public final class Planned implements Prepared {
 
   public void setResultOpen(boolean open) {
     resultOpen = open;
+  }
+
+  public boolean isInvalid() {
+    return invalid;
+  }
+
+  public void setInvalid(boolean failed) {
+    invalid = failed;
   }
 
   boolean typesFixed() {

@@ -462,7 +462,9 @@ public final class Planning {
                   statement.text(), statement.recipe().declared(), transaction.entries(), false));
           rebind(statement);
         }
+        statement.setInvalid(false);
       } catch (SqlException error) {
+        statement.setInvalid(true);
         // Its lock would have kept a table that was read, and so the result's type, as it was.
         throw error.state() == SqlState.FEATURE_NOT_SUPPORTED
                 && !transaction.view().readsAreIntact()

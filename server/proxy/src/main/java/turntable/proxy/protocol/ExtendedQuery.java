@@ -60,6 +60,9 @@ final class ExtendedQuery {
 
   private boolean owesDescription;
 
+  /** Whether only Describes stand between the last Bind and an Execute. */
+  private boolean executeFollowsBind;
+
   ExtendedQuery(
       Session session,
       Connection connection,
@@ -211,8 +214,12 @@ final class ExtendedQuery {
               + " columns");
     }
     // Usually the Execute is about to take the locks.
-    if (statement instanceof Planned planned && !executeHasArrived()) {
-      session.whileRunning(() -> statements.lockTablesOf(planned));
+    executeFollowsBind = statement instanceof Planned && executeHasArrived();
+    if (statement instanceof Planned planned) {
+      planned.setInvalid(false);
+      if (!executeFollowsBind) {
+        session.whileRunning(() -> statements.lockTablesOf(planned));
+      }
     }
     named
         .portals()
@@ -291,6 +298,7 @@ final class ExtendedQuery {
     String name = message.readName();
     int limit = message.readInt();
     message.requireEnd();
+    boolean followsBind = executeFollowsBind && name.equals(justBound);
     startBoundQueryUnless(name);
     Portal portal = named.portals().get(name, "portal");
     if (portal.statement() instanceof Prepared.Empty) {
@@ -337,6 +345,12 @@ final class ExtendedQuery {
         }
         replies.commandComplete(cursor.answer().tag(sent));
       }
+    } catch (SqlException error) {
+      // PostgreSQL finds this at the Bind, and some drivers prepare again only then.
+      if (followsBind && portal.statement() instanceof Planned planned && planned.isInvalid()) {
+        replies.withdrawBindComplete();
+      }
+      throw error;
     } finally {
       session.stopRunning();
     }

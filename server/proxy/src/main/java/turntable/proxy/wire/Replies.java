@@ -45,6 +45,9 @@ public final class Replies {
 
   private int lengthAt;
 
+  /** Where the last BindComplete begins, or -1 once it has gone out. */
+  private int boundAt = -1;
+
   Replies(Consumer<ByteBuf> socket) {
     this.socket = socket;
   }
@@ -93,7 +96,16 @@ public final class Replies {
   }
 
   public void bindComplete() {
+    boundAt = out().writerIndex();
     empty('2');
+  }
+
+  /** Takes back the last BindComplete and all after it, unless the client may have it. */
+  public void withdrawBindComplete() {
+    if (boundAt >= 0) {
+      out().writerIndex(boundAt);
+      boundAt = -1;
+    }
   }
 
   public void closeComplete() {
@@ -198,6 +210,7 @@ public final class Replies {
   ByteBuf drain() {
     ByteBuf pending = out();
     buffer = null;
+    boundAt = -1;
     return pending;
   }
 

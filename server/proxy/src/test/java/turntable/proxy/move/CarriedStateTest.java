@@ -57,7 +57,7 @@ class CarriedStateTest {
         Arguments.of(
             Planned.class,
             "text recipe literals query tableIds boundParameters fields written prepared described",
-            "plan resultOpen callsRoutines"),
+            "plan resultOpen invalid callsRoutines"),
         Arguments.of(Portals.class, "byName", "memory bytes opened openedBeforeTransaction"),
         Arguments.of(
             Portal.class,

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -86,6 +87,31 @@ class IndexBuildTest {
       run(session, "COMMIT");
       assertThat(builder).isDone();
       assertThat(seals).hasValue(1);
+    }
+  }
+
+  /** PostgreSQL waits only for the transactions that were open when each of its phases began. */
+  @Test
+  @ExpectedToFail(value = "index-starves", withExceptions = AssertionError.class)
+  void aConcurrentBuildEndsThoughSomeWriterIsAlwaysOpen() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root);
+        Connection creator = cluster.connect();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection one = cluster.connect();
+        Connection two = cluster.connect()) {
+      String write = "BEGIN; INSERT INTO t VALUES (1)";
+      run(one, "CREATE TABLE t (n int)");
+      run(one, write);
+      Future<Boolean> created =
+          threads.submit(() -> run(creator, "CREATE INDEX CONCURRENTLY ON t (n)"));
+      List<Connection> writers = List.of(one, two);
+      for (Deadline end = Deadline.after(Duration.ofSeconds(5));
+          !created.isDone() && !end.passed();
+          writers = writers.reversed()) {
+        run(writers.getLast(), write);
+        run(writers.getFirst(), "COMMIT");
+      }
+      assertThat(created).isDone();
     }
   }
 

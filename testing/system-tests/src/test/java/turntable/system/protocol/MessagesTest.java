@@ -6,7 +6,6 @@ import static turntable.system.protocol.RawClient.FLUSH;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -497,12 +496,16 @@ final class MessagesTest {
             "SELECT name FROM t WHERE id = $1",
             "SELECT id FROM t WHERE name = $1")
         .map(sql ->
-            sameButForBindComplete(
+            same(
                 sql,
                 parse("s", sql),
                 SYNC,
                 query("ALTER TABLE t ALTER name TYPE int USING id"),
                 bind("", "s", 0, "1"),
+                execute("", 0),
+                SYNC,
+                bind("", "s", 0, "1"),
+                describe('P', ""),
                 execute("", 0),
                 SYNC,
                 query("DEALLOCATE ALL"),
@@ -620,18 +623,6 @@ final class MessagesTest {
         () ->
             assertThat(replies(EmbeddedCluster.shared(), messages))
                 .containsExactlyElementsOf(replies(postgres, messages)));
-  }
-
-  /** A stale plan is found at its Execute, where PostgreSQL finds it at its Bind. */
-  private static DynamicTest sameButForBindComplete(String name, byte[]... messages) {
-    Predicate<String> kept = reply -> !reply.equals("2 ");
-    return DynamicTest.dynamicTest(
-        name,
-        () ->
-            assertThat(replies(EmbeddedCluster.shared(), messages))
-                .filteredOn(kept)
-                .containsExactlyElementsOf(
-                    replies(postgres, messages).stream().filter(kept).toList()));
   }
 
   private static List<String> replies(Server server, byte[]... messages) throws IOException {
