@@ -29,6 +29,6 @@ The other then [kept the table](../transactions/stop-beside-a-limp.md) for good.
 Both kinds of stutter now pass on 12 seeds.
 
 **Open for lossy links,** where 6 seeds of 25 still have a late stall, of 0.2 to 2.8 s. No wait passed 4.4 s. The leader, the verdict and the proxy's own watch each need four slow samples, one after the other, and losses are random.
-With five members, the leader can also make way for another of its own zone, and then rests. In that seed a proxy ended the session of the last check, which the drill does not expect. Naming the quickest member as the heir was not tried.
+With five members, the leader can also make way for another of its own zone, and then rests. In that seed a proxy ended the session of the last check, which the drill does not expect. That part is [fixed](heir-in-a-lossy-zone.md).
 
 The first seed passed alone, and failed after other drills in the same JVM. So the expected failure plays up to 40 seeds, and another test checks the first seed's promises and longest stall.

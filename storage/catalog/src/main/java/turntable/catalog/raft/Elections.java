@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Sighting;
+import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Standing;
 import turntable.catalog.protocol.Standing.Trust;
@@ -28,6 +29,9 @@ final class Elections {
   private static final int CANDIDATE_TICKS = 3;
 
   private static final int MAX_DOUBLINGS = 4;
+
+  /** Long enough for the word of a leader that makes way to be lost once and sent again. */
+  private static final int HEAD_START_TICKS = 10;
 
   /**
    * How long a majority must stay under suspicion, so that stale reports of it have been replaced.
@@ -133,14 +137,26 @@ final class Elections {
   }
 
   /** Followers miss the same heartbeat. If they all stood at once, they would split the vote. */
-  private static long turn(Standing self, List<Standing> others) {
+  static long turn(Standing self, List<Standing> others) {
     int place = self.members().indexOf(self.address());
-    return others.stream()
-        .filter(other ->
-            other.trust() == Trust.TRUSTED
-                && !other.address().equals(self.leader())
-                && self.members().indexOf(other.address()) < place)
-        .count();
+    List<Standing> rivals =
+        others.stream()
+            .filter(
+                other -> other.trust() == Trust.TRUSTED && !other.address().equals(self.leader()))
+            .toList();
+    return rivals.stream().filter(other -> self.members().indexOf(other.address()) < place).count()
+        + (isOutrun(self, rivals) ? HEAD_START_TICKS : 0);
+  }
+
+  /** A leader that makes way for its zone's bad links must not be followed by its neighbour. */
+  private static boolean isOutrun(Standing self, List<Standing> rivals) {
+    return !isQuick(self)
+        && rivals.stream().filter(Elections::isQuick).count()
+            >= Protocol.majorityOf(self.members().size());
+  }
+
+  private static boolean isQuick(Standing member) {
+    return member.majorityLag().worstMillis() < Lag.NOTICEABLE_MILLIS;
   }
 
   private void stand(Standing self, List<Standing> others) {
