@@ -15,4 +15,4 @@ Found by model testers of the core.
 **Test.** `QueueOrderTest.soDoADrawAndAnAlteration` and `soTheyDoThroughFlips`.
 
 **Not cured: `40001` for large updates under flips.** The lost places were one cause of that. With them kept, 16 clients that each updated the same 3,000 rows, on three cores with 12 to 14 flips a second, had 9 refusals in a cold run and none in a warm one, against 2 before.
-Eight clients on 20,000 rows had 1, against 2. A flip throws away the turn that is under way, so the queue outlasts the deadline. A test of that would assert on speed.
+Eight clients on 20,000 rows had 1, against 2. A flip throws away the turn that is under way, so the queue outlasts the deadline. It is open as `large-updates-in-flips`, and `ClusterSimulationTest.plannedFlipsRefuseNoLargeUpdateThatQueues` shows it in simulated time.

@@ -32,9 +32,25 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Execution(ExecutionMode.CONCURRENT)
 class ClusterSimulationTest {
   private static final String SPREAD = "transfers to many";
+  private static final String DRILL_LINE = "\\w+ \\w+ \\d+ \\d+";
 
   /** With more at once, a run would spend most of its time limit waiting for a processor. */
   private static final Semaphore SHORT_RUNS = new Semaphore(6, true);
+
+  /** Sets the one check that is expected to fail apart from a test's others, and from a crash. */
+  private static final class KnownIssue extends RuntimeException {
+    private KnownIssue(AssertionError cause) {
+      super(cause);
+    }
+
+    static void shownBy(Runnable check) {
+      try {
+        check.run();
+      } catch (AssertionError failure) {
+        throw new KnownIssue(failure);
+      }
+    }
+  }
 
   @TempDir Path directory;
 
@@ -176,12 +192,14 @@ class ClusterSimulationTest {
     assertBriefStalls(simulate(Drills.class, 0, 1, "STUTTER ZONE_AND_PROXY"));
   }
 
-  /** About one seed of five stalls clients late. */
+  /** About one seed of six stalls clients. A broken promise is a line more in the report. */
   @Test
-  @ExpectedToFail("limping-zone")
+  @ExpectedToFail(value = "limping-zone", withExceptions = KnownIssue.class)
   void soDoesALossyOne() throws Exception {
     for (int first = 0; first < 40; first += 5) {
-      assertBriefStalls(simulate(Drills.class, first, 5, "LOSSY_LINKS ZONE_AND_PROXY"));
+      List<String> report = simulate(Drills.class, first, 5, "LOSSY_LINKS ZONE_AND_PROXY");
+      assertThat(report).singleElement().asString().matches(DRILL_LINE);
+      KnownIssue.shownBy(() -> assertBriefStalls(report));
     }
   }
 
@@ -198,7 +216,7 @@ class ClusterSimulationTest {
     assertThat(report)
         .isNotEmpty()
         .allSatisfy(line -> {
-          assertThat(line).matches("\\w+ \\w+ \\d+ \\d+");
+          assertThat(line).matches(DRILL_LINE);
           String[] words = line.split(" ", -1);
           assertThat(Integer.parseInt(words[2]))
               .isLessThan(
@@ -275,9 +293,30 @@ class ClusterSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("piece-order")
+  @ExpectedToFail(value = "piece-order", withExceptions = KnownIssue.class)
   void aPieceThatTurnsToSingleStatementsKeepsItsPlace() throws Exception {
-    assertThat(simulate(PieceOrder.class, 0, 1)).containsExactly("on its way back: 12");
+    List<String> report = simulate(PieceOrder.class, 0, 1);
+    KnownIssue.shownBy(() -> assertThat(report).doesNotContain("on its way back: 21"));
+    assertThat(report).containsExactly("on its way back: 12");
+  }
+
+  @Test
+  @ExpectedToFail(value = "write-behind-piece", withExceptions = KnownIssue.class)
+  void aWriteThatIsSentBackWithAPieceKeepsItsPlace() throws Exception {
+    List<String> report = simulate(LostTurns.class, 0, 1, "keyed");
+    assertThat(report).hasSize(2).startsWith("no flip: 123");
+    assertThat(report.getLast().replace("a flip: ", "").split(" \\| ", -1))
+        .isSubsetOf("123", "132", "213", "231", "312", "321");
+    KnownIssue.shownBy(() -> assertThat(report.getLast()).doesNotContainPattern("31?2"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "large-updates-in-flips", withExceptions = KnownIssue.class)
+  void plannedFlipsRefuseNoLargeUpdateThatQueues() throws Exception {
+    List<String> report = simulate(LostTurns.class, 0, 1, "large");
+    assertThat(report).startsWith("no flip: [1100]");
+    KnownIssue.shownBy(() -> assertThat(report).doesNotContain("flips: [1100, 40001]"));
+    assertThat(report).endsWith("flips: [1100]");
   }
 
   @Test

@@ -44,7 +44,7 @@ public final class PieceOrder {
     return order();
   }
 
-  private static String appending(int digit) {
+  static String appending(int digit) {
     return "UPDATE t SET n = n * 10 + " + digit + " WHERE k = 1";
   }
 
