@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.sql.function.Functions;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ColumnId;
 import turntable.sql.syntax.FromItem;
@@ -34,7 +38,47 @@ record FunctionsPrinter(FromItem.FunctionRows item, ExpressionPrinter expression
     boolean lateral =
         !expressions.level().ranges.isEmpty()
             && Nodes.all(ColumnId.class, calls).findAny().isPresent();
-    return (lateral ? "LATERAL " : "") + text + (item.ordinality() ? " WITH ORDINALITY" : "");
+    text += item.ordinality() ? " WITH ORDINALITY" : "";
+    return (lateral ? "LATERAL " : "") + (spreadsOneOfSeveralOutputs() ? spreading(text) : text);
+  }
+
+  /** Only fd38b102 stored that. Read back, the bare call would keep such a row whole. */
+  private boolean spreadsOneOfSeveralOutputs() {
+    return labels().stream().anyMatch(label -> label.relation() != 0)
+        && calls().size() == 1
+        && item.definitions().isEmpty()
+        && parts() > (item.ordinality() ? 2 : 1);
+  }
+
+  private String spreading(String call) {
+    Set<Integer> spread =
+        labels().stream()
+            .filter(label -> label.relation() != 0)
+            .map(label -> label.id().part())
+            .collect(Collectors.toSet());
+    return "(SELECT "
+        + Layout.list(
+            columns(),
+            column -> {
+              int part = requireNonNull(column.id()).part();
+              String output = "outputs.o" + part;
+              return spread.contains(part)
+                  ? "(" + output + ")." + Identifiers.quote(column.name())
+                  : output;
+            })
+        + " FROM "
+        + call
+        + " outputs"
+        + Layout.names(IntStream.range(0, parts()).mapToObj(part -> "o" + part).toList())
+        + ")";
+  }
+
+  private List<Outline.Label> labels() {
+    return requireNonNull(requireNonNull(item.outline()).columns());
+  }
+
+  private int parts() {
+    return labels().getLast().id().part() + 1;
   }
 
   /** FROM takes a name of three parts only in a list of functions. */
@@ -76,7 +120,7 @@ record FunctionsPrinter(FromItem.FunctionRows item, ExpressionPrinter expression
         expressions.style().infers() ? calls().stream().flatMap(this::types).toList() : List.of();
     List<Slot> columns = new ArrayList<>();
     int part = -1;
-    for (Outline.Label label : requireNonNull(requireNonNull(item.outline()).columns())) {
+    for (Outline.Label label : labels()) {
       ColumnId id = label.id();
       if (label.relation() == 0) {
         // What is past the functions' values is the ordinality.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.cli.cluster.LocalCluster;
@@ -18,6 +19,23 @@ import turntable.system.transactions.Client;
 
 @ToleratesPauses
 class StoredOutputsTest {
+  @Test
+  void whatTheLastReleaseSpreadStillRunsAndCanBeMadeFromItsText(@TempDir Path root)
+      throws Exception {
+    try (EmbeddedCluster cluster = DamagedCluster.restore("outputs.zip", root);
+        Client client = new Client(cluster.connect())) {
+      String all = "SELECT *, total() FROM every_field, numbered";
+      String rows = "1|500|7|2|500|8|1|507";
+      assertThat(client.run(all)).isEqualTo(rows);
+      for (String view : List.of("every_field", "numbered")) {
+        String query = client.must("SELECT pg_get_viewdef('" + view + "'::regclass)");
+        client.must("CREATE OR REPLACE VIEW " + view + " AS " + query);
+      }
+      client.must(client.must("SELECT pg_get_functiondef('total'::regproc)"));
+      assertThat(client.run(all)).isEqualTo(rows);
+    }
+  }
+
   /** Without the mark, fd38b102 answers with the row's first field in its place. */
   @Test
   void aViewSaysThatARowAmongItsFunctionsOutputsIsOneColumn(@TempDir Path root) throws Exception {
