@@ -66,7 +66,7 @@ public final class SpillFile implements Run.Held {
     ByteBuffer frame =
         ByteBuffer.allocate(HEADER_BYTES + bytes.length)
             .putInt(bytes.length)
-            .putInt(checksum(start, bytes))
+            .putInt(checksum(start, ByteBuffer.wrap(bytes)))
             .put(bytes)
             .flip();
     end =
@@ -97,7 +97,7 @@ public final class SpillFile implements Run.Held {
     int length = header.getInt();
     if (length > 0 && length <= largestBatch) {
       ByteBuffer bytes = read(position + HEADER_BYTES, length);
-      if (header.getInt() == checksum(position, bytes.array())) {
+      if (header.getInt() == checksum(position, bytes.duplicate())) {
         return bytes;
       }
     }
@@ -105,7 +105,7 @@ public final class SpillFile implements Run.Held {
   }
 
   /** A sound batch from another place, or another file, fails it too. */
-  private int checksum(long position, byte[] bytes) {
+  private int checksum(long position, ByteBuffer bytes) {
     CRC32C sum = new CRC32C();
     sum.update(bytes);
     return (int) sum.getValue() ^ Long.hashCode(position) ^ System.identityHashCode(this);
