@@ -33,16 +33,17 @@ CI on 7c0412ec shared its cores with other work, and took 28 minutes.
 | One replay ran out of time | By reading, `stronger-locks`: after a `PREPARE`, a new case's `TRUNCATE` is not alone, and so holds off another partition's reader. That replay never passed, and is now left out. |
 
 CI on 5082e449 failed on that replay again, on one lint warning, on [a real clock in the simulation](../bugs/checks/real-clock-in-simulation.md), and on the round trips.
-Their last figure was 1.9 against a recorded 1.5. Twelve seeds had given a median of 1.8 before the changes to queues, so 1.8 is now recorded. When it rose was not traced.
-One stutter drill was near its bound, at 199 ms of 200.
+Their last figure was 1.9 against a recorded 1.5. Twelve seeds had given a median of 1.8 before the changes to queues, so 1.8 is now recorded. [It never rose](../bugs/checks/raised-round-trips.md).
+One stutter drill was noted at 199 ms of 200. That did not repeat: on 8d2e106d, all 14 stutter drills stalled late for at most 43 ms over four seeds, and 13 of them on 5082e449 for at most 20.
+A drill's first figure is often about 200 ms, but its bound is 5 s.
 
 ## Tests that ask less than before
 
 - `repeated-calls`, `draws-by-step` and the order of triggers within one `WITH` were not fixed. PostgreSQL's manual leaves them open, so they moved to the documented differences, and four cases no longer compare them.
 - `aLostDriverCostsOnlyTime` accepts `40001` after 7 s, since a job may no longer wait a minute. `SparkClusterTest` keeps the former limit for executors, and `SparkWaitsTest` has the real one.
-- The drill of a lossy zone is an expected failure again, so nothing enforces its 200 ms. Only seed 0 is still checked for broken promises.
+- The drill of a lossy zone is an expected failure again, so nothing enforces its 200 ms. It has since been [narrowed to stalls](../bugs/waits/heir-in-a-lossy-zone.md).
 - `LongLoopTest` lacks the former case's engine B, comparison with PostgreSQL and earlier writes. They should be put back.
-- The last figure of the round trips was raised after a failure, with no cause traced. A model reviewer judged that, and the lossy drill, to break the rule for failing tests.
+- The last figure of the round trips was raised after a failure, with no cause traced. A model reviewer judged that, and the lossy drill, to break the rule for failing tests. It has since been [traced](../bugs/checks/raised-round-trips.md).
 - A case of `partition-locks.txt` is open again, with a `lock_timeout` of 100 ms in place of 2 s. The replay that is left out has no open case of its own.
 
 Model reviewers found the other changes as strict as before. The tests of `check --from` and of larger bounds for the past went with those changes.

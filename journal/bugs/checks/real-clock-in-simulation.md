@@ -12,3 +12,6 @@ So the product needs no care, and simulated engines time their store again and c
 **Failed tries.** A lambda in `FileStore` left five other references. A stopwatch that stood still kept simulated engines from ever opening files ahead.
 
 **Tests.** `ClusterSimulationTest.everyWayToReadAClockGivesSimulatedTime`, which fails with the former agent, and `promisesHoldUnderFaultsAndASeedReplaysExactly`.
+
+**Checked.** Seeds 1000 to 1007 ended in the same fingerprint on a core of their own, and in three JVMs that shared one core and used another compiler. So did seed 1007 alone.
+Three drills gave the same fingerprints alone as after others in one JVM.
