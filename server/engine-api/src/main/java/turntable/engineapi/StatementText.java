@@ -9,18 +9,23 @@ import turntable.sql.type.SqlType;
 
 /** A statement in one engine's dialect. */
 public sealed interface StatementText {
-  /** For engine A, which binds it against {@code names}. */
+  /**
+   * For engine A, which binds it against {@code names}.
+   *
+   * @param laterRules false if it was bound by a proxy of release fd38b102, or as one would
+   */
   record Postgres(
       Form form,
       List<String> searchPath,
       List<Relation> names,
       List<SqlType> parameters,
       @Nullable Piece piece,
-      @Nullable PlanOutline outline)
+      @Nullable PlanOutline outline,
+      boolean laterRules)
       implements StatementText {
     public Postgres(
         Form form, List<String> searchPath, List<Relation> names, List<SqlType> parameters) {
-      this(form, searchPath, names, parameters, null, null);
+      this(form, searchPath, names, parameters, null, null, true);
     }
   }
 

@@ -436,7 +436,7 @@ final class Binding {
   BoundStatement write(Program.Write<Plan> write) {
     BoundStatement statement =
         finish(write, write.returning() == null ? FromBinder.ONE_ROW : write.returning());
-    if (stepsWith == null) {
+    if (stepsWith == null && !slots.namespace().hasFirstRules()) {
       LockingSubquery.requireWriterCanPick(statement);
     }
     return statement;

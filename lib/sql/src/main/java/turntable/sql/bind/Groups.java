@@ -217,7 +217,10 @@ final class Groups {
             .binding()
             .assignment(
                 value instanceof Expr.Reference(var column) ? column.name() : "key",
-                Collations.comparedUnder(scope.binding().collations().of(value), value)));
+                // Under the first rules, the check of a unique index leaves out its keys' COLLATE.
+                scope.binding().slots().namespace().hasFirstRules()
+                    ? value
+                    : Collations.comparedUnder(scope.binding().collations().of(value), value)));
     return keys.size() - 1;
   }
 

@@ -61,6 +61,12 @@ final class WriteDivider {
   }
 
   Here divide(Program.Write<Plan> write) {
+    if (division == Division.FIRST
+        && write.subqueryLock() != null
+        && (needProxy(write.changes()) || checksWithoutTriggers(write))) {
+      throw SqlException.unsupported(
+          "until engine A is upgraded, calling a stored or session function in this write with a locking subquery");
+    }
     return write.fires() == null ? forRoutines(write) : forTriggers(write);
   }
 
@@ -82,9 +88,13 @@ final class WriteDivider {
     BoundStatement split = SavedSources.splitForProxy(statement);
     Program.Write<Plan> write = (Program.Write<Plan>) split.program();
     return !needProxy(statement.program().queries().getFirst())
-        && (write.fires() != null || !needProxy(write.violations()))
+        && !checksWithoutTriggers(write)
         && Collections.disjoint(
             savedSlotsOf(write.changes(), split), savedSlotsOf(write.returning(), split));
+  }
+
+  private static boolean checksWithoutTriggers(Program.Write<Plan> write) {
+    return write.fires() == null && needProxy(write.violations());
   }
 
   /** Those that it reads, through others too. */

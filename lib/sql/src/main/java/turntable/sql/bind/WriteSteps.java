@@ -75,7 +75,7 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
    */
   public record Step(
       BoundStatement statement, int feeds, int touches, int width, @Nullable BoundStatement probe) {
-    boolean locksOnly() {
+    public boolean locksOnly() {
       return StepBinder.locksOnly(statement.program());
     }
   }
@@ -191,7 +191,9 @@ public record WriteSteps(BoundStatement whole, List<Step> steps) {
                         ? null
                         : alone(new Program.Read<>(part.probe()), whole, parameters)))
             .toList();
-    steps.forEach(step -> LockingSubquery.requireWriterCanPick(step.statement()));
+    if (!namespace.hasFirstRules()) {
+      steps.forEach(step -> LockingSubquery.requireWriterCanPick(step.statement()));
+    }
     requireOneSnapshot(steps);
     if (steps.stream().anyMatch(step -> RowSteps.areNeeded(step.statement()))) {
       throw SqlException.unsupported(

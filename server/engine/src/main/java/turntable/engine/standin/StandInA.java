@@ -36,9 +36,6 @@ public record StandInA(Resources resources) implements QueryEngine {
       throw new IllegalStateException("engine A was sent another dialect");
     }
     BoundStatement bound = SavedSources.split(bind(postgres));
-    if (bound.program().fires() != null && postgres.piece() == null) {
-      bound = SavedSources.split(bind(withoutMoveTriggers(postgres)));
-    }
     boolean differs = !PlanHash.of(bound).equals(hash);
     if (differs && (postgres.outline() == null || !postgres.outline().excuses(bound))) {
       throw new IllegalStateException("the statement means something else here than at the proxy");
@@ -63,22 +60,17 @@ public record StandInA(Resources resources) implements QueryEngine {
     resources.close();
   }
 
-  /** A proxy of release fd38b102 sends an update that moves rows whole, and fires nothing. */
-  private static StatementText.Postgres withoutMoveTriggers(StatementText.Postgres text) {
-    return new StatementText.Postgres(
-        text.form(),
-        text.searchPath(),
-        text.names().stream()
-            .map(each -> each.firesOnlyAtMoves() ? each.triggeredBy(List.of()) : each)
-            .toList(),
-        text.parameters());
-  }
-
   private static BoundStatement bind(StatementText.Postgres text) {
     if (text.piece() instanceof StatementText.Piece(int own, int index, Division division)) {
       StatementText.Postgres whole =
           new StatementText.Postgres(
-              text.form(), text.searchPath(), text.names(), text.parameters().subList(0, own));
+              text.form(),
+              text.searchPath(),
+              text.names(),
+              text.parameters().subList(0, own),
+              null,
+              null,
+              text.laterRules());
       return Pieces.of(bindAsWritten(whole), requireNonNullElse(division, Division.FIRST))
           .sent()
           .get(index);
@@ -88,7 +80,7 @@ public record StandInA(Resources resources) implements QueryEngine {
   }
 
   private static BoundStatement bindAsWritten(StatementText.Postgres text) {
-    Namespace names = new GivenNames(text.names(), text.searchPath());
+    Namespace names = new GivenNames(text.names(), text.searchPath(), !text.laterRules());
     return switch (text.form()) {
       case StatementText.Plain(String sql) ->
           Binder.bind((Statement.Plannable) Parser.parseStatement(sql), names, text.parameters());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.call.EarlyWrite;
 import turntable.proxy.dispatch.call.Invocation;
@@ -27,6 +28,7 @@ import turntable.proxy.transaction.RelationLocks;
 import turntable.proxy.transaction.TransactionState;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
+import turntable.sql.bind.Division;
 import turntable.sql.bind.RowSteps;
 
 /**
@@ -359,7 +361,22 @@ public final class Executor {
         : engines.arguments(statement, confirmed, call.parameters());
   }
 
-  private Outcome attemptWhole(Planned statement, Confirmed confirmed, Call call) {
+  /** Plans outlast an upgrade, so each run asks which steps the engines know. */
+  private Confirmed withSharedSteps(Planned statement, Confirmed confirmed) {
+    List<CachedPlan.Step> steps = confirmed.plan().steps();
+    if (steps.isEmpty()
+        || steps.stream().noneMatch(each -> each.step().locksOnly())
+        || session.services().dispatcher().division() != Division.FIRST) {
+      return confirmed;
+    }
+    Entries entries = confirmed.entries();
+    CachedPlan plan =
+        confirmed.plan().underFirstRules(session.names(entries, statement.recipe().aliases()));
+    return new Confirmed(plan, confirmed.runner(), confirmed.point(), entries);
+  }
+
+  private Outcome attemptWhole(Planned statement, Confirmed asPlanned, Call call) {
+    Confirmed confirmed = withSharedSteps(statement, asPlanned);
     CachedPlan plan = confirmed.plan();
     List<Field> fields = call.fieldsOf(statement);
     if (!plan.steps().isEmpty()) {

@@ -24,6 +24,7 @@ import turntable.proxy.dispatch.statement.Statement;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
 import turntable.sql.bind.Division;
 import turntable.sql.bind.LateDraws;
 import turntable.sql.bind.LateRows;
@@ -31,6 +32,7 @@ import turntable.sql.bind.Pieces;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.function.AdvisoryFunctions;
 import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ConstantErrors;
 import turntable.sql.plan.Expr;
@@ -43,6 +45,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.Routine;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.Statement.Plannable;
 import turntable.sql.type.SqlType;
 
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
@@ -76,6 +79,7 @@ public final class CachedPlan {
   private volatile @Nullable SteppedPlan stepped;
   private volatile @Nullable PiecedPlan pieced;
   private volatile @Nullable CachedPlan inProxy;
+  private volatile @Nullable CachedPlan underFirstRules;
   private volatile @Nullable Set<Integer> lateParameters;
 
   /** Set before the plan is shared. */
@@ -173,6 +177,10 @@ public final class CachedPlan {
           case StatementText.InsertInto insert ->
               Statement.insertInto(insert.table(), insert.query(), names.searchPath(), bound);
         };
+    if (names.hasFirstRules()) {
+      statement.noteFirstRules();
+      ownDivision = Division.FIRST;
+    }
     Relation target = statement.target();
     Item table = target == null ? null : names.entries().byId(target.id());
     if (table != null && table.isMaterialized() && !(form instanceof StatementText.InsertInto)) {
@@ -238,6 +246,7 @@ public final class CachedPlan {
    */
   public CachedPlan inProxy(Division shared) {
     if (shared == Division.FIRST
+        || ownDivision == Division.FIRST
         || !steps.isEmpty()
         || (written().program() instanceof Program.Write<Plan> write
             && (write.command().locksOnly()
@@ -253,7 +262,7 @@ public final class CachedPlan {
   }
 
   public boolean isInProxy() {
-    return ownDivision != null;
+    return ownDivision == Division.IN_PROXY;
   }
 
   /** The parameters from which this step reads {@link LateRows}. */
@@ -286,6 +295,27 @@ public final class CachedPlan {
             })
             .toList();
     return plan;
+  }
+
+  /**
+   * For a statement with steps, the plan that an engine of release fd38b102 can follow. That leaves
+   * more locking subqueries inside their writes, and so has fewer steps or none.
+   */
+  public CachedPlan underFirstRules(Names current) {
+    CachedPlan plan = underFirstRules;
+    if (plan == null) {
+      String text = statement.text();
+      Plannable tree = (Plannable) Parser.parseStatement(text);
+      List<SqlType> types = written().parameters();
+      Names names = current.dependingOn(types).underFirstRules();
+      plan =
+          WriteSteps.areNeeded(tree, names, types)
+              ? ofSteps(text, WriteSteps.bind(tree, names, types), names)
+              : new CachedPlan(
+                  new StatementText.Plain(text), Binder.bind(tree, names, types), names);
+      underFirstRules = plan;
+    }
+    return plan.steps.size() == steps.size() ? this : plan;
   }
 
   /** Empty unless the statement runs as these, and not as itself. */

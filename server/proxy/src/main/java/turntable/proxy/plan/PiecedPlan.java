@@ -20,7 +20,7 @@ import turntable.sql.plan.SessionValues;
 
 /** The plans of a statement's {@link Pieces}. Safe for several threads. */
 public final class PiecedPlan {
-  final Division division;
+  public final Division division;
   private final Pieces pieces;
   private final boolean singly;
   private final List<CachedPlan> sent;

@@ -53,6 +53,7 @@ public final class Statement {
   private volatile PartitionBounds partitions = PartitionBounds.NONE;
   private StatementText.@Nullable Piece piece;
   private @Nullable List<Relation> names;
+  private boolean firstRules;
   private volatile @Nullable PlanHash planHash;
   private volatile @Nullable Slots slots;
 
@@ -146,7 +147,8 @@ public final class Statement {
   public Statement piece(Division division, int index, BoundStatement part) {
     Statement statement = new Statement(form, text, searchPath, part);
     statement.piece = new StatementText.Piece(bound.parameters().size(), index, division);
-    statement.names = division == Division.FIRST ? namesForFirstDivision(part) : null;
+    statement.names = division == Division.FIRST ? namesForAnyRules(part) : part.dependencies();
+    statement.firstRules = firstRules;
     statement.partitions = partitions;
     return statement;
   }
@@ -271,6 +273,11 @@ public final class Statement {
     partitions = bounds;
   }
 
+  /** It was bound under those. Call it before the statement is shared. */
+  public void noteFirstRules() {
+    firstRules = true;
+  }
+
   public PartitionBounds partitions() {
     return partitions;
   }
@@ -292,30 +299,37 @@ public final class Statement {
     return shipped;
   }
 
-  /** Such an engine does not know that an update which moves rows fires other events' triggers. */
-  private List<Relation> namesForFirstDivision(BoundStatement part) {
-    if (!(bound.program() instanceof Program.Write<?> write) || write.fires() == null) {
+  /** With these an engine of release fd38b102, too, finds triggers just if the proxy has. */
+  private List<Relation> namesForAnyRules(BoundStatement part) {
+    if (!(bound.program() instanceof Program.Write<?> write)) {
       return part.dependencies();
     }
     long target = bound.relations().get(write.target()).id();
     return part.dependencies().stream()
-        .map(each ->
-            each.id() == target && each.firesOnlyAtMoves()
-                ? each.triggeredBy(
-                    Stream.concat(each.triggered().stream(), Stream.of(Trigger.Event.UPDATE))
-                        .toList())
-                : each)
+        .map(each -> each.id() == target ? each.triggeredBy(eventsToShow(each, write)) : each)
         .toList();
+  }
+
+  /** That engine takes a subquery's lock for an update, and a row's move for nothing more. */
+  private static List<Trigger.Event> eventsToShow(Relation target, Program.Write<?> write) {
+    List<Trigger.Event> events = target.triggered();
+    if (write.fires() == null && write.subqueryLock() != null) {
+      return events.stream().filter(each -> each != Trigger.Event.UPDATE).toList();
+    }
+    return write.fires() != null && target.firesOnlyAtMoves()
+        ? Stream.concat(events.stream(), Stream.of(Trigger.Event.UPDATE)).toList()
+        : events;
   }
 
   StatementText postgresText() {
     return new StatementText.Postgres(
         form,
         searchPath,
-        names != null ? names : bound.dependencies(),
+        names != null ? names : namesForAnyRules(bound),
         bound.parameters(),
         piece,
-        PlanOutline.of(shipped));
+        PlanOutline.of(shipped),
+        !firstRules);
   }
 
   public long textId() {
