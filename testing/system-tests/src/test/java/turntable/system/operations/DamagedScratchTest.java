@@ -61,8 +61,9 @@ class DamagedScratchTest {
     EmbeddedCluster cluster = EmbeddedCluster.shared();
     Path file = directory.resolve("plain");
     String write =
-        "import pyarrow.parquet; pyarrow.parquet.write_table(pyarrow.table({'note': ['%s']}), '%s', compression='none')";
-    cluster.client(Installed.program("python"), "-c", write.formatted(TEXT, file)).checked();
+        "import pyarrow.parquet; pyarrow.parquet.write_table(pyarrow.table({'note': ['%s']}), '%s', compression='none')"
+            .formatted(TEXT, file);
+    cluster.client(Installed.program("python"), "-c", write).checked();
     byte[] bytes = Files.readAllBytes(file);
     try (Connection connection = cluster.connect()) {
       connection.createStatement().execute("CREATE TEMP TABLE uploaded (note text)");
