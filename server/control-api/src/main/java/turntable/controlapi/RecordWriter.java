@@ -85,14 +85,19 @@ public final class RecordWriter {
     }
   }
 
-  /** As {@link #note}, for a flip that does nothing to a table which is on that engine already. */
-  public void noteUnlessThere(
+  /**
+   * As {@link #note}, for a flip that does nothing to a table which is on that engine already.
+   * False if so.
+   */
+  public boolean noteUnlessThere(
       Engine to, long tableId, TableNames names, String by, String reason, Deadline deadline) {
     long[] ids = {tableId};
     TableHead head = Overdue.await(catalog.readPoint(ids, deadline)).tables().get(tableId);
-    if (head == null || head.route().engine() != to) {
-      note(to, ids, names, by, reason, deadline);
+    if (head != null && head.route().engine() == to) {
+      return false;
     }
+    note(to, ids, names, by, reason, deadline);
+    return true;
   }
 
   /**

@@ -162,6 +162,8 @@ public final class ProxyNode implements AutoCloseable {
     evacuation = new Evacuation(services, listener, departures);
     new Arrivals(services, listener, login::resume).open(transport);
     Balance.keep(transport, services, departures);
+    var _ =
+        services.timer().scheduleWithFixedDelay(sessions::noteFleet, 0, 250, TimeUnit.MILLISECONDS);
     Ports ports = new Ports(transport, listener, predecessor);
     try {
       sqlPort = ports.listen(settings.host(), settings.sqlPort(), false);

@@ -414,8 +414,11 @@ public final class SessionWorkspace implements Workspace {
       if (force) {
         records.note(
             to, new long[] {table.id()}, names, user, "SET ENGINE with FORCE", budget.deadline());
-      } else {
-        records.noteUnlessThere(to, table.id(), names, user, "SET ENGINE", budget.deadline());
+      } else if (!records.noteUnlessThere(
+              to, table.id(), names, user, "SET ENGINE", budget.deadline())
+          && table.entry().definedAt() != 0) {
+        // A flip could still undo another session's, with no record.
+        return;
       }
     }
     if (table.entry().definedAt() == 0) {

@@ -18,6 +18,7 @@ import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
+import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
@@ -63,6 +64,7 @@ public final class Sessions {
   private final Catalog catalog;
   private final Feed feed;
   private final ProxySettings settings;
+  private final RecentProxies recent = new RecentProxies();
   private final Map<Integer, Session> byProcessId = new ConcurrentHashMap<>();
 
   /** Guarded by this. */
@@ -212,7 +214,7 @@ public final class Sessions {
         .toList();
   }
 
-  /** Null only if every proxy in the fleet says that it has no such session. */
+  /** Null only if each proxy of the last minute has ended, or says that it has no such session. */
   @Nullable Activity find(int processId) {
     Session own = byProcessId.get(processId);
     if (own != null) {
@@ -223,11 +225,27 @@ public final class Sessions {
         Stream.concat(listed(answers), local())
             .filter(each -> each.processId() == processId)
             .findAny();
-    if (found.isEmpty() && answers.stream().anyMatch(Optional::isEmpty)) {
+    if (found.isEmpty()
+        && (answers.stream().anyMatch(Optional::isEmpty) || missingProxyMayHave(processId))) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "a proxy that may have the session does not answer");
     }
     return found.orElse(null);
+  }
+
+  /** To be called several times a second. */
+  public void noteFleet() {
+    recent.missingFrom(catalog.fleet());
+  }
+
+  private boolean missingProxyMayHave(int processId) {
+    return RetryBudget.waitFor(whole -> {
+      Deadline deadline = whole.atMost(MAX_PEER_WAIT);
+      List<Optional<Listing>> answers =
+          ask(recent.missingFrom(catalog.fleet()).stream(), LIST, Method.NOTHING, deadline);
+      // One that has ended refuses the connection at once.
+      return deadline.passed() || listed(answers).anyMatch(each -> each.processId() == processId);
+    });
   }
 
   private static Stream<Activity> listed(List<Optional<Listing>> answers) {
@@ -253,17 +271,22 @@ public final class Sessions {
 
   /** The other proxies' answers, each empty if none came. */
   public <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request) {
-    return RetryBudget.waitFor(
-        deadline -> askPeers(method, request, deadline.atMost(MAX_PEER_WAIT)));
+    return RetryBudget.waitFor(deadline ->
+        ask(
+            catalog.fleet().withRole(Member.Role.PROXY).stream().map(Member::address),
+            method,
+            request,
+            deadline.atMost(MAX_PEER_WAIT)));
   }
 
-  private <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request, Deadline deadline) {
+  private <Q, R> List<Optional<R>> ask(
+      Stream<Address> proxies, Method<Q, R> method, Q request, Deadline deadline) {
     List<CompletableFuture<Optional<R>>> calls =
-        catalog.fleet().withRole(Member.Role.PROXY).stream()
-            .filter(peer -> !peer.address().equals(settings.self().address()))
+        proxies
+            .filter(peer -> !peer.equals(settings.self().address()))
             .map(peer ->
                 transport
-                    .call(peer.address(), method, request, deadline)
+                    .call(peer, method, request, deadline)
                     .handle((reply, _) -> Optional.ofNullable(reply)))
             .toList();
     return calls.stream().map(Overdue::await).toList();

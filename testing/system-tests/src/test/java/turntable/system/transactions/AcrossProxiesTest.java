@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.catalog.protocol.Request.Submit;
+import turntable.catalog.state.Command;
 import turntable.system.RestlessSessions;
 
 /** What a session has fixed through one proxy holds through the other. */
@@ -46,6 +49,24 @@ class AcrossProxiesTest extends TappedCluster {
     two.must(BEGIN);
     tap("proxy-1").whileFrozen(() -> assertThat(two.run(adopt)).isEqualTo("error 40001"));
     two.must("ROLLBACK", BEGIN, adopt);
+  }
+
+  /** The flip to A finds nothing to do, and would otherwise undo the other with no record. */
+  @Test
+  void overlappingFlipsAreAllRecorded() {
+    Tap.Trap flip =
+        tap("proxy-1")
+            .holdRequest(message ->
+                message instanceof Submit submit
+                    && submit.commands().list().stream().anyMatch(Command.Flip.class::isInstance));
+    CompletableFuture<String> toA = one.start("ALTER TABLE t SET ENGINE a");
+    CompletableFuture.anyOf(toA, flip.sprung()).join();
+    two.must("ALTER TABLE t SET ENGINE b");
+    flip.open();
+    toA.join();
+    String count = "SELECT count(*) FROM turntable.%s WHERE table_schema = current_schema %s";
+    assertThat(two.must(count.formatted("moves", "")))
+        .isEqualTo(two.must(count.formatted("commits", "AND operation = 'route'")));
   }
 
   @Test

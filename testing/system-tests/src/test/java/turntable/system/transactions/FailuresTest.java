@@ -166,6 +166,19 @@ class FailuresTest extends TappedCluster {
     assertThat(one.run("SELECT currval('s'), lastval(), currval('unused')")).isEqualTo("2|2|7");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET v = 1 WHERE id = 1 RETURNING nextval('s')",
+        "INSERT INTO t VALUES (3, nextval('s') - 1) RETURNING currval('s')",
+        "INSERT INTO t VALUES (3, nextval('s') - 1) RETURNING lastval()"
+      })
+  void aVolatileCallInALostAnswerIsNotMadeAgain(String write) {
+    one.must("CREATE SEQUENCE s", "SELECT nextval('s')");
+    assertThat(withLostAnswer(write)).isIn("2", "error 08007");
+    assertThat(one.run("SELECT sum(v), currval('s') FROM t")).isEqualTo("1|2");
+  }
+
   private String withLostAnswer(String statement) {
     CompletableFuture<?>[] committed =
         ENGINE_A.stream()

@@ -25,6 +25,10 @@ import turntable.proxy.dispatch.statement.Shipment;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.PlanCutter;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
 
 /** One request to a writer, from choosing its id until no doubt is left about its commit. */
 final class WriteAttempt {
@@ -175,7 +179,7 @@ final class WriteAttempt {
    * can read the answer back.
    */
   private Reply recall(Outcome.Committed committed, Exchange givenUp) {
-    while (true) {
+    while (canBeReadBack()) {
       Reply.Written late = givenUp.lateAnswer(Duration.ZERO);
       if (late != null) {
         return late;
@@ -200,6 +204,13 @@ final class WriteAttempt {
     throw new SqlException(
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
         "the statement was committed, but its answer was lost");
+  }
+
+  /** Reading back computes RETURNING again. */
+  private boolean canBeReadBack() {
+    return !(write.statement.bound().program() instanceof Program.Write<Plan> program
+        && program.returning() instanceof Plan returning
+        && Plans.anyExpression(returning, PlanCutter::isVolatile));
   }
 
   private void recallDraws() {
