@@ -111,7 +111,7 @@ class IndexBuildTest {
         run(writers.getLast(), write);
         run(writers.getFirst(), "COMMIT");
       }
-      assertThat(created).isDone();
+      assertThat(created).succeedsWithin(Duration.ZERO);
     }
   }
 

@@ -182,16 +182,20 @@ class FailuresTest extends TappedCluster {
   private String withLostAnswer(String statement) {
     CompletableFuture<?>[] committed =
         ENGINE_A.stream()
-            .map(node ->
-                tap(node)
-                    .holdReply(
-                        reply -> reply instanceof Reply.Written || reply instanceof Reply.Drew)
-                    .sprung())
+            .map(node -> tap(node).holdReply(FailuresTest::tellsOfACommit).sprung())
             .toArray(CompletableFuture[]::new);
     CompletableFuture<String> write = one.start(statement);
-    CompletableFuture.anyOf(committed).join();
+    // A writer leaves the commit to the proxy if that is slow to hear what it drew.
+    Object first = CompletableFuture.anyOf(CompletableFuture.anyOf(committed), write).join();
+    assertThat(first == null || statement.contains("nextval")).as("an answer is held").isTrue();
     restartEngineA();
     return write.join();
+  }
+
+  private static boolean tellsOfACommit(Object reply) {
+    return reply instanceof Reply.Drew drew
+        ? tellsOfACommit(drew.reply().withoutTimes())
+        : reply instanceof Reply.Written written && written.staged() == null;
   }
 
   @Test
