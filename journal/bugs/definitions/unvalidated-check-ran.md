@@ -8,6 +8,6 @@ Found by a model tester of rights, as a lead.
 
 **Fix.** The shortcut is gone. The rows are tested by `VALIDATE`, beside other writers, and a change of type tests only valid checks.
 
-**Cost.** After a step back to fd38b102, `VALIDATE` again tests nothing, although rows may now break the check.
+**Cost.** `VALIDATE` in fd38b102 tests nothing, so rows may break such a check only once the upgrade is finalised.
 
 **Test.** `cases/unvalidated-checks.txt`. Four of its five cases failed before.

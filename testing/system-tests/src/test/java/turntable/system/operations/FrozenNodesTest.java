@@ -39,7 +39,7 @@ class FrozenNodesTest {
       Connection watched =
           SessionWatch.connect(endpoint, endpoint.database(), Duration.ofSeconds(2));
       FutureTask<Boolean> longCommand =
-          new FutureTask<>(() -> watched.createStatement().execute("SELECT 1"));
+          new FutureTask<>(() -> watched.createStatement().execute("SELECT pg_sleep(600)"));
       CompletableFuture<String> cutOff =
           failureOfFollowing(
               endpoint,

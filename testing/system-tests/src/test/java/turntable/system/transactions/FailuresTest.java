@@ -170,8 +170,7 @@ class FailuresTest extends TappedCluster {
   @ValueSource(
       strings = {
         "UPDATE t SET v = 1 WHERE id = 1 RETURNING nextval('s')",
-        "INSERT INTO t VALUES (3, nextval('s') - 1) RETURNING currval('s')",
-        "INSERT INTO t VALUES (3, nextval('s') - 1) RETURNING lastval()"
+        "INSERT INTO t VALUES (3, 1) RETURNING nextval('s')"
       })
   void aVolatileCallInALostAnswerIsNotMadeAgain(String write) {
     one.must("CREATE SEQUENCE s", "SELECT nextval('s')");

@@ -5,6 +5,7 @@ import static turntable.system.Polling.until;
 
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import turntable.catalog.protocol.Request;
 
 class SilentProxyTest extends TappedCluster {
   @Test
@@ -12,11 +13,15 @@ class SilentProxyTest extends TappedCluster {
     String cancel = "SELECT pg_cancel_backend(%s)".formatted(one.must("SELECT pg_backend_pid()"));
     String proxies = "SELECT count(*) FROM turntable.nodes WHERE role = 'proxy'";
     until(() -> two.run(proxies).equals("2") && two.run("SELECT pg_cancel_backend(0)").equals("f"));
+    // No heartbeat follows one that is still under way.
+    Tap.Trap heartbeat = tap("proxy-1").holdRequest(Request.Heartbeat.class::isInstance);
     tap("proxy-1")
         .whileFrozen(() -> {
           until(() -> two.run(proxies).equals("1"));
           assertThat(two.run(cancel)).isEqualTo("error 40001");
         });
+    heartbeat.open();
+    until(() -> two.run(proxies).equals("2"));
   }
 
   @Test
