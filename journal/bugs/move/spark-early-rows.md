@@ -10,7 +10,9 @@ Found by a model tester of the move.
 
 **Cost.** Those rows are the stand-in's and not Spark's.
 
-**Open,** as `spark-draws-more`. Spark computes a condition with `nextval` for rows that a `LIMIT` never reaches. Making that a blocker would keep such statements off B for the sake of gaps in a sequence, and was not tried.
-A query that has drawn still gives no rows before its error, since the check must not draw again. Nor does a job on a Spark cluster.
+A read on a Spark cluster gives those rows too. The batch node sends them before its error, and the engine node passes on both.
 
-**Test.** `SparkEngineTest.storedCodeGetsTheRowsFromBeforeABadOne` and `singleBytesCompareAsOnEngineA`, `PackerTest`.
+**Open,** as `drawn-rows-before-error`. A query that has drawn gives no rows before its error, since the check must not draw again.
+Giving the check Spark's own values in turn was tried, and failed: the kernel draws for a whole batch and then loses that batch to the error. Engine A gave no rows for the same function either, and drew one value too many.
+
+**Test.** `storedCodeGetsTheRowsFromBeforeABadOne` in `SparkEngineTest` and `SparkClusterTest`, `SparkEngineTest.singleBytesCompareAsOnEngineA`, `PackerTest`.

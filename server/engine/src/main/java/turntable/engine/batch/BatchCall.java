@@ -116,10 +116,10 @@ public final class BatchCall {
         switch (attempt.run(stamp)) {
           case BatchProtocol.Failed(Reply.Failed failed) -> {
             SqlException error = failed.toException();
-            if (!Answer.isFault(error) || error.state() == SqlState.UNCHECKED_FOR_BATCH) {
+            if (error.state() == SqlState.UNCHECKED_FOR_BATCH) {
               throw error;
             }
-            return instead(error);
+            return Answer.isFault(error) ? instead(error) : attempt.endingIn(error);
           }
           case BatchProtocol.Refused(String why) -> {
             return instead(refused(why));
@@ -172,6 +172,7 @@ public final class BatchCall {
             0);
     private final Spool spool = new Spool(scratch);
     private final List<byte[]> runs = new ArrayList<>();
+    private boolean hasRows;
     private boolean doubtful;
     private boolean handedOn;
 
@@ -214,6 +215,7 @@ public final class BatchCall {
         case BatchProtocol.Doubtful _ -> doubtful = true;
         case BatchProtocol.Rows(byte[] rows, boolean more) -> {
           for (ByteBuffer in = ByteBuffer.wrap(rows); in.hasRemaining(); ) {
+            hasRows = true;
             spool.add(Rows.of(Batches.of(query.types(), Values.decodeRows(in, Batches.ROWS))));
           }
           return more;
@@ -232,6 +234,14 @@ public final class BatchCall {
       handedOn = true;
       BatchStream rows = new SpooledAnswer(List.of(spool), scratch);
       return doubtful ? new Doubted(Batches.drain(rows)) : new Computed(rows);
+    }
+
+    Outcome endingIn(SqlException error) {
+      if (!hasRows || execution.statement().program() instanceof Program.Write) {
+        throw error;
+      }
+      handedOn = true;
+      return new Computed(new FailingAnswer(new SpooledAnswer(List.of(spool), scratch), error));
     }
 
     @Override

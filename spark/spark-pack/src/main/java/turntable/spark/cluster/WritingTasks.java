@@ -79,6 +79,11 @@ final class WritingTasks extends ClusterTasks {
    * target is in order already.
    */
   @Override
+  public boolean giveRows() {
+    return false;
+  }
+
+  @Override
   public Optional<LogicalPlan> rearrange(LogicalPlan plan) {
     if (inserts ? !layout.hasPrimaryKey() : isPlainScan(plan)) {
       return Optional.empty();

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.batch.FailingAnswer;
 import turntable.engine.batch.SpooledAnswer;
 import turntable.engine.run.PlannedQuery;
 import turntable.engineapi.witness.Answer;
@@ -28,12 +29,12 @@ import turntable.sql.type.SequenceRef;
  */
 record ErrorCheck(Supplier<PlannedQuery> standIn, Resources resources) {
   /**
-   * The stand-in's rows and then its error, since stored code can use the rows from before a bad
-   * one. If it meets none, this throws an error that makes the statement a blocker.
+   * The stand-in's rows and then its error. If it meets none, this throws an error that makes the
+   * statement a blocker.
    *
    * @param drawn by sequence, the first steps that Spark took
    */
-  Failing verdict(
+  FailingAnswer verdict(
       SqlException ofSpark,
       IntFunction<DataSource> slots,
       List<@Nullable Object> parameters,
@@ -52,7 +53,7 @@ record ErrorCheck(Supplier<PlannedQuery> standIn, Resources resources) {
         throw own;
       }
       handedOn = true;
-      return new Failing(new SpooledAnswer(List.of(before), scratch), own);
+      return new FailingAnswer(new SpooledAnswer(List.of(before), scratch), own);
     } finally {
       if (!handedOn) {
         scratch.close();
@@ -61,22 +62,6 @@ record ErrorCheck(Supplier<PlannedQuery> standIn, Resources resources) {
     throw new SqlException(
         SqlState.BEYOND_ENGINE,
         "Spark fails on a value that the statement does not need: " + ofSpark.getMessage());
-  }
-
-  record Failing(BatchStream rows, SqlException error) implements BatchStream {
-    @Override
-    public Batch next() {
-      Batch batch = rows.next();
-      if (batch == null) {
-        throw error;
-      }
-      return batch;
-    }
-
-    @Override
-    public void close() {
-      rows.close();
-    }
   }
 
   /** A second run does not sleep, or advance a sequence, for the same statement again. */

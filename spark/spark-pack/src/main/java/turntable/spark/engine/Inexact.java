@@ -11,12 +11,14 @@ import turntable.kernel.eval.Compiler;
 import turntable.kernel.operator.Pace;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.SharedDraws;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Ties;
 import turntable.sql.type.SqlType;
 
@@ -27,8 +29,11 @@ import turntable.sql.type.SqlType;
 final class Inexact {
   private Inexact() {}
 
-  static void refuse(List<Plan> queries, Ties ties) {
-    for (Plan query : queries) {
+  static void refuse(Program<Plan> program, Ties ties) {
+    if (program instanceof Program.Write<Plan> write && SharedDraws.among(write.forEachRow())) {
+      throw blocker("Spark would not draw from a sequence for one written row after another");
+    }
+    for (Plan query : program.queries()) {
       volatileCalls(query, Set.copyOf(query.output()));
       Plans.forEach(
           query,
@@ -75,6 +80,7 @@ final class Inexact {
       }
       case Plan.SameColumns same -> {
         requireNone(dropsRows(same) && Plans.anyExpression(same.input(), Pace::hasEffect));
+        requireNone(mayDrawForOtherRows(same));
         volatileCalls(same.input(), readBy(Plans.expressions(same), needed));
       }
       case Plan.SetOperation set when isUnionAll(set) -> {
@@ -95,6 +101,13 @@ final class Inexact {
   private static boolean dropsRows(Plan node) {
     return node instanceof Plan.Filter
         || (node instanceof Plan.Limit limit && limit.offset() != null);
+  }
+
+  /** Spark reads past a limit, and tests a condition at another point than PostgreSQL. */
+  private static boolean mayDrawForOtherRows(Plan node) {
+    return (node instanceof Plan.Filter || node instanceof Plan.Limit)
+        && Plans.anyExpression(
+            node, each -> each instanceof Expr.Call call && call.function().hasEffect());
   }
 
   /**

@@ -77,9 +77,10 @@ public final class SparkEngine implements QueryEngine {
     if (!(text instanceof StatementText.Spark(Rewritten statement))) {
       throw new IllegalStateException("Spark was sent another dialect");
     }
-    List<Plan> plans = DialectB.compile(statement).queries();
+    Program<Plan> program = DialectB.compile(statement);
+    List<Plan> plans = program.queries();
     Ties ties = new Ties(statement.sources());
-    Inexact.refuse(plans, ties);
+    Inexact.refuse(program, ties);
     StandInB standIn = new StandInB(driver.resources());
     Iterator<Integer> places = IntStream.range(0, statement.outputs().size()).iterator();
     return new Compiled(

@@ -31,6 +31,7 @@ import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
+import turntable.engine.batch.FailingAnswer;
 import turntable.engine.run.PlannedQuery;
 import turntable.engineapi.witness.Answer;
 import turntable.kernel.DataSource;
@@ -183,13 +184,12 @@ public final class SparkQuery implements PlannedQuery {
       }
       if (failure instanceof SqlException error
           && (!Answer.isFault(error) || PutOffError.textOf(error) != null)) {
-        ErrorCheck.Failing rows =
+        FailingAnswer rows =
             errors.verdict(error, run::rowsIn, parameters, environment, run.drawn());
         run.close();
-        if (run.tasks() instanceof LocalTasks) {
+        if (run.tasks().giveRows()) {
           return rows;
         }
-        // A cluster's job that writes files never reads its rows.
         rows.close();
         throw rows.error();
       }

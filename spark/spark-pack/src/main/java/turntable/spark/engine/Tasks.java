@@ -43,6 +43,11 @@ public interface Tasks {
     return Optional.empty();
   }
 
+  /** False if they write files, so that nobody reads the answer. */
+  default boolean giveRows() {
+    return true;
+  }
+
   /** Returns once the run has its rows. */
   void run(SparkRun run, RDD<InternalRow> rows, StructType schema);
 }

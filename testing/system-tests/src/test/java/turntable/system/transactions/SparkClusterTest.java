@@ -168,6 +168,14 @@ class SparkClusterTest {
         "SELECT sum(1 / (id - 654321)) FROM t");
   }
 
+  @Test
+  void storedCodeGetsTheRowsFromBeforeABadOne() {
+    both(
+        "CREATE FUNCTION until_error() RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY"
+            + " SELECT 12 / (4 - id) FROM t WHERE id < 9; EXCEPTION WHEN division_by_zero THEN END'",
+        "SELECT until_error()");
+  }
+
   /** Its witness check takes longer than a statement may wait, but gets on all the while. */
   @Test
   void aFirstRunOutlastsABatchNodeThatStutters() {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import turntable.catalog.protocol.Request;
@@ -267,10 +268,30 @@ class SparkEngineTest {
   }
 
   @Test
-  @ExpectedToFail(value = "spark-draws-more", withExceptions = AssertionError.class)
-  void aConditionDrawsOnlyForTheRowsThatALimitReaches() {
-    one.must("CREATE SEQUENCE s", "SELECT id FROM t WHERE nextval('s') > 0 ORDER BY id LIMIT 1");
-    assertThat(one.must("SELECT nextval('s')")).isEqualTo("2");
+  @ExpectedToFail(value = "drawn-rows-before-error", withExceptions = AssertionError.class)
+  void storedCodeGetsTheValuesDrawnBeforeABadRow() {
+    one.must(
+        "CREATE SEQUENCE s",
+        "CREATE FUNCTION until_error() RETURNS SETOF bigint LANGUAGE plpgsql AS $$BEGIN RETURN QUERY"
+            + " SELECT 100 * nextval('s') + 12 / (4 - id) FROM t; EXCEPTION WHEN OTHERS THEN END$$");
+    assertThat(one.run("SELECT until_error()")).isEqualTo("104, 206, 312");
+    assertThat(one.must("SELECT nextval('s')")).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT id FROM t WHERE nextval('s') > 0 ORDER BY id LIMIT 1 | 1 | 2",
+        "SELECT nextval('s') FROM t UNION ALL SELECT nextval('s') FROM t LIMIT 2 | 1, 2 | 3",
+        "UPDATE t SET v = nextval('s') WHERE id < 4 RETURNING nextval('s') | 2, 4, 6 | 7",
+        "UPDATE t SET v = nextval('s') FROM (VALUES (1), (1)) x (i) WHERE i = id RETURNING nextval('s') | 2 | 4"
+      })
+  void whatSparkWouldDrawOtherwiseRunsOnEngineA(String query, String rows, String next) {
+    one.must("CREATE SEQUENCE s");
+    assertThat(one.run(query)).isEqualTo("error 0A000");
+    assertThat(one.must("SET turntable.engine = auto", query)).isEqualTo(rows);
+    assertThat(one.must("SELECT nextval('s')")).isEqualTo(next);
   }
 
   @Test
