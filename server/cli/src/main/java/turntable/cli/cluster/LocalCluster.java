@@ -53,9 +53,9 @@ public final class LocalCluster {
           Set.of(Role.ENGINE_A, Role.ENGINE_B, Role.BATCH, Role.SPARK_WORKER),
           Set.of(Role.BLOB, Role.RELAY, Role.CATALOG));
 
-  /** A node that had run before did not start, and others of its role serve. */
+  /** An executor of Spark or a node that had run before did not start, and the others serve. */
   public static final class PartlyUp extends IllegalStateException {
-    private PartlyUp(String message) {
+    PartlyUp(String message) {
       super(message);
     }
   }

@@ -58,7 +58,7 @@ record SparkExecutors(ClusterDirectory directory, ClusterDescription cluster) {
     }
     // The operator's own cluster may just have no room.
     if (!workers.isEmpty()) {
-      throw new IllegalStateException(
+      throw new LocalCluster.PartlyUp(
           "the nodes are up, but an executor of Spark did not start in time;"
               + " its log is under work/ in its worker's data directory");
     }
