@@ -170,6 +170,19 @@ class SilencesTest {
   }
 
   @Test
+  void aCommandForAControllerThatIsSilentAlreadyLeavesNoDoubt() throws SQLException {
+    try (Client admin = client("proxy-1", "no_doubt")) {
+      unanswered = (method, _) -> method.name().matches("(control|subscription)\\..*");
+      String source =
+          "host=127.0.0.1 port="
+              + cluster.description().endpointPort()
+              + " user=nobody dbname=none";
+      assertThat(admin.run("CREATE SUBSCRIPTION s CONNECTION '" + source + "' PUBLICATION p"))
+          .isEqualTo("error 40001");
+    }
+  }
+
+  @Test
   void noStatementWaitsOutASilentControllerOrIndexBuilder() throws SQLException {
     try (Client viewer = client("proxy-1", "silent");
         Client hurried = client("proxy-1", "silent");
