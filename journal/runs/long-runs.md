@@ -16,3 +16,8 @@
 | Random schemas | 28d26ffb | 48 scripts | One found `twin-keys` |
 | Generated statements | bb66d224 | 100,000, and 60,000 with volatile calls and ties | None was wrong |
 | [The soak](../../docs/query-execution.md) | a7bb3c0f | 15 minutes on three cores, with `--memory 8000` | No node died. The p99 of short reads was 355 ms, and of writes 713 ms. |
+
+## After method references got the simulated clock
+
+No promise broke in 292 new seeds: 93 from seed 2000 shortly before 46a5b34a, and 199 from seed 3000 on d6b83248.
+They were 120 storms, 40 with payments, 40 with parcels, 32 serializable, 30 with replacements, 18 with listeners and 12 with readers.
