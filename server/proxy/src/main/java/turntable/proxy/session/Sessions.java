@@ -57,6 +57,9 @@ public final class Sessions {
   /** A frozen proxy delays the others' answers by no more than this. */
   static final Duration MAX_PEER_WAIT = Duration.ofSeconds(2);
 
+  /** Shorter than a dial's own limit, whose end would look like a refusal. */
+  private static final Duration MISSING_PEER_WAIT = Duration.ofMillis(800);
+
   /** Kept back so that an administrator can get into a full proxy. */
   private static final int RESERVED_CONNECTIONS = 3;
 
@@ -240,7 +243,7 @@ public final class Sessions {
 
   private boolean missingProxyMayHave(int processId) {
     return RetryBudget.waitFor(whole -> {
-      Deadline deadline = whole.atMost(MAX_PEER_WAIT);
+      Deadline deadline = whole.atMost(MISSING_PEER_WAIT);
       List<Optional<Listing>> answers =
           ask(recent.missingFrom(catalog.fleet()).stream(), LIST, Method.NOTHING, deadline);
       // One that has ended refuses the connection at once.

@@ -183,10 +183,17 @@ class FailuresTest extends TappedCluster {
         ENGINE_A.stream()
             .map(node -> tap(node).holdReply(FailuresTest::tellsOfACommit).sprung())
             .toArray(CompletableFuture[]::new);
+    CompletableFuture<Object> held = CompletableFuture.anyOf(committed);
+    one.must("CREATE SEQUENCE IF NOT EXISTS s");
+    String drawn = one.must("SELECT last_value || ', ' || is_called FROM s");
     CompletableFuture<String> write = one.start(statement);
     // A writer leaves the commit to the proxy if that is slow to hear what it drew.
-    Object first = CompletableFuture.anyOf(CompletableFuture.anyOf(committed), write).join();
-    assertThat(first == null || statement.contains("nextval")).as("an answer is held").isTrue();
+    for (int tries = 1; CompletableFuture.anyOf(held, write).join() != null; tries++) {
+      assertThat(tries).as("writes whose answer was not held").isLessThan(3);
+      two.must("BEGIN", "DELETE FROM t WHERE id > 2", "UPDATE t SET v = 0", "COMMIT");
+      one.must("SELECT setval('s', 99)", "SELECT setval('s', " + drawn + ")");
+      write = one.start(statement);
+    }
     restartEngineA();
     return write.join();
   }
