@@ -66,6 +66,7 @@ COPY fresh FROM STDIN (FREEZE);
 SELECT sum(a) FROM fresh;
 ROLLBACK;
 COPY t (nosuch) TO STDOUT;
+COPY t (id, id) TO STDOUT;
 COPY t TO STDOUT (FORMAT nosuch);
 COPY t TO STDOUT (QUOTE '"');
 COPY t TO STDOUT (DELIMITER 'ab');

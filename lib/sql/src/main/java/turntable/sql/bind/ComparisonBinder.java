@@ -430,6 +430,15 @@ final class ComparisonBinder {
     } catch (SqlException _) {
       return null;
     }
+    if (common.array()) {
+      // There is no array of arrays, so PostgreSQL needs an operator for each pair of types.
+      try {
+        candidates.forEach(
+            each -> meetingType(scope.binding(), Comparison.EQUAL, value.type(), each.type()));
+      } catch (SqlException missing) {
+        scope.binding().rejectIfSent(() -> missing);
+      }
+    }
     return inList(
         scope.binding(),
         value,

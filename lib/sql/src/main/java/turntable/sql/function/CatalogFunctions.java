@@ -79,7 +79,7 @@ final class CatalogFunctions {
                     .iterator()));
     r.put(
         "pg_get_keywords(): text",
-        new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.quoted().iterator()));
+        new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.all().iterator()));
   }
 
   /** A fact of a row of pg_attribute, or of its row of pg_type if that is a domain. */

@@ -2,7 +2,9 @@ package turntable.proxy.command;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.LockMode;
@@ -205,7 +207,12 @@ final class CopyCommands {
         names.isEmpty()
             ? Editor.columns(table).stream().filter(column -> !column.generated()).toList()
             : names.stream().map(name -> Editor.column(table, name)).toList();
+    Set<String> seen = new HashSet<>();
     for (Definition.TableColumn column : columns) {
+      if (!seen.add(column.name())) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + column.name() + "\" specified more than once");
+      }
       if (column.generated()) {
         throw new SqlException(
                 SqlState.INVALID_COLUMN_REFERENCE,

@@ -19,6 +19,7 @@ import turntable.proxy.wire.ConnectionEnded;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Effort;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.EqualNulls;
 import turntable.sql.schema.Namespace;
@@ -88,7 +89,7 @@ public final class Errors {
         .map(EqualNulls::asDeclared)
         .map(part ->
             part.expression() == null
-                ? table.column(part.columnId()).name()
+                ? Identifiers.quote(table.column(part.columnId()).name())
                 : Definitions.ofKey(part.expression().expression(), table, names))
         .collect(Collectors.joining(", ", "Key (", ")="));
   }

@@ -21,6 +21,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.Environment;
 import turntable.sql.type.Types;
@@ -201,7 +202,7 @@ public final class SortingWriter implements ChangeWriter {
     StringJoiner values = new StringJoiner(", ");
     for (int i = 0; i < key.length; i++) {
       Schema.Field field = projection.columns()[i];
-      names.add(field.name());
+      names.add(Identifiers.quote(field.name()));
       values.add(Types.codec(field.type()).toText(key[i], new InUtc(ZoneOffset.UTC, 0, 0)));
     }
     return new SqlException(

@@ -11,6 +11,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.EqualNulls;
 import turntable.sql.show.Definitions;
@@ -123,7 +124,7 @@ public final class Layout {
           new Definition.TableColumn(
               parts.size() + 1,
               column != null
-                  ? column.name()
+                  ? Identifiers.quote(column.name())
                   : Definitions.ofKey(requireNonNull(part.expression()).expression(), definition),
               column != null && enforced.expression() == null
                   ? column.type()
